@@ -27,6 +27,8 @@ FIGURES = {
     "server RSS (GiB)": "run.peak_rss_gib.servers",
     "WAN bytes/payload byte": "summary.wan_bytes_per_payload_byte",
     "machine busy (%)": "run.machine.busy_percent",
+    "disk busy (%)": "run.machine.disk_busy_percent",
+    "disk written (MB/s)": "run.machine.disk_written_mb_per_s",
     "verdict": "check.verdict",
 }
 
@@ -46,6 +48,13 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--repeats", type=int, default=1, help="runs of each system, alternating")
     parser.add_argument("--shards-per-region", type=int, default=1, help="load processes")
     parser.add_argument("--broker-heap", default="3g")
+    parser.add_argument(
+        "--link-mbit",
+        type=float,
+        nargs=3,
+        metavar=("AB", "AC", "BC"),
+        help="capacity of each pair's links, instead of link.mbit; 0 is unlimited",
+    )
     parser.add_argument("--start-delay-s", type=float, default=10, help="time for clients to start")
     parser.add_argument("--report-dir", type=Path, help="where to keep SYSTEM-RUN.json")
     parser.add_argument("--keep-logs", action="store_true", help="also after a run that passes")

@@ -11,7 +11,7 @@ from pathlib import Path
 from faults import FaultInjector
 from layout import REGIONS, Layout
 from load import Load
-from network import Network, get_address
+from network import REGION_PAIRS, Network, get_address
 from sampler import measure_usage, sleep_until
 from servers import Servers
 from system import Deployment
@@ -55,6 +55,10 @@ class Experiment:
         )
         self._network.loss_percent = workload.get_number("loss.percent")
         self._network.rate_mbit = workload.get_number("link.mbit")
+        if options.link_mbit:
+            self._network.rate_mbit_by_pair.update(
+                zip(REGION_PAIRS, options.link_mbit, strict=True)
+            )
         self._servers = Servers(self._system, self._network, self._log_directory)
         self._injector = FaultInjector(workload, self._network, self._servers)
         self._load = Load(self._system)

@@ -23,6 +23,7 @@ SYSCTLS = [
     "net.ipv4.ip_local_port_range=16384 65000",
 ]
 
+REGION_PAIRS = ["ab", "ac", "bc"]
 Link = tuple[str, str]
 LINKS: list[Link] = list(itertools.permutations(REGIONS, 2))
 
@@ -32,12 +33,13 @@ def get_address(region: str) -> str:
 
 
 class Network:
-    """After changing loss_percent or rate_mbit, call apply_links."""
+    """After changing loss_percent or a rate, call apply_links."""
 
     def __init__(self, directory: Path, rtt_ms: Sequence[float]) -> None:
-        self.rtt_ms = dict(zip(["ab", "ac", "bc"], rtt_ms, strict=True))
+        self.rtt_ms = dict(zip(REGION_PAIRS, rtt_ms, strict=True))
         self.loss_percent = 0.0
         self.rate_mbit = 0.0
+        self.rate_mbit_by_pair: dict[str, float] = {}
         self.emulator_pid = 0
         self._control_path = directory / "wan.socket"
         self._cut_links: set[Link] = set()
@@ -96,12 +98,14 @@ class Network:
 
     def apply_links(self) -> None:
         for source, destination in LINKS:
-            rtt_ms = self.rtt_ms["".join(sorted(source + destination))]
-            bandwidth_delay_bytes = int(self.rate_mbit * 125 * rtt_ms)
+            pair = "".join(sorted(source + destination))
+            rtt_ms = self.rtt_ms[pair]
+            rate_mbit = self.rate_mbit_by_pair.get(pair, self.rate_mbit)
+            bandwidth_delay_bytes = int(rate_mbit * 125 * rtt_ms)
             is_cut = (source, destination) in self._cut_links
             self._send_command(
                 f"set {source} {destination} {int(rtt_ms * 500)} {self.loss_percent}"
-                f" {self.rate_mbit} {max(MIN_QUEUE_BYTES, bandwidth_delay_bytes)} {int(is_cut)}"
+                f" {rate_mbit} {max(MIN_QUEUE_BYTES, bandwidth_delay_bytes)} {int(is_cut)}"
             )
 
     def cut_links(self, links: Iterable[Link]) -> None:

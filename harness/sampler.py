@@ -10,6 +10,12 @@ PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 TICK_NAMES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 # Indexes into /proc/PID/stat, counted from the field after the command name.
 USER_TICKS_FIELD, SYSTEM_TICKS_FIELD, RSS_PAGES_FIELD = 11, 12, 21
+# Indexes into /sys/block/DEVICE/stat, which counts sectors and milliseconds, and their factors.
+DISK_FIELDS = {
+    "disk_read_mb_per_s": (2, 512e-6),
+    "disk_written_mb_per_s": (6, 512e-6),
+    "disk_busy_percent": (9, 0.1),
+}
 
 
 def sleep_until(epoch_s: float) -> None:
@@ -19,6 +25,15 @@ def sleep_until(epoch_s: float) -> None:
 def read_machine_ticks() -> dict[str, int]:
     fields = Path("/proc/stat").read_text().split()[1:]
     return {name: int(field) for name, field in zip(TICK_NAMES, fields, strict=False)}
+
+
+def read_disk_counters() -> dict[str, float]:
+    """Returns the totals of all block devices, each named by its rate of change."""
+    devices = [path.read_text().split() for path in Path("/sys/block").glob("*/stat")]
+    return {
+        name: factor * sum(int(fields[index]) for fields in devices)
+        for name, (index, factor) in DISK_FIELDS.items()
+    }
 
 
 def read_process_usage(pid: int) -> tuple[int, int] | None:
@@ -36,6 +51,7 @@ def measure_usage(
 ) -> dict[str, dict[str, float]]:
     """Samples the process groups of list_pids every second until end_epoch_s."""
     start_epoch_s, first_machine_ticks = time.time(), read_machine_ticks()
+    first_disk_counters = read_disk_counters()
     last_ticks_by_pid: dict[int, int] = {}
     ticks_by_group: dict[str, int] = {}
     peak_rss_bytes: dict[str, int] = {}
@@ -57,7 +73,8 @@ def measure_usage(
         sleep_until(min(time.time() + 1, end_epoch_s))
         take_sample()
 
-    ticks_per_core = (time.time() - start_epoch_s) * CLOCK_TICKS_PER_S
+    elapsed_s = time.time() - start_epoch_s
+    ticks_per_core = elapsed_s * CLOCK_TICKS_PER_S
     machine = {
         name: ticks - first_machine_ticks[name] for name, ticks in read_machine_ticks().items()
     }
@@ -76,6 +93,10 @@ def measure_usage(
             **{
                 f"{name}_percent": round(100 * machine[name] / total_ticks, 1)
                 for name in ("busy", "iowait", "steal")
+            },
+            **{
+                name: round((value - first_disk_counters[name]) / elapsed_s, 1)
+                for name, value in read_disk_counters().items()
             },
         },
     }
