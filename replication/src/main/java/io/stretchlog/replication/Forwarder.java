@@ -254,9 +254,15 @@ final class Forwarder {
                   proposal.command,
                   queue.attempt,
                   proposal.wasSent,
-                  queue.isRemote));
+                  needsResult(queue)));
     }
     proposal.wasSent = true;
+  }
+
+  /** The leader's result costs a copy of the payload and a wait for the third replica. */
+  private boolean needsResult(ProposalQueue queue) {
+    Replica replica = queue.isRemote ? null : replicas.get(queue.groupId);
+    return replica == null || context.slowDisk().shouldRequestResult(replica.getRaft());
   }
 
   /** Tries the hinted leader, otherwise the preferred one, then connected replicas at random. */

@@ -17,6 +17,7 @@ record HostContext(
     UncommittedLimit uncommittedLimit,
     ActiveReplicas activeReplicas,
     SessionChanges sessionChanges,
+    SlowDiskDetector slowDisk,
     ReplicationOptions options,
     ReplicationStats stats) {
 

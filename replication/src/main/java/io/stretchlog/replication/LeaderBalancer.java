@@ -9,6 +9,7 @@ import io.stretchlog.transport.PeerFlags;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -23,8 +24,7 @@ final class LeaderBalancer {
   private static final int MAX_DELAY_DOUBLINGS = 4;
   private static final long FLAP_MEMORY_NANOS = MILLISECONDS.toNanos(600_000);
 
-  private static final int UNFIT_FLAGS =
-      PeerFlags.DRAINING | PeerFlags.DISK_FULL | PeerFlags.DISK_SLOW;
+  private static final int UNAVAILABLE_FLAGS = PeerFlags.DRAINING | PeerFlags.DISK_FULL;
 
   private static final class PeerStability {
     long changedNanos;
@@ -48,14 +48,27 @@ final class LeaderBalancer {
     peer.disconnectionCount = wasStable ? 1 : peer.disconnectionCount + 1;
   }
 
-  void transferLeaderships(Collection<Replica> replicas, boolean mustEvacuate, boolean isDiskSlow) {
-    int remainingCount = mustEvacuate || isDiskSlow ? MAX_EVACUATION_COUNT : MAX_RETURN_COUNT;
+  /** Hands over the groups that have a faster quorum, or all groups if {@code mustEvacuate}. */
+  void handOverLeaderships(Collection<Replica> replicas, boolean mustEvacuate) {
+    startTransfers(
+        replicas,
+        MAX_EVACUATION_COUNT,
+        replica ->
+            transferToFasterNode(replica)
+                || (mustEvacuate && transferTo(replica, findEvacuationTarget(replica))));
+  }
+
+  void returnLeaderships(Collection<Replica> replicas) {
+    startTransfers(
+        replicas, MAX_RETURN_COUNT, replica -> transferTo(replica, findReturnTarget(replica)));
+  }
+
+  private void startTransfers(
+      Collection<Replica> replicas, int maxCount, Predicate<Replica> startTransfer) {
+    int remainingCount = maxCount;
     for (Replica replica : replicas) {
       RaftNode raft = replica.getRaft();
-      if (!raft.canPropose() || !raft.isLeaderReady()) {
-        continue;
-      }
-      if (startTransfer(replica, mustEvacuate, isDiskSlow)) {
+      if (raft.canPropose() && raft.isLeaderReady() && startTransfer.test(replica)) {
         context.stats().leadershipTransferCount++;
         if (--remainingCount == 0) {
           return;
@@ -64,34 +77,37 @@ final class LeaderBalancer {
     }
   }
 
-  private boolean startTransfer(Replica replica, boolean mustEvacuate, boolean isDiskSlow) {
-    int targetNodeId;
-    if (mustEvacuate || isDiskSlow) {
-      List<MemberStatus> candidates = listCandidates(replica, UNFIT_FLAGS);
-      // With fewer than two fit followers, every quorum waits for a slow disk whoever leads.
-      if (isDiskSlow && candidates.size() >= 2) {
-        return replica
-            .modifyRaft()
-            .transferLeadershipWithoutSync(chooseSuccessor(replica, candidates));
-      }
-      if (candidates.isEmpty()) {
-        candidates = listCandidates(replica, UNFIT_FLAGS & ~PeerFlags.DISK_SLOW);
-      }
-      targetNodeId = mustEvacuate ? chooseSuccessor(replica, candidates) : NO_NODE;
-    } else {
-      targetNodeId = findReturnTarget(replica);
+  private boolean transferToFasterNode(Replica replica) {
+    if (!context.slowDisk().shouldHandOver(replica.getRaft())) {
+      return false;
     }
+    List<MemberStatus> candidates = listCandidates(replica, UNAVAILABLE_FLAGS);
+    // The target needs the vote of the other follower.
+    return candidates.size() >= 2
+        && replica.modifyRaft().transferLeadershipWithoutSync(chooseSuccessor(replica, candidates));
+  }
+
+  private static boolean transferTo(Replica replica, int targetNodeId) {
     return targetNodeId != NO_NODE && replica.modifyRaft().transferLeadership(targetNodeId);
+  }
+
+  private int findEvacuationTarget(Replica replica) {
+    List<MemberStatus> candidates = listCandidates(replica, UNAVAILABLE_FLAGS);
+    List<MemberStatus> fastCandidates =
+        candidates.stream()
+            .filter(member -> !context.slowDisk().isPeerSlow(member.replica().nodeId()))
+            .toList();
+    return chooseSuccessor(replica, fastCandidates.isEmpty() ? candidates : fastCandidates);
   }
 
   private int findReturnTarget(Replica replica) {
     int nodeId = replica.getPreferredLeaderNodeId();
-    if (nodeId == context.nodeId() || !isStable(nodeId)) {
+    if (nodeId == context.nodeId() || !isStable(nodeId) || context.slowDisk().isPeerSlow(nodeId)) {
       return NO_NODE;
     }
     // A transfer delays all responses of a client connection. One per filled gap would spread those
     // delays over the whole backfill; see journal/backfill-pacing.md.
-    return listCandidates(replica, UNFIT_FLAGS | PeerFlags.BACKFILLING).stream()
+    return listCandidates(replica, UNAVAILABLE_FLAGS | PeerFlags.BACKFILLING).stream()
             .anyMatch(member -> member.replica().nodeId() == nodeId && isGapFree(member))
         ? nodeId
         : NO_NODE;

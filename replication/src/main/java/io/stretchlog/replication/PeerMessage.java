@@ -70,7 +70,8 @@ sealed interface PeerMessage {
    *
    * @param isResend the sender may complete this proposal from an earlier copy, and then lacks the
    *     payload
-   * @param needsResult the sender does not apply the log, so the leader must send it the result
+   * @param needsResult the sender applies the log late or never, so the leader must send it the
+   *     result
    */
   record Forward(
       long groupId,

@@ -28,7 +28,7 @@ final class ReplicaMessenger {
   private final HostContext context;
   private final Forwarder forwarder;
 
-  /** On the leader: the latest attempt of each origin whose node does not apply the log. */
+  /** On the leader: the latest attempt of each origin that has asked for its results. */
   private @Nullable Map<Long, Integer> remoteProposerAttempts;
 
   /** Entries up to this index are sent with their payload, even to their proposer. */

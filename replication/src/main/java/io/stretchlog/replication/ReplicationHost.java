@@ -46,7 +46,6 @@ public final class ReplicationHost implements Groups {
   private final HostContext context;
   private final Forwarder forwarder;
   private final LeaderBalancer balancer;
-  private final SlowDiskDetector slowDisk = new SlowDiskDetector();
   private long tickCount;
   private boolean isDraining;
   private boolean mustEvacuate;
@@ -92,6 +91,7 @@ public final class ReplicationHost implements Groups {
             new UncommittedLimit(options.maxPendingProposalBytes()),
             new ActiveReplicas(),
             new SessionChanges(loop, replicas),
+            new SlowDiskDetector(storage, transport),
             options,
             new ReplicationStats());
     forwarder = new Forwarder(context, replicas, locator);
@@ -337,13 +337,14 @@ public final class ReplicationHost implements Groups {
       context.retainedEntries().expectRestart(context.loop().nanoTime());
     }
     boolean isMaintenanceDue = ++tickCount % TICKS_PER_MAINTENANCE == 0;
-    slowDisk.addSample(context.wal().getRunningWriteNanos());
-    context.transport().setLocalFlags(PeerFlags.DISK_SLOW, slowDisk.isSlow());
+    SlowDiskDetector slowDisk = context.slowDisk();
+    slowDisk.sampleLatency();
     // A node with a slow disk may still campaign: a slow leader is better than none.
-    if (mustEvacuate || slowDisk.shouldHandOverLeaders()) {
-      balancer.transferLeaderships(replicas.values(), mustEvacuate, slowDisk.isSlow());
-    } else if (isMaintenanceDue && !slowDisk.isSlow()) {
-      balancer.transferLeaderships(context.activeReplicas().listOpenReplicas(), false, false);
+    if (mustEvacuate || slowDisk.isPersistentlySlow()) {
+      balancer.handOverLeaderships(replicas.values(), mustEvacuate);
+    }
+    if (isMaintenanceDue && !mustEvacuate && !slowDisk.isTooSlowForClients()) {
+      balancer.returnLeaderships(context.activeReplicas().listOpenReplicas());
     }
     if (isMaintenanceDue) {
       List<Replica> activeReplicas = context.activeReplicas().listOpenReplicas();

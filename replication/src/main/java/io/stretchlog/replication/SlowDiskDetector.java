@@ -1,50 +1,93 @@
 package io.stretchlog.replication;
 
+import io.stretchlog.raft.RaftNode;
+import io.stretchlog.storage.Storage;
+import io.stretchlog.storage.StorageStats;
+import io.stretchlog.storage.WriteAheadLog;
+import io.stretchlog.transport.PeerFlags;
+import io.stretchlog.transport.Transport;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Detects a disk that completes its WAL writes, and so never counts as stalled, but is too slow to
- * lead. A leader fsyncs before it replicates, so its disk delays the producers of all regions. See
- * journal/promise-check.md.
+ * Compares this node's {@linkplain WriteLatencyMeter write latency} with its peers', so that a
+ * group waits for a slow disk only if its quorum has no faster ones. A leader fsyncs before it
+ * replicates, so its disk delays the producers of all regions. See journal/slow-disks.md.
  */
 final class SlowDiskDetector {
-  private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final int WINDOW_SAMPLE_COUNT = 20;
-  private static final int RECOVERY_SAMPLE_COUNT = 100;
-  private static final int HANDOVER_SAMPLE_COUNT = 10;
+  /** A factor of about four. */
+  private static final int SLOW_LEVEL_DIFFERENCE = 4;
 
-  /** One bit per sample of the window, set if the sample found a slow write. */
-  private long slowSamples;
+  /** Smaller, so that a latency near the limit does not move leaders back and forth. */
+  private static final int RECOVERED_LEVEL_DIFFERENCE = 2;
 
-  private int remainingRecoverySampleCount;
-  private int consecutiveSlowWindowCount;
+  /** 512 ms. */
+  private static final int CLIENT_REDIRECT_LEVEL = 12;
 
-  /**
-   * Takes the age of the running write, every 100 ms. The disk is slow once half of the last 2 s of
-   * samples are, and until none has been for 10 s.
-   */
-  void addSample(long runningWriteNanos) {
-    boolean isSlowSample = runningWriteNanos >= SLOW_WRITE_NANOS;
-    slowSamples = (slowSamples << 1 | (isSlowSample ? 1 : 0)) & ((1L << WINDOW_SAMPLE_COUNT) - 1);
-    boolean isSlowWindow = Long.bitCount(slowSamples) >= WINDOW_SAMPLE_COUNT / 2;
-    consecutiveSlowWindowCount =
-        isSlowWindow ? Math.min(consecutiveSlowWindowCount + 1, HANDOVER_SAMPLE_COUNT) : 0;
-    if (isSlowSample && (isSlow() || isSlowWindow)) {
-      remainingRecoverySampleCount = RECOVERY_SAMPLE_COUNT;
-    } else if (isSlow()) {
-      remainingRecoverySampleCount--;
-    }
+  /** Backpressure withholds completed writes from the groups, so it counts as this latency. */
+  private static final long BACKPRESSURE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final Storage storage;
+  private final Transport transport;
+  private final WriteLatencyMeter meter = new WriteLatencyMeter();
+  private int peakLevel;
+  private int sustainedLevel;
+
+  SlowDiskDetector(Storage storage, Transport transport) {
+    this.storage = storage;
+    this.transport = transport;
+  }
+
+  /** Measures the latency and reports it to the peers. Call it every 100 ms. */
+  void sampleLatency() {
+    StorageStats stats = storage.getStats();
+    WriteAheadLog wal = storage.getWal();
+    long waitNanos =
+        Math.max(wal.getRunningWriteNanos(), wal.isBackpressured() ? BACKPRESSURE_NANOS : 0);
+    meter.addSample(stats.walWriteCount(), stats.walWriteNanos(), waitNanos);
+    peakLevel = meter.getPeakLevel();
+    sustainedLevel = meter.getSustainedLevel();
+    transport.replaceLocalFlags(PeerFlags.WRITE_LATENCY, PeerFlags.encodeLatencyLevel(peakLevel));
+    transport.setLocalFlags(PeerFlags.DISK_SLOW, isTooSlowForClients());
+  }
+
+  boolean isTooSlowForClients() {
+    return peakLevel >= CLIENT_REDIRECT_LEVEL;
+  }
+
+  /** Returns whether {@link #shouldHandOver} can hold for any group. */
+  boolean isPersistentlySlow() {
+    return sustainedLevel >= SLOW_LEVEL_DIFFERENCE;
   }
 
   /**
-   * Returns whether the disk is still slow a second after it was reported. An overload slows the
-   * disks of all replicas, and by then the others have reported theirs.
+   * Returns whether this node is still slower than a quorum of the other voters a second after it
+   * reported that. An overload slows all disks, and by then the others have reported theirs.
    */
-  boolean shouldHandOverLeaders() {
-    return consecutiveSlowWindowCount == HANDOVER_SAMPLE_COUNT;
+  boolean shouldHandOver(RaftNode raft) {
+    return hasFasterQuorum(raft, sustainedLevel);
   }
 
-  boolean isSlow() {
-    return remainingRecoverySampleCount > 0;
+  /** Returns whether the leader's result should arrive before this node's own write completes. */
+  boolean shouldRequestResult(RaftNode raft) {
+    return hasFasterQuorum(raft, peakLevel);
+  }
+
+  /** Returns whether the peer must not get its leaderships back from this node yet. */
+  boolean isPeerSlow(int nodeId) {
+    return getPeerLevel(nodeId) - peakLevel > RECOVERED_LEVEL_DIFFERENCE;
+  }
+
+  private boolean hasFasterQuorum(RaftNode raft, int localLevel) {
+    return localLevel >= SLOW_LEVEL_DIFFERENCE
+        && raft.getConfiguration()
+            .hasQuorum(voter ->
+                voter.nodeId() != raft.getSelf().nodeId()
+                    && transport.isUp(voter.nodeId())
+                    && (transport.getPeerFlags(voter.nodeId()) & PeerFlags.DISK_FULL) == 0
+                    && localLevel - getPeerLevel(voter.nodeId()) >= SLOW_LEVEL_DIFFERENCE);
+  }
+
+  private int getPeerLevel(int nodeId) {
+    return PeerFlags.decodeLatencyLevel(transport.getPeerFlags(nodeId));
   }
 }

@@ -5,6 +5,7 @@ import io.stretchlog.storage.DataDirectory;
 import io.stretchlog.storage.SimulatedDisk;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.storage.StorageConfig;
+import io.stretchlog.storage.StorageExecutors;
 import io.stretchlog.transport.PeerInterest;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SimulatedLoop;
@@ -45,6 +46,8 @@ public final class TestCluster {
 
   private final int nodeCount;
   private final Map<Integer, SimulatedDisk> disks = new TreeMap<>();
+  private final Map<Integer, Long> ioDelayNanos = new TreeMap<>();
+  private final Map<Integer, Long> backgroundIoDelayNanos = new TreeMap<>();
   private final Map<Integer, TestNode> nodes = new TreeMap<>();
   private final Map<Long, List<Integer>> groupNodeIds = new TreeMap<>();
   private Consumer<TestNode> onStart = node -> {};
@@ -135,6 +138,17 @@ public final class TestCluster {
     getDisk(nodeId).losePower();
   }
 
+  /** Adds {@code delayMillis} to each I/O task that the node starts from now on. */
+  public void setIoDelay(int nodeId, long delayMillis) {
+    ioDelayNanos.put(nodeId, delayMillis * 1_000_000);
+    setBackgroundIoDelay(nodeId, delayMillis);
+  }
+
+  /** Like {@link #setIoDelay}, but only for segment writes and checkpoints. */
+  public void setBackgroundIoDelay(int nodeId, long delayMillis) {
+    backgroundIoDelayNanos.put(nodeId, delayMillis * 1_000_000);
+  }
+
   /** Gives a stopped node an empty disk. */
   public void wipeDisk(int nodeId) {
     replaceDisk(nodeId, new SimulatedDisk(scheduler.getRandom().nextLong()));
@@ -172,13 +186,22 @@ public final class TestCluster {
     }
   }
 
+  private Executor createIoExecutor(int nodeId, SimulatedLoop loop, Map<Integer, Long> delayNanos) {
+    return getDisk(nodeId)
+        .wrapExecutor(task ->
+            loop.scheduleNanos(
+                loop.getRandom().nextLong(200_000, 1_500_000) + delayNanos.getOrDefault(nodeId, 0L),
+                task));
+  }
+
   private Storage openStorage(int nodeId, SimulatedLoop loop) {
-    Executor io = task -> loop.scheduleNanos(loop.getRandom().nextLong(200_000, 1_500_000), task);
+    Executor io = createIoExecutor(nodeId, loop, ioDelayNanos);
+    Executor background = createIoExecutor(nodeId, loop, backgroundIoDelayNanos);
     try {
       return Storage.open(
           getDisk(nodeId),
           storageConfig,
-          getDisk(nodeId).createExecutors(loop, io),
+          new StorageExecutors(loop, io, background, io),
           loop::nanoTime,
           loop.getRandom());
     } catch (IOException e) {

@@ -16,7 +16,7 @@ public final class PeerFlags {
   /** The broker has no session with another region, so it is a gateway of last resort. */
   public static final int CUT_OFF = 1 << 3;
 
-  /** The node's WAL writes take so long that it should not lead. */
+  /** The node's WAL writes take so long that it is a gateway and a leader of last resort. */
   public static final int DISK_SLOW = 1 << 4;
 
   /** The broker has just begun to serve, and no broker of its region has served for longer. */
@@ -33,7 +33,22 @@ public final class PeerFlags {
   /** One bit per share of the broker's groups, set while other brokers must serve its clients. */
   public static final int WITHHELD_SHARES = ((1 << SHARE_COUNT) - 1) << FIRST_SHARE_BIT;
 
+  private static final int FIRST_LATENCY_BIT = 24;
+  private static final int MAX_LATENCY_LEVEL = 31;
+
+  /** The level of the node's recent WAL write latency, on a logarithmic scale. */
+  public static final int WRITE_LATENCY = MAX_LATENCY_LEVEL << FIRST_LATENCY_BIT;
+
   private PeerFlags() {}
+
+  /** Returns the bits of {@link #WRITE_LATENCY} for {@code level}. */
+  public static int encodeLatencyLevel(int level) {
+    return Math.min(level, MAX_LATENCY_LEVEL) << FIRST_LATENCY_BIT;
+  }
+
+  public static int decodeLatencyLevel(int flags) {
+    return (flags & WRITE_LATENCY) >>> FIRST_LATENCY_BIT;
+  }
 
   /** Returns one bit of {@link #WITHHELD_SHARES}. */
   public static int getShareFlag(int shareIndex) {

@@ -91,7 +91,12 @@ public interface Transport {
   void endSession(int nodeId, String reason);
 
   /** Sets or clears {@link PeerFlags} bits of this node, and tells all peers at once. */
-  void setLocalFlags(int mask, boolean enabled);
+  default void setLocalFlags(int mask, boolean enabled) {
+    replaceLocalFlags(mask, enabled ? mask : 0);
+  }
+
+  /** Like {@link #setLocalFlags}, but copies the bits of {@code mask} from {@code bits}. */
+  void replaceLocalFlags(int mask, int bits);
 
   /** Returns the flags that {@link #setLocalFlags} has set. */
   int getLocalFlags();

@@ -182,8 +182,8 @@ public final class SessionTransport implements Transport {
   }
 
   @Override
-  public void setLocalFlags(int mask, boolean enabled) {
-    int flags = enabled ? localFlags | mask : localFlags & ~mask;
+  public void replaceLocalFlags(int mask, int bits) {
+    int flags = (localFlags & ~mask) | (bits & mask);
     if (flags != localFlags) {
       localFlags = flags;
       context.controlLoop().execute(() -> controlPlane.setLocalFlags(flags));

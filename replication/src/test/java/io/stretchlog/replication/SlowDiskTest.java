@@ -1,0 +1,110 @@
+package io.stretchlog.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disks with a constant latency. Node 1 is the preferred leader of group 1. */
+class SlowDiskTest {
+  private final ListCluster list = new ListCluster(1, 3);
+  private final TestCluster cluster = list.cluster;
+
+  @ParameterizedTest
+  @ValueSource(longs = {40, 100, 250, 400, 700, 1500})
+  void noWriteWaitsForOneSlowDisk(long delayMillis) {
+    cluster.setIoDelay(1, delayMillis);
+    list.assertAcknowledgedWithin(list.runLoad(5000, 1, 2, 3), 3000);
+    assertThat(list.getHost(2).getLeaderNodeId(1)).isIn(2, 3);
+    long term = getTerm();
+
+    list.assertAcknowledgedWithin(list.runLoad(30_000, 1, 2, 3), 100);
+    assertThat(getTerm()).isEqualTo(term);
+
+    cluster.setIoDelay(1, 0);
+    list.assertAcknowledgedWithin(list.runLoad(20_000, 1, 2, 3), 300);
+    assertThat(list.getHost(2).getLeaderNodeId(1)).isEqualTo(1);
+    list.assertConsistent(1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 0, 0", "100, 100, 100", "120, 50, 50", "200, 200, 0"})
+  void leaderWithoutAMuchFasterQuorumStays(long firstMillis, long secondMillis, long thirdMillis) {
+    long term = getTerm();
+    cluster.setIoDelay(1, firstMillis);
+    cluster.setIoDelay(2, secondMillis);
+    cluster.setIoDelay(3, thirdMillis);
+
+    // A simulated WAL write holds only 16 KiB, so slow disks cannot take the full load.
+    for (int round = 0; round < 200; round++) {
+      list.runLoad(10, 1 + round % 3);
+      list.scheduler.runForMillis(40);
+    }
+
+    list.assertAcknowledgedWithin(list.writes, 2000);
+    assertThat(getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void leaderWhoseCheckpointsLagHandsOverAlthoughItsWalIsFast() {
+    cluster.setBackgroundIoDelay(1, 20_000);
+    list.assertAcknowledgedWithin(list.runLoad(8000, 1, 2, 3), 3000);
+
+    list.assertAcknowledgedWithin(list.runLoad(10_000, 1, 2, 3), 100);
+
+    cluster.setBackgroundIoDelay(1, 0);
+    list.scheduler.runForMillis(20_000);
+    list.assertConsistent(1, 2, 3);
+  }
+
+  @Test
+  void occasionalStallsChangeNoLeader() {
+    long term = getTerm();
+    for (int round = 0; round < 10; round++) {
+      cluster.getDisk(1).setStalled(true);
+      list.runLoad(1500, 1, 2, 3);
+      cluster.getDisk(1).setStalled(false);
+      list.runLoad(3000, 1, 2, 3);
+    }
+
+    assertThat(getTerm()).isEqualTo(term);
+    list.assertConsistent(1, 2, 3);
+  }
+
+  @Test
+  void latencyNearTheLimitChangesTheLeaderOnce() {
+    long term = getTerm();
+    for (int round = 0; round < 3; round++) {
+      for (long delayMillis : List.of(35L, 25L)) {
+        cluster.setIoDelay(1, delayMillis);
+        list.runLoad(15_000, 2);
+      }
+    }
+
+    assertThat(getTerm()).isEqualTo(term + 1);
+  }
+
+  @Test
+  void writesThatASlowGatewayAcknowledgedSurviveTheLossOfEitherOtherRegion() {
+    for (int failedNodeId : List.of(2, 3)) {
+      cluster.setIoDelay(1, 400);
+      list.runLoad(5000, 1, 2, 3);
+      List.of(1, 2, 3).forEach(cluster::powerOff);
+      cluster.setIoDelay(1, 0);
+      int otherNodeId = 5 - failedNodeId;
+      List.of(1, otherNodeId).forEach(cluster::start);
+      list.scheduler.runForMillis(5000);
+
+      list.assertConsistent(1, otherNodeId);
+      cluster.start(failedNodeId);
+      list.assertConsistent(1, 2, 3);
+    }
+  }
+
+  private long getTerm() {
+    return list.getHost(2).getStatus(1).term();
+  }
+}
