@@ -72,7 +72,8 @@ final class PermitCommand {
               output.printLine(
                   "Stop node "
                       + nodeId
-                      + " now. Permit "
+                      + (permit.isExempt() ? " now, with SIGKILL: it is dead or hung" : " now")
+                      + ". Permit "
                       + permit.permitId()
                       + " ends when its new process is in sync."));
     }

@@ -105,16 +105,7 @@ final class ControllerLeader {
       NodeInfo peer, Wire.ControllerRequest request, Consumer<ControllerResult> callback) {
     try {
       switch (request.getRequestCase()) {
-        case CONFIRM_PERMIT_ID -> {
-          if (PermitChanges.requirePermit(writer.getPendingImage(), request.getConfirmPermitId())
-                  .nodeId()
-              != peer.nodeId()) {
-            throw new RequestException(
-                ControllerError.CONFLICT,
-                "permit " + request.getConfirmPermitId() + " is not for node " + peer.nodeId());
-          }
-          permits.confirmPermit(request.getConfirmPermitId(), callback);
-        }
+        case CONFIRM_STOP -> permits.confirmStop(peer, request.getValidateOnly(), callback);
         case ELECT_LEADER ->
             elections.electPreferredLeader(
                 requirePartition(writer.getCommittedImage(), request.getElectLeader()), callback);

@@ -249,6 +249,7 @@ public final class MetadataCodec {
         .setRollingRestartId(permit.rollingRestartId())
         .setReason(permit.reason())
         .setRequestTimeMillis(permit.requestTimeMillis())
+        .setIsExempt(permit.isExempt())
         .build();
   }
 
@@ -263,7 +264,8 @@ public final class MetadataCodec {
         wire.getIsRestart(),
         wire.getRollingRestartId(),
         wire.getReason(),
-        wire.getRequestTimeMillis());
+        wire.getRequestTimeMillis(),
+        wire.getIsExempt());
   }
 
   private static <T> int internValue(Map<T, Integer> table, T value) {

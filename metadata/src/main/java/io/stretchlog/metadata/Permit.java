@@ -8,6 +8,7 @@ package io.stretchlog.metadata;
  * @param isRestart whether the region's supervisor is to restart the node; otherwise the requester
  *     stops it
  * @param rollingRestartId the rolling restart that the request belongs to, or 0
+ * @param isExempt whether the last check skipped the gate, because the process was dead or hung
  */
 public record Permit(
     long permitId,
@@ -19,7 +20,8 @@ public record Permit(
     boolean isRestart,
     long rollingRestartId,
     String reason,
-    long requestTimeMillis) {
+    long requestTimeMillis,
+    boolean isExempt) {
 
   /** The ordinals are part of the disk and peer formats. */
   public enum State {
@@ -55,31 +57,35 @@ public record Permit(
     }
   }
 
+  /** Returns whether the process, if it runs, must pass the gate once more before it stops. */
+  public boolean needsLastCheck() {
+    return state == State.GRANTED || (state == State.STOPPING && isExempt);
+  }
+
   public Permit withState(State newState) {
-    return new Permit(
-        permitId,
-        nodeId,
-        region,
-        incarnation,
-        newState,
-        wipesDisk,
-        isRestart,
-        rollingRestartId,
-        reason,
-        requestTimeMillis);
+    return copyWith(incarnation, newState, isExempt);
   }
 
   public Permit withIncarnation(long newIncarnation) {
+    return copyWith(newIncarnation, state, isExempt);
+  }
+
+  public Permit withExemption(boolean newIsExempt) {
+    return copyWith(incarnation, state, newIsExempt);
+  }
+
+  private Permit copyWith(long newIncarnation, State newState, boolean newIsExempt) {
     return new Permit(
         permitId,
         nodeId,
         region,
         newIncarnation,
-        state,
+        newState,
         wipesDisk,
         isRestart,
         rollingRestartId,
         reason,
-        requestTimeMillis);
+        requestTimeMillis,
+        newIsExempt);
   }
 }

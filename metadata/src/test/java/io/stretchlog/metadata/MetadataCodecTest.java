@@ -111,7 +111,8 @@ class MetadataCodecTest {
                 random.nextBoolean(),
                 3,
                 "why",
-                4));
+                4,
+                random.nextBoolean()));
     return delta.build();
   }
 

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cases that the restart gate must handle, on a cluster under load. */
@@ -290,6 +291,86 @@ class GateTest {
     awaitState(permitId, State.RELEASED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 30", "true, 3000", "false, 0", "false, 3000"})
+  void hungBrokerThatResumesStopsOnlyThroughTheGate(boolean isConfirmed, int signalDelayMillis) {
+    startCluster(1);
+    cluster.kill(3);
+    long permitId = grantAsHung(2);
+    if (isConfirmed) {
+      assertThat(admin.confirmPermit(permitId).parse(PermitInfo.class).isExempt()).isTrue();
+    }
+
+    cluster.getProcess(2).node().resume();
+    cluster.scheduler.runForMillis(signalDelayMillis);
+    cluster.terminate(2, () -> {});
+
+    assertKeepsServing(2);
+    assertThat(admin.confirmPermit(permitId).error()).isEqualTo(ControllerError.BLOCKED);
+    assertThat(admin.getPermit(permitId).describeBlockers()).contains("region c");
+    cluster.start(3);
+    cluster.waitUntil("broker 2 stops", () -> !cluster.isRunning(2), 30_000);
+    assertThat(getState(permitId)).isEqualTo(State.STOPPING);
+    assertThat(admin.getPermit(permitId).isExempt()).isFalse();
+  }
+
+  @Test
+  void hungBrokerThatResumesWithoutControllersKeepsServing() {
+    startCluster(1);
+    cluster.kill(3);
+    admin.confirmPermit(grantAsHung(2));
+    SimulatedCluster.CONTROLLER_IDS.forEach(cluster::kill);
+
+    cluster.terminate(2, () -> {});
+    cluster.getProcess(2).node().resume();
+
+    assertKeepsServing(2);
+  }
+
+  @Test
+  void brokerThatHungWithoutAPermitStopsWithoutControllers() {
+    startCluster(1);
+    cluster.getProcess(2).node().pause();
+    cluster.scheduler.runForMillis(6_000);
+    cluster.getProcess(2).node().resume();
+    cluster.scheduler.runForMillis(3_000);
+    SimulatedCluster.CONTROLLER_IDS.forEach(cluster::kill);
+
+    cluster.terminate(2, () -> {});
+
+    cluster.waitUntil("broker 2 stops", () -> !cluster.isRunning(2), 4_000);
+  }
+
+  @Test
+  void hungBrokersOfTwoRegionsThatResumeStopInTurn() {
+    startCluster(1);
+    List<Integer> brokerIds = List.of(2, 3);
+    brokerIds.forEach(brokerId -> admin.confirmPermit(grantAsHung(brokerId)));
+    for (int brokerId : brokerIds) {
+      cluster.terminate(brokerId, () -> {});
+      cluster.getProcess(brokerId).node().resume();
+    }
+
+    cluster.waitUntil("broker 2 stops", () -> !cluster.isRunning(2), 30_000);
+    assertKeepsServing(3);
+    cluster.start(2);
+    cluster.waitUntil("broker 3 stops", () -> !cluster.isRunning(3), 30_000);
+  }
+
+  @Test
+  void resumedBrokerThatIsBeingStoppedPrecedesAnOlderGrant() {
+    startCluster(1);
+    long olderId = admin.requestPermit(1);
+    awaitState(olderId, State.GRANTED);
+    admin.confirmPermit(grantAsHung(2));
+    cluster.getProcess(2).node().resume();
+    cluster.scheduler.runForMillis(BLOCKED_MILLIS);
+
+    assertThat(admin.confirmPermit(olderId).error()).isEqualTo(ControllerError.BLOCKED);
+    cluster.terminate(2, () -> {});
+    cluster.waitUntil("broker 2 stops", () -> !cluster.isRunning(2), 5_000);
+  }
+
   @Test
   void runningMoveIsCheckedInBothVoterSets() {
     startCluster(2);
@@ -463,6 +544,21 @@ class GateTest {
     SimulatedCluster newCluster = new SimulatedCluster(2, 6);
     newCluster.tuning = newCluster.tuning.with(Settings.CONTROLLER_MAX_STOPPED_PERCENT, 34);
     startCluster(newCluster, 6);
+  }
+
+  private long grantAsHung(int brokerId) {
+    cluster.getProcess(brokerId).node().pause();
+    // Its sessions end first, so that no buffered message tells it of the permit.
+    cluster.scheduler.runForMillis(4_000);
+    long permitId = admin.requestPermit(brokerId);
+    awaitState(permitId, State.GRANTED);
+    return permitId;
+  }
+
+  private void assertKeepsServing(int brokerId) {
+    cluster.scheduler.runForMillis(BLOCKED_MILLIS);
+    assertThat(cluster.isRunning(brokerId)).isTrue();
+    load.awaitWritesToAllPartitions(15_000);
   }
 
   private State getState(long permitId) {

@@ -89,6 +89,16 @@ final class NodeProcesses {
         && !Processes.isPaused(process.handle);
   }
 
+  /** Ends a hung process at once. In a graceful stop it could resume and rejoin its quorums. */
+  synchronized void killProcess(int nodeId) {
+    NodeProcess process = getProcess(nodeId);
+    if (process.handle != null) {
+      LOG.warn("Node {} hangs; sending SIGKILL", nodeId);
+      process.killDeadlineNs = System.nanoTime();
+      process.handle.destroyForcibly();
+    }
+  }
+
   synchronized void reconcile() {
     // The state is read first: a task leaves STOPPING in the update that changes its node's entry.
     SupervisorState state = store.getState();

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -191,18 +190,15 @@ final class TaskRunner {
     // The permit of a dead process is granted without the gate, so it must not stop the successor.
     if (task.disruption().equals(Disruption.ofRestart(nodeId))
         && processes.mayBeStarting(nodeId)
-        && !isUp(nodeId)) {
+        && !controller.getNodeLiveness(nodeId).isUp()) {
       setDetail(task, "node " + nodeId + " is already restarting");
       return;
     }
-    controller.confirmPermit(task.permitId());
+    PermitInfo confirmed = controller.confirmPermit(task.permitId());
     setPhase(task, Phase.STOPPING);
-  }
-
-  private boolean isUp(int nodeId) throws IOException {
-    ClusterStatus status = controller.getStatus();
-    return Stream.concat(status.brokers().stream(), status.controllers().stream())
-        .anyMatch(node -> node.id() == nodeId && node.isUp());
+    if (confirmed.isExempt()) {
+      processes.killProcess(nodeId);
+    }
   }
 
   /** The permitted process crashed. That counts as a restart; other changes need a new permit. */

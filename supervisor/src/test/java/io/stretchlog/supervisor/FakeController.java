@@ -4,17 +4,15 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.stretchlog.controller.api.Blocker;
-import io.stretchlog.controller.api.ClusterStatus;
 import io.stretchlog.controller.api.ErrorResponse;
+import io.stretchlog.controller.api.NodeLiveness;
 import io.stretchlog.controller.api.PermitInfo;
 import io.stretchlog.controller.api.PermitRequest;
-import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The permit API of a controller with one permit, whose decisions the test makes. */
@@ -31,12 +29,14 @@ final class FakeController implements AutoCloseable {
   volatile String confirmError;
 
   volatile boolean isBrokerUp = true;
+  volatile boolean isExempt;
 
   final AtomicInteger requestCount = new AtomicInteger();
 
   FakeController() throws IOException {
     server.createContext("/v1/permits", this::handle);
-    server.createContext("/v1/status", exchange -> respond(exchange, 200, getStatus()));
+    server.createContext(
+        "/v1/nodes/1", exchange -> respond(exchange, 200, new NodeLiveness(1, isBrokerUp)));
     server.start();
   }
 
@@ -73,32 +73,6 @@ final class FakeController implements AutoCloseable {
     respond(exchange, 200, getPermit());
   }
 
-  private ClusterStatus getStatus() {
-    ClusterStatus.NodeStatus broker =
-        new ClusterStatus.NodeStatus(
-            1, "a", Node.State.ACTIVE, isBrokerUp, false, "", "", 1, 1, 1, 0, 0, 0, 0, Map.of());
-    return new ClusterStatus(
-        "test",
-        11,
-        11,
-        false,
-        true,
-        1,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        List.of(),
-        List.of(),
-        List.of(broker),
-        List.of(),
-        List.of(),
-        List.of());
-  }
-
   private PermitInfo getPermit() {
     return new PermitInfo(
         7,
@@ -111,6 +85,7 @@ final class FakeController implements AutoCloseable {
         0,
         request.reason(),
         0,
+        isExempt,
         List.of(Blocker.of("region b is down", -1)));
   }
 

@@ -163,6 +163,20 @@ class SupervisorTest {
   }
 
   @Test
+  void hungProcessIsKilledWithoutWaitingForItToResume() throws Exception {
+    int peerPort = client.readRegion().brokers().getFirst().peerPort();
+    waitUntil(() -> FreePorts.isListening("127.0.0.1", peerPort));
+    Files.createFile(dataFile.resolveSibling(FakeNode.HUNG_FILE));
+    controller.isExempt = true;
+    controller.state = Permit.State.GRANTED;
+    controller.request = new PermitRequest(BROKER_ID, false, true, "operator");
+
+    // Half of supervisor.stop_timeout_ms.
+    await().atMost(Duration.ofSeconds(15)).until(() -> !firstProcess.isAlive());
+    awaitProcessOtherThan(firstProcess);
+  }
+
+  @Test
   void cancellingWithdrawsThePermit() throws Exception {
     String requestId = client.send(new Request.Disrupt(Disruption.ofRestart(BROKER_ID)));
     awaitDetail(requestId, "region b is down");

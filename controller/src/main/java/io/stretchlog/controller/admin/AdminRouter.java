@@ -71,6 +71,12 @@ public final class AdminRouter {
         new CoalescedRead(loop, () -> status.buildLeaderStatus(permits::getBlockers));
     addRoute("GET", STATUS_PATH, call -> call.respondFrom(statusRead));
     addRoute("GET", "/v1/leader", call -> call.respond(status.describeLeader()));
+    addRoute(
+        "GET",
+        "/v1/nodes/ID",
+        call ->
+            call.respond(
+                status.describeLiveness(PermitChanges.requireNode(getImage(), call.getNumber(0)))));
     addTopicRoutes();
     addPermitRoutes();
     addMoveRoutes();

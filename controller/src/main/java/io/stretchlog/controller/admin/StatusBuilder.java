@@ -7,6 +7,7 @@ import io.stretchlog.controller.api.ClusterStatus.NodeStatus;
 import io.stretchlog.controller.api.ClusterStatus.PartitionRisk;
 import io.stretchlog.controller.api.ClusterStatus.RegionStatus;
 import io.stretchlog.controller.api.LeaderInfo;
+import io.stretchlog.controller.api.NodeLiveness;
 import io.stretchlog.controller.api.PermitInfo;
 import io.stretchlog.controller.api.TopicInfo;
 import io.stretchlog.controller.state.NodeReports;
@@ -151,7 +152,12 @@ public final class StatusBuilder {
         permit.rollingRestartId(),
         permit.reason(),
         permit.requestTimeMillis(),
+        permit.isExempt(),
         permit.state().isFinal() ? List.of() : blockers.apply(permit.permitId()));
+  }
+
+  NodeLiveness describeLiveness(Node node) {
+    return new NodeLiveness(node.nodeId(), reports.isUp(node.nodeId()));
   }
 
   private List<NodeStatus> describeNodes(MetadataImage image, Node.Role role, Totals totals) {

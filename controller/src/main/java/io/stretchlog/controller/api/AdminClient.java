@@ -96,6 +96,10 @@ public final class AdminClient implements AutoCloseable {
     return send("GET", "/v1/status", null, ClusterStatus.class);
   }
 
+  public NodeLiveness getNodeLiveness(int nodeId) throws IOException {
+    return send("GET", "/v1/nodes/" + nodeId, null, NodeLiveness.class);
+  }
+
   /** A cheap test of whether this controller reaches a leader; fails with UNAVAILABLE if not. */
   public LeaderInfo getLeader() throws IOException {
     return send("GET", "/v1/leader", null, LeaderInfo.class);

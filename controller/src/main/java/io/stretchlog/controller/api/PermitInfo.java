@@ -20,6 +20,7 @@ public record PermitInfo(
     long rollingRestartId,
     String reason,
     long requestTimeMillis,
+    boolean isExempt,
     List<Blocker> blockers) {
 
   /** Returns the messages of the blockers on one line. */

@@ -83,7 +83,8 @@ public final class PermitChanges {
             request.isRestart(),
             0,
             request.reason(),
-            nowMillis));
+            nowMillis,
+            false));
     pruneFinalPermits(image, delta);
     return permitId;
   }
@@ -123,7 +124,8 @@ public final class PermitChanges {
                 true,
                 rollingRestartId,
                 "rolling restart",
-                nowMillis));
+                nowMillis,
+                false));
       } else if (open.rollingRestartId() != 0) {
         throw new RequestException(
             ControllerError.CONFLICT,

@@ -15,6 +15,7 @@ import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.NodeInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -90,7 +91,32 @@ public final class PermitCoordinator {
     return blockersByPermitId.getOrDefault(permitId, List.of());
   }
 
-  /** Runs the last check of a granted permit on new evidence, and makes it {@code STOPPING}. */
+  /**
+   * Runs the last check for {@code process}, which is about to stop, if a permit requires one. The
+   * process cannot tell: it does not know of a permit that was granted while it hung.
+   *
+   * @param isReadOnly whether only to make the version in the response current
+   */
+  public void confirmStop(
+      NodeInfo process, boolean isReadOnly, Consumer<ControllerResult> callback) {
+    writer.confirmRead(result -> {
+      Permit permit = writer.getPendingImage().findOpenPermit(process.nodeId());
+      if (result.isSuccess()
+          && !isReadOnly
+          && permit != null
+          && permit.incarnation() == process.incarnation()
+          && (permit.state() == Permit.State.GRANTED || permit.state() == Permit.State.STOPPING)) {
+        confirmPermit(permit.permitId(), callback);
+      } else {
+        callback.accept(result);
+      }
+    });
+  }
+
+  /**
+   * Runs the last check of a granted permit on new evidence, and makes it {@code STOPPING}. An
+   * exemption holds only while the node is dead, so each call checks it again.
+   */
   public void confirmPermit(long permitId, Consumer<ControllerResult> callback) {
     MetadataImage image = writer.getCommittedImage();
     Permit granted = image.findPermit(permitId);
@@ -98,9 +124,7 @@ public final class PermitCoordinator {
         evidence ->
             writer.update(
                 (pending, delta) -> confirmPermit(pending, delta, permitId, evidence), callback);
-    if (granted != null
-        && granted.state() == Permit.State.GRANTED
-        && !gate.isExempt(image, granted)) {
+    if (granted != null && granted.needsLastCheck() && !gate.isExempt(image, granted)) {
       probeNode(image, granted.nodeId(), confirm);
     } else {
       confirm.accept(new Evidence());
@@ -112,13 +136,16 @@ public final class PermitCoordinator {
     Permit permit = PermitChanges.requirePermit(image, permitId);
     BlockerList blockers = new BlockerList(image);
     switch (permit.state()) {
-      case STOPPING -> {}
       case WAITING, DRAINING ->
           throw new RequestException(
               ControllerError.BLOCKED,
               "permit " + permitId + " is " + permit.state() + ", not GRANTED");
-      case GRANTED -> {
-        if (!gate.isExempt(image, permit)) {
+      case GRANTED, STOPPING -> {
+        if (!permit.needsLastCheck()) {
+          return;
+        }
+        boolean isExempt = gate.isExempt(image, permit);
+        if (!isExempt) {
           gate.checkOtherRegions(image, permit, blockers);
           gate.checkEvidence(
               image,
@@ -129,7 +156,7 @@ public final class PermitCoordinator {
         }
         blockersByPermitId.put(permitId, blockers.toList());
         blockers.throwIfBlocked();
-        delta.putPermit(permit.withState(Permit.State.STOPPING));
+        delta.putPermit(permit.withState(Permit.State.STOPPING).withExemption(isExempt));
       }
       default ->
           throw new RequestException(

@@ -99,13 +99,9 @@ final class StopGate {
   /** Checks that no other region is disrupted by a permit or an outage. */
   void checkOtherRegions(MetadataImage image, Permit permit, BlockerList blockers) {
     for (Permit other : image.getOpenPermits()) {
-      // Two regions both hold grants only if one was for a dead node that has revived. The older
-      // goes first.
-      boolean yields =
-          permit.state() == Permit.State.GRANTED
-              && other.permitId() > permit.permitId()
-              && (other.state() == Permit.State.GRANTED || other.state() == Permit.State.DRAINING);
-      if (other.state().isActive() && !other.region().equals(permit.region()) && !yields) {
+      if (other.state().isActive()
+          && !other.region().equals(permit.region())
+          && !hasPrecedence(permit, other)) {
         blockers.addNode(
             other.nodeId(),
             "holds permit " + other.permitId() + ", which is " + other.state(),
@@ -119,6 +115,21 @@ final class StopGate {
         blockers.add("region " + region + " has no reachable broker", Groups.NO_NODE, null);
       }
     }
+  }
+
+  /**
+   * Two regions both hold grants only if one was for a dead node that has revived. Of two that
+   * still need a last check, the one whose scheduler is already stopping it goes first, and
+   * otherwise the older.
+   */
+  private static boolean hasPrecedence(Permit permit, Permit other) {
+    if (!permit.needsLastCheck()
+        || !(other.needsLastCheck() || other.state() == Permit.State.DRAINING)) {
+      return false;
+    }
+    return permit.isExempt() == other.isExempt()
+        ? permit.permitId() < other.permitId()
+        : permit.isExempt();
   }
 
   /** Finds, without a probe, the nodes that could not answer one. */

@@ -23,6 +23,8 @@ import java.util.function.Consumer;
  * other. Nothing outside the controller may act on the pending image.
  */
 public final class MetadataWriter {
+  private static final ControllerResult NOT_LEADER =
+      new ControllerResult(ControllerError.NOT_LEADER, "the controller no longer leads");
   private static final int MAX_PENDING_WRITES = 50_000;
 
   private static final class Write {
@@ -64,6 +66,14 @@ public final class MetadataWriter {
     failPendingWrites();
   }
 
+  /** Reports success once the committed image is at least as new as any that exists now. */
+  public void confirmRead(Consumer<ControllerResult> callback) {
+    groups.confirmRead(
+        Partition.CONTROLLER_GROUP_ID,
+        isConfirmed ->
+            callback.accept(isConfirmed && !isClosed ? ControllerResult.SUCCESS : NOT_LEADER));
+  }
+
   /** Like {@link #update(BiConsumer, Consumer)}, for a change that is recomputed if it fails. */
   public void update(BiConsumer<MetadataImage, MetadataDelta.Builder> change) {
     update(change, result -> {});
@@ -83,7 +93,7 @@ public final class MetadataWriter {
     MetadataDelta.Builder builder = new MetadataDelta.Builder(image);
     try {
       if (isClosed) {
-        throw new RequestException(ControllerError.NOT_LEADER, "the controller no longer leads");
+        throw new RequestException(NOT_LEADER.error(), NOT_LEADER.message());
       }
       if (pendingWrites.size() >= MAX_PENDING_WRITES) {
         throw new RequestException(
@@ -138,10 +148,7 @@ public final class MetadataWriter {
                 && pendingWrites.size() == 1
                 && pendingWrites.remove(write)) {
               // Refused during a leadership transfer; the caller can safely try the next leader.
-              completeWrite(
-                  write,
-                  new ControllerResult(
-                      ControllerError.NOT_LEADER, "the controller no longer leads"));
+              completeWrite(write, NOT_LEADER);
             } else if (pendingWrites.contains(write)) {
               failPendingWrites();
             }

@@ -11,6 +11,7 @@ import io.stretchlog.replication.Groups;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.PeerFlags;
+import io.stretchlog.transport.SessionListener;
 import io.stretchlog.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ final class DrainCoordinator {
   private static final long POLL_INTERVAL_MILLIS = 50;
   private static final long REQUEST_TIMEOUT_MILLIS = 5_000;
   private static final long RETRY_DELAY_MILLIS = 500;
+  private static final long UNKNOWN_VERSION = Long.MAX_VALUE;
 
   private final EventLoop loop;
   private final Transport transport;
@@ -42,6 +44,10 @@ final class DrainCoordinator {
   private long drainStartNanos;
   private boolean isStopRequested;
   private boolean isAcknowledging;
+  private boolean isReadingVersion;
+
+  /** An older image may lack a permit that was granted while this process counted as dead. */
+  private long requiredVersion;
 
   DrainCoordinator(
       EventLoop loop,
@@ -60,6 +66,15 @@ final class DrainCoordinator {
     this.controllers = controllers;
     this.clientDrainNanos = TimeUnit.MILLISECONDS.toNanos(clientDrainMillis);
     this.shutdownTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(shutdownTimeoutMillis);
+    transport.addSessionListener(
+        new SessionListener() {
+          @Override
+          public void onSessionDown(NodeInfo peer) {
+            if (transport.getPeers().isEmpty()) {
+              requiredVersion = UNKNOWN_VERSION;
+            }
+          }
+        });
   }
 
   void addListener(Runnable listener) {
@@ -100,6 +115,22 @@ final class DrainCoordinator {
           REQUEST_TIMEOUT_MILLIS,
           response -> isAcknowledging = false);
     }
+    if (requiredVersion == UNKNOWN_VERSION && !isReadingVersion) {
+      readCurrentVersion();
+    }
+  }
+
+  private void readCurrentVersion() {
+    isReadingVersion = true;
+    controllers.callLeader(
+        Wire.ControllerRequest.newBuilder().setConfirmStop(true).setValidateOnly(true).build(),
+        REQUEST_TIMEOUT_MILLIS,
+        response -> {
+          isReadingVersion = false;
+          if (MetadataCodec.decodeResult(response).isSuccess()) {
+            requiredVersion = response.getVersion();
+          }
+        });
   }
 
   /** See {@link NodeAgent#prepareToStop}. */
@@ -107,29 +138,45 @@ final class DrainCoordinator {
     isStopRequested = true;
     update();
     long deadlineNanos = loop.nanoTime() + shutdownTimeoutNanos;
-    confirmPermit(() -> awaitDrain(deadlineNanos, onReady));
+    confirmStop(deadlineNanos, () -> awaitDrain(deadlineNanos, onReady));
   }
 
-  private void confirmPermit(Runnable onConfirmed) {
+  /** Asks the controller until {@code deadlineNanos}, and beyond it while a permit requires it. */
+  private void confirmStop(long deadlineNanos, Runnable onConfirmed) {
     Permit permit = findOwnPermit();
-    if (permit == null || permit.state() != Permit.State.GRANTED) {
+    boolean hasPassed =
+        permit != null && permit.state() == Permit.State.STOPPING && !permit.isExempt();
+    boolean isRequired =
+        (permit != null && permit.needsLastCheck()) || mayServeUnderUnknownPermit();
+    long timeoutMillis =
+        isRequired
+            ? REQUEST_TIMEOUT_MILLIS
+            : TimeUnit.NANOSECONDS.toMillis(deadlineNanos - loop.nanoTime());
+    if (hasPassed || timeoutMillis <= 0) {
       onConfirmed.run();
       return;
     }
     controllers.callLeader(
-        Wire.ControllerRequest.newBuilder().setConfirmPermitId(permit.permitId()).build(),
-        REQUEST_TIMEOUT_MILLIS,
+        Wire.ControllerRequest.newBuilder().setConfirmStop(true).build(),
+        timeoutMillis,
         response -> {
           ControllerResult result = MetadataCodec.decodeResult(response);
           if (result.error() == ControllerError.BLOCKED
               || result.error() == ControllerError.UNAVAILABLE) {
-            LOGGER.warn(
-                "Delaying the stop under permit {}: {}", permit.permitId(), result.message());
-            loop.scheduleMillis(RETRY_DELAY_MILLIS, () -> confirmPermit(onConfirmed));
+            LOGGER.warn("The last check before the stop has not passed: {}", result.message());
+            loop.scheduleMillis(
+                isRequired ? RETRY_DELAY_MILLIS : POLL_INTERVAL_MILLIS,
+                () -> confirmStop(deadlineNanos, onConfirmed));
           } else {
             onConfirmed.run();
           }
         });
+  }
+
+  private boolean mayServeUnderUnknownPermit() {
+    String region = transport.getLocalNode().region();
+    return metadata.getImage().getVersion() < requiredVersion
+        && transport.getPeers().stream().anyMatch(peer -> !peer.region().equals(region));
   }
 
   private void awaitDrain(long deadlineNanos, Runnable onReady) {

@@ -138,9 +138,10 @@ public final class NodeAgent {
   }
 
   /**
-   * Drains the node, then calls {@code onReady}. Under a granted permit that has not been
-   * confirmed, it first waits, without limit, until the controller's last check passes. The drain
-   * itself is limited by {@code controller.shutdown_drain_timeout_ms}.
+   * Drains the node, then calls {@code onReady}. Under a permit that {@linkplain
+   * io.stretchlog.metadata.Permit#needsLastCheck needs it}, it first waits, without limit, until
+   * the controller's last check passes. The drain itself is limited by {@code
+   * controller.shutdown_drain_timeout_ms}.
    */
   public void prepareToStop(Runnable onReady) {
     drain.prepareToStop(onReady);

@@ -33,6 +33,7 @@ final class GateChecker {
   private final Map<Long, Permit.State> permitStates = new HashMap<>();
   private final Map<Long, Confirmation> confirmations = new TreeMap<>();
   private final Map<ClusterNode, Long> lastDisconnectedMillis = new IdentityHashMap<>();
+  private final Set<Long> exemptedPermitIds = new HashSet<>();
   private boolean isFaultFree;
 
   GateChecker(FaultCluster cluster, RaftChecker raftChecker) {
@@ -65,12 +66,30 @@ final class GateChecker {
     }
   }
 
+  /** Must be called when a process ends by itself after SIGTERM. */
+  void checkGracefulStop(ClusterNode node, long permitId) {
+    Permit permit = cluster.getImage().findPermit(permitId);
+    if (exemptedPermitIds.contains(permitId)) {
+      cluster.trace.recordEvent("graceful-stop-after-exemption", node);
+    }
+    Invariant.GATE.check(
+        !permit.isExempt()
+            || node.getProcess().node().getTransport().getPeers().stream()
+                .allMatch(peer -> peer.region().equals(node.region)),
+        "%s has resumed and rejoined other regions, but stops under %s",
+        node,
+        permit);
+  }
+
   private void checkPermits() {
     for (Permit permit : cluster.getImage().getPermits()) {
       if (permitStates.put(permit.permitId(), permit.state()) == permit.state()) {
         continue;
       }
       cluster.trace.recordEvent("permit-" + permit.state(), permit);
+      if (permit.isExempt()) {
+        exemptedPermitIds.add(permit.permitId());
+      }
       Confirmation confirmation = confirmations.remove(permit.permitId());
       if (permit.state() == Permit.State.STOPPING && confirmation != null && !isExempt(permit)) {
         checkConfirmation(permit, confirmation);

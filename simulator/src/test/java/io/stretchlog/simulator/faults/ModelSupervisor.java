@@ -20,6 +20,9 @@ final class ModelSupervisor {
   private static final long CONFIRM_TIMEOUT_MILLIS = 2_000;
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 3_000;
 
+  /** Like systemd and Kubernetes, this scheduler gives a hung process time to resume. */
+  private static final long HUNG_SHUTDOWN_TIMEOUT_MILLIS = 8_000;
+
   private final FaultCluster cluster;
   private final DiskLossBudget budget;
   private final GateChecker gateChecker;
@@ -136,9 +139,17 @@ final class ModelSupervisor {
           }
         };
     if (node.isRunning()) {
-      node.getProcess().shutDown(() -> cluster.scheduler.scheduleMillis(0, onExit));
+      node.getProcess()
+          .shutDown(() -> {
+            gateChecker.checkGracefulStop(node, permit.permitId());
+            cluster.scheduler.scheduleMillis(0, onExit);
+          });
     }
-    cluster.scheduler.scheduleMillis(node.isRunning() ? SHUTDOWN_TIMEOUT_MILLIS : 0, onExit);
+    long timeoutMillis =
+        cluster.getImage().findPermit(permit.permitId()).isExempt()
+            ? HUNG_SHUTDOWN_TIMEOUT_MILLIS
+            : SHUTDOWN_TIMEOUT_MILLIS;
+    cluster.scheduler.scheduleMillis(node.isRunning() ? timeoutMillis : 0, onExit);
   }
 
   private void rescheduleNode(ClusterNode node, Permit permit) {

@@ -180,6 +180,7 @@ class StatusPageTest {
                     1,
                     MARKUP,
                     System.currentTimeMillis(),
+                    false,
                     BLOCKERS))
             .toList();
     return new ClusterStatus(
