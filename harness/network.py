@@ -21,6 +21,7 @@ SYSCTLS = [
     "net.ipv4.tcp_wmem=4096 262144 67108864",
     "net.ipv4.tcp_slow_start_after_idle=0",
     "net.ipv4.ip_local_port_range=16384 65000",
+    "net.ipv4.ip_forward=1",
 ]
 
 REGION_PAIRS = ["ab", "ac", "bc"]
@@ -28,19 +29,22 @@ Link = tuple[str, str]
 LINKS: list[Link] = list(itertools.permutations(REGIONS, 2))
 
 
-def get_address(region: str) -> str:
-    return f"10.201.{REGIONS.index(region) + 1}.1"
+def get_address(region: str, host_number: int = 1) -> str:
+    return f"10.201.{REGIONS.index(region) + 1}.{host_number}"
 
 
 class Network:
     """After changing loss_percent or a rate, call apply_links."""
 
-    def __init__(self, directory: Path, rtt_ms: Sequence[float]) -> None:
+    def __init__(
+        self, directory: Path, rtt_ms: Sequence[float], name_prefix: str = "harness"
+    ) -> None:
         self.rtt_ms = dict(zip(REGION_PAIRS, rtt_ms, strict=True))
         self.loss_percent = 0.0
         self.rate_mbit = 0.0
         self.rate_mbit_by_pair: dict[str, float] = {}
         self.emulator_pid = 0
+        self._name_prefix = name_prefix
         self._control_path = directory / "wan.socket"
         self._cut_links: set[Link] = set()
         self._namespaces: dict[str, str] = {}
@@ -50,7 +54,7 @@ class Network:
         if os.geteuid() != 0 or not EMULATOR.exists():
             raise OSError(f"the emulated network needs root, and {EMULATOR} from harness/build.sh")
         for region in REGIONS:
-            name = f"harness-{os.getpid()}-{region}"
+            name = f"{self._name_prefix}-{os.getpid()}-{region}"
             subprocess.run(["ip", "netns", "add", name], check=True)
             self._namespaces[region] = name
         # The raised priority keeps packets on schedule when servers and clients use most cores.
@@ -74,6 +78,9 @@ class Network:
             process.wait()
         for name in self._namespaces.values():
             subprocess.run(["ip", "netns", "delete", name], check=False)
+
+    def get_namespace(self, region: str) -> str:
+        return self._namespaces[region]
 
     def wrap_command(self, region: str, command: Sequence[str]) -> list[str]:
         return ["ip", "netns", "exec", self._namespaces[region], *command]
