@@ -14,14 +14,20 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ProduceResponse;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +46,21 @@ class RoutingTest {
     return requestMetadata(client).topics().find("t").partitions().stream()
         .map(MetadataResponsePartition::leaderId)
         .toList();
+  }
+
+  private void identifyAsJavaClient() {
+    client.exchange(
+        new ApiVersionsRequestData()
+            .setClientSoftwareName("apache-kafka-java")
+            .setClientSoftwareVersion("4.4.0"),
+        3);
+  }
+
+  /** Returns the throttle time of the next response, which must have {@code expectedError}. */
+  private int receiveThrottleMillis(Errors expectedError) {
+    ProduceResponseData response = client.receiveResponse();
+    assertThat(new ProduceResponse(response).errorCounts()).containsOnlyKeys(expectedError);
+    return response.throttleTimeMs();
   }
 
   private void createTopicOn(int localNodeId, int partitionCount) {
@@ -97,6 +118,61 @@ class RoutingTest {
     assertThat(client.receiveProduceResult().errorCode())
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
     assertThat(listGateways(client)).containsOnly(2);
+  }
+
+  @Test
+  void aSubstituteKeepsAJavaProducerWithoutIdempotence() {
+    createTopicOn(2, 1);
+    broker.runOnLoop(() -> broker.liveness.setServing(2));
+    identifyAsJavaClient();
+    client.sendBatch("t", 0, createBatch(1));
+    assertThat(receiveThrottleMillis(Errors.NONE)).isZero();
+    client.sendBatch(
+        "t",
+        0,
+        MemoryRecords.withIdempotentRecords(
+            Compression.NONE, 1, (short) 0, 0, new SimpleRecord(new byte[1])));
+    assertThat(receiveThrottleMillis(Errors.NOT_LEADER_OR_FOLLOWER)).isZero();
+  }
+
+  @Test
+  void aDrainingBrokerEmptiesTheJavaProducersPipelineBeforeItDisconnects() throws Exception {
+    createTopicOn(1, 1);
+    identifyAsJavaClient();
+    broker.runOnLoop(() -> {
+      broker.liveness.setServing(2);
+      broker.partitions.holdsAppends = true;
+      broker.service.getView().setDraining(true);
+    });
+    client.sendBatch("t", 0, createBatch(1));
+    client.sendBatch("t", 0, createBatch(2));
+    broker.waitUntil(() -> broker.partitions.heldAppends.size() == 2);
+    for (int index = 0; index < 2; index++) {
+      broker.runOnLoop(
+          () -> broker.partitions.commitAppend(broker.partitions.heldAppends.removeFirst()));
+      assertThat(receiveThrottleMillis(Errors.NONE)).isPositive();
+      Thread.sleep(200);
+    }
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @Test
+  void aJavaProducerIsHandedOverOnlyAfterItsFailedBatchIsStored() throws Exception {
+    createTopicOn(1, 1);
+    identifyAsJavaClient();
+    broker.runOnLoop(() -> {
+      broker.liveness.setServing(2);
+      broker.liveness.setSlowDisk(1);
+      broker.partitions.refusesAppends = true;
+    });
+    MemoryRecords batch = createBatch(1);
+    client.sendBatch("t", 0, batch);
+    assertThat(receiveThrottleMillis(Errors.NOT_ENOUGH_REPLICAS)).isZero();
+
+    broker.runOnLoop(() -> broker.partitions.refusesAppends = false);
+    client.sendBatch("t", 0, batch);
+    assertThat(receiveThrottleMillis(Errors.NONE)).isPositive();
+    assertThat(client.isClosedByBroker()).isTrue();
   }
 
   @Test

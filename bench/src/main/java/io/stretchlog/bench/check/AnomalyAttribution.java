@@ -13,7 +13,8 @@ import java.util.function.IntPredicate;
  * Attributes duplicated and reordered messages to their producers' regions, and excuses those that
  * no server can prevent: the producer has no idempotence, and the message was outstanding when its
  * region's servers were killed. The client then resends it, in any order, to a process that cannot
- * tell it from a new message. See journal/retries-without-idempotence.md.
+ * tell it from a new message. It resends before it sends anything newer, so a message that
+ * overtakes must have been outstanding too. See journal/retries-without-idempotence.md.
  */
 public final class AnomalyAttribution {
   /** The prefix of the totals that count excused anomalies, by violation. */
@@ -47,6 +48,7 @@ public final class AnomalyAttribution {
       long resendCount =
           resentSequences.getOrDefault(producer, List.of()).stream()
               .filter(isResent -> isResent.test(Payload.getSequence(anomaly.id())))
+              .filter(isResent -> isResent.test(Payload.getSequence(anomaly.newestId())))
               .count();
       if (occurrenceCounts.merge(anomaly, 1, Integer::sum) <= resendCount) {
         findings.removeViolation(anomaly.type());

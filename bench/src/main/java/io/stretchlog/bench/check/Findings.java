@@ -18,8 +18,12 @@ public record Findings(
     List<String> examples,
     List<Long> storedUnknownIds,
     List<Anomaly> anomalies) {
-  /** One extra copy of message {@code id}, or its position behind a later message. */
-  public record Anomaly(Violation type, long id) {}
+  /**
+   * One extra copy of message {@code id}, or its position behind a later message.
+   *
+   * @param newestId the newest message that overtook it, or {@code id} for a copy
+   */
+  public record Anomaly(Violation type, long id, long newestId) {}
 
   /** Per shard. Further anomalies still count as violations, and cannot be excused. */
   private static final int MAX_ANOMALY_COUNT = 1_000_000;
@@ -64,10 +68,10 @@ public record Findings(
     return copy;
   }
 
-  synchronized void addAnomaly(Violation type, long id, String detail) {
-    int producer = Payload.getProducer(id);
+  synchronized void addAnomaly(Anomaly anomaly, String detail) {
+    int producer = Payload.getProducer(anomaly.id());
     addViolation(
-        type,
+        anomaly.type(),
         1,
         detail
             + " region="
@@ -75,9 +79,9 @@ public record Findings(
             + " producer="
             + producer
             + " sequence="
-            + Payload.getSequence(id));
+            + Payload.getSequence(anomaly.id()));
     if (anomalies.size() < MAX_ANOMALY_COUNT) {
-      anomalies.add(new Anomaly(type, id));
+      anomalies.add(anomaly);
     }
   }
 

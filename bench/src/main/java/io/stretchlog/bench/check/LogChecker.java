@@ -77,9 +77,15 @@ public final class LogChecker {
         findings.addViolation(Violation.CORRUPT_RECORD, 1, name + " offset=" + offset);
       } else if (earlierIndex != null) {
         supersededCopies.set(earlierIndex);
-        findings.addAnomaly(Violation.DUPLICATE_ID, id, name + " offset=" + offset);
-      } else if (highestIds.merge(Payload.getProducer(id), id, Math::max) > id) {
-        findings.addAnomaly(Violation.PRODUCER_ORDER, id, name + " offset=" + offset);
+        findings.addAnomaly(
+            new Findings.Anomaly(Violation.DUPLICATE_ID, id, id), name + " offset=" + offset);
+      } else {
+        long highestId = highestIds.merge(Payload.getProducer(id), id, Math::max);
+        if (highestId > id) {
+          findings.addAnomaly(
+              new Findings.Anomaly(Violation.PRODUCER_ORDER, id, highestId),
+              name + " offset=" + offset);
+        }
       }
     }
     return supersededCopies;

@@ -61,7 +61,8 @@ class LogCheckerTest {
     stored.add(40, stored.get(40));
     assertThat(findViolations()).contains(Violation.DUPLICATE_ID, Violation.ACK_DIGEST_MISMATCH);
     assertThat(findings.anomalies())
-        .containsExactly(new Findings.Anomaly(Violation.DUPLICATE_ID, stored.get(40)));
+        .containsExactly(
+            new Findings.Anomaly(Violation.DUPLICATE_ID, stored.get(40), stored.get(40)));
   }
 
   /** No retry explains this, so it must fail even if the duplicate is excused. */

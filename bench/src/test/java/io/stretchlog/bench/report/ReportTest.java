@@ -152,14 +152,9 @@ class ReportTest {
       int extraCopyCount,
       long expectedViolationCount)
       throws IOException {
-    SendProgress progress = SendProgress.createEmpty();
-    for (int second = 0; second < 20; second++) {
-      progress.recordSend(second, second * 1000L);
-      progress.recordCompletion(second, second < 14 ? second * 1000L + 50 : 25_000);
-    }
     String region = Workload.REGIONS.get(producer);
     if (!isIdempotent) {
-      metricsByRegion.get(region).recordSendProgress(producer, progress);
+      metricsByRegion.get(region).recordSendProgress(producer, createSendProgress());
     }
     PartitionLog log = new PartitionLog();
     long id = Payload.createId(producer, sequence);
@@ -178,6 +173,31 @@ class ReportTest {
     assertThat(check.totals()).containsEntry("duplicate_id_from_" + region, (long) extraCopyCount);
     assertThat(check.totals().getOrDefault("excused_duplicate_id", 0L))
         .isEqualTo(extraCopyCount - expectedViolationCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15, true", "16, false"})
+  void excusesReorderingOnlyAmongOutstandingMessages(int overtakingSequence, boolean isExcused)
+      throws IOException {
+    metricsByRegion.get("a").recordSendProgress(0, createSendProgress());
+    PartitionLog log = new PartitionLog();
+    log.appendRecord(0, Payload.createId(0, overtakingSequence));
+    log.appendRecord(1, Payload.createId(0, 14));
+    new LogChecker(_ -> true, firstShardFindings)
+        .checkPartition("test", log, AckDigest.EMPTY, List.of(), List.of());
+
+    assertThat(buildReport("faults=5 kill-region a", "fault.margin.ms=0").check().violations())
+        .isEqualTo(isExcused ? Map.of() : Map.of(Violation.PRODUCER_ORDER, 1L));
+  }
+
+  /** One message a second, of which 14 and 15 are outstanding in second 5 of the window. */
+  private static SendProgress createSendProgress() {
+    SendProgress progress = SendProgress.createEmpty();
+    for (int second = 0; second < 20; second++) {
+      progress.recordSend(second, second * 1000L);
+      progress.recordCompletion(second, second < 14 ? second * 1000L + 50 : 25_000);
+    }
+    return progress;
   }
 
   @Test

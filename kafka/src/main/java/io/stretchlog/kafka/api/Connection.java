@@ -23,4 +23,7 @@ public interface Connection {
 
   /** Closes the connection after the responses that have already been sent. */
   void close(String reason);
+
+  /** Like {@link #close}, without logging or counting a rejection. */
+  void closeQuietly();
 }

@@ -1,6 +1,7 @@
 package io.stretchlog.kafka.network;
 
 import io.stretchlog.kafka.api.ApiRegistry;
+import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -26,6 +27,8 @@ record ApiVersionsHandler(ApiRegistry registry, String clusterId, int nodeId)
       request.respondWithError(Errors.REBOOTSTRAP_REQUIRED);
       return;
     }
+    ClientSoftware software = new ClientSoftware(body.data().clientSoftwareName());
+    request.getConnection().getAttachment(ClientSoftware.class, () -> software);
     ApiVersionsResponseData response = new ApiVersionsResponseData();
     for (ApiRegistry.Api api : registry.getApis()) {
       // Older librdkafka releases disable compression unless Produce version 0 is listed.

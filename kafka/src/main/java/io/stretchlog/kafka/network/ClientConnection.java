@@ -306,7 +306,8 @@ final class ClientConnection implements Connection {
     }
   }
 
-  void closeQuietly() {
+  @Override
+  public void closeQuietly() {
     isOpen = false;
     // In a later task, because this method may be running inside the codec.
     channel

@@ -1,5 +1,6 @@
 package io.stretchlog.kafka.produce;
 
+import io.stretchlog.replication.partition.BatchHeader;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -12,15 +13,12 @@ import org.jspecify.annotations.Nullable;
  *     order and deduplicate its retries
  */
 record BatchIdentity(long baseTimestamp, @Nullable ByteBuffer digest) {
-  private static final int BASE_TIMESTAMP_POSITION = 27;
-  private static final int PRODUCER_ID_POSITION = 43;
-
   static BatchIdentity readFrom(byte[] batch) {
-    ByteBuffer bytes = ByteBuffer.wrap(batch);
-    boolean isIdempotent = bytes.getLong(PRODUCER_ID_POSITION) >= 0;
     return new BatchIdentity(
-        bytes.getLong(BASE_TIMESTAMP_POSITION),
-        isIdempotent ? null : computeDigest(bytes.position(PRODUCER_ID_POSITION)));
+        BatchHeader.getBaseTimestamp(batch),
+        BatchHeader.isIdempotent(batch)
+            ? null
+            : computeDigest(ByteBuffer.wrap(batch).position(BatchHeader.PRODUCER_ID_POSITION)));
   }
 
   boolean isCopyOf(BatchIdentity other) {

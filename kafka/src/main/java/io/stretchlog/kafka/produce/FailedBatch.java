@@ -20,6 +20,9 @@ final class FailedBatch {
   /** How often a later batch has waited in vain since the last attempt. */
   int missedRoundCount;
 
+  /** The {@link ReceivedBatch#requestIndex} of the last failed attempt. */
+  long requestIndex;
+
   boolean isOutcomePending;
   Runnable onOutcome = () -> {};
 

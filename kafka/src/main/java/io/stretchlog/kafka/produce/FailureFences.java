@@ -1,6 +1,8 @@
 package io.stretchlog.kafka.produce;
 
+import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
+import io.stretchlog.replication.partition.BatchHeader;
 import io.stretchlog.transport.EventLoop;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -11,20 +13,43 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class FailureFences implements Connection.Attachment {
   private final EventLoop loop;
   private final Connection connection;
+  private final boolean isJavaClient;
   private final Long2ObjectHashMap<RetryFence> fencesByGroupId = new Long2ObjectHashMap<>();
   private long arrivalCount;
+  private long lastRequestIndex = -1;
   private boolean isClosed;
-  private boolean hasReceivedCopy;
 
   FailureFences(EventLoop loop, Connection connection) {
     this.loop = loop;
     this.connection = connection;
+    this.isJavaClient = ClientSoftware.isJavaClient(connection);
+  }
+
+  /**
+   * Returns the index of a new Produce request. Call it before submitting the request's batches.
+   */
+  long startRequest() {
+    return ++lastRequestIndex;
+  }
+
+  long getLastRequestIndex() {
+    return lastRequestIndex;
+  }
+
+  /**
+   * Returns whether {@code batch} is from a Java producer without idempotence. It retries with
+   * exact copies, and puts each failed batch at the front of its queue, which reverses those in
+   * flight.
+   */
+  boolean isRetriedOutOfOrder(byte[] batch) {
+    return isJavaClient && !BatchHeader.isIdempotent(batch);
   }
 
   /** Appends, acknowledges or refuses {@code batch}, now or within half a second. */
   void submitBatch(ReceivedBatch batch) {
     batch.arrivalIndex = arrivalCount++;
-    RetryFence fence = fencesByGroupId.isEmpty() ? null : fencesByGroupId.get(batch.groupId);
+    batch.requestIndex = lastRequestIndex;
+    RetryFence fence = isEmpty() ? null : fencesByGroupId.get(batch.groupId);
     if (fence == null) {
       batch.append();
     } else {
@@ -43,13 +68,8 @@ final class FailureFences implements Connection.Attachment {
         .recordFailure(batch);
   }
 
-  /** Returns whether the client has ever retried with an exact copy. */
-  boolean hasReceivedCopy() {
-    return hasReceivedCopy;
-  }
-
-  void recordCopy() {
-    hasReceivedCopy = true;
+  boolean isEmpty() {
+    return fencesByGroupId.isEmpty();
   }
 
   void removeFence(long groupId, RetryFence fence) {

@@ -130,10 +130,12 @@ public final class ProduceHandler {
     private final ProduceRequest body;
     private final long startNanos = loop.nanoTime();
     private final FailureFences fences;
+    private final long requestIndex;
     private final ProduceResponseData response = new ProduceResponseData();
     private @Nullable List<Runnable> sentTasks;
     private Errors lastError = Errors.NONE;
     private long sizeBytes;
+    private boolean isRetriedOutOfOrder;
 
     /** Unfinished appends, plus one while {@link #start} runs. */
     private int pendingCount = 1;
@@ -144,6 +146,7 @@ public final class ProduceHandler {
       Connection connection = request.getConnection();
       this.fences =
           connection.getAttachment(FailureFences.class, () -> new FailureFences(loop, connection));
+      this.requestIndex = fences.startRequest();
     }
 
     void start() {
@@ -174,7 +177,7 @@ public final class ProduceHandler {
           }
         }
       }
-      response.setThrottleTimeMs(quota.recordBytes(request, sizeBytes));
+      raiseThrottleTime(quota.recordBytes(request, sizeBytes));
       finishPart();
     }
 
@@ -207,8 +210,40 @@ public final class ProduceHandler {
       }
       sizeBytes += bytes.length;
       pendingCount++;
+      isRetriedOutOfOrder = body.acks() != 0 && fences.isRetriedOutOfOrder(bytes);
+      // Such a client moves at its next metadata refresh, or by a ProducerHandover.
+      boolean isServedHere = isGateway || isRetriedOutOfOrder;
       fences.submitBatch(
-          new Batch(route.getGroupId(partition.index()), bytes, logAppendTime, result, isGateway));
+          new Batch(
+              route.getGroupId(partition.index()), bytes, logAppendTime, result, isServedHere));
+    }
+
+    private void raiseThrottleTime(int millis) {
+      response.setThrottleTimeMs(Math.max(response.throttleTimeMs(), millis));
+    }
+
+    private void addSentTask(Runnable task) {
+      if (sentTasks == null) {
+        List<Runnable> tasks = new ArrayList<>();
+        sentTasks = tasks;
+        request.runWhenSent(() -> tasks.forEach(Runnable::run));
+      }
+      sentTasks.add(task);
+    }
+
+    private void handOverIfDue() {
+      Connection connection = request.getConnection();
+      String region = request.getClientRegion();
+      ProducerHandover handover =
+          connection.getAttachment(
+              ProducerHandover.class,
+              () ->
+                  new ProducerHandover(
+                      loop, connection, fences, () -> view.shouldRedirect(region)));
+      if (handover.isDue()) {
+        raiseThrottleTime(ProducerHandover.THROTTLE_MILLIS);
+        addSentTask(() -> handover.scheduleClose(requestIndex));
+      }
     }
 
     private void failBatch(PartitionProduceResponse result, Errors error) {
@@ -228,6 +263,9 @@ public final class ProduceHandler {
       if (lastError == Errors.NONE) {
         latencyObserver.accept(loop.nanoTime() - startNanos);
       }
+      if (isRetriedOutOfOrder) {
+        handOverIfDue();
+      }
       if (body.acks() != 0) {
         request.respond(response);
         return;
@@ -242,22 +280,22 @@ public final class ProduceHandler {
     /** One partition's part of the request. */
     private final class Batch extends ReceivedBatch implements AppendCallback {
       private final PartitionProduceResponse result;
-      private final boolean isGateway;
+      private final boolean isServedHere;
 
       Batch(
           long groupId,
           byte[] bytes,
           long logAppendTime,
           PartitionProduceResponse result,
-          boolean isGateway) {
+          boolean isServedHere) {
         super(groupId, bytes, logAppendTime);
         this.result = result;
-        this.isGateway = isGateway;
+        this.isServedHere = isServedHere;
       }
 
       @Override
       void append() {
-        if (isGateway) {
+        if (isServedHere) {
           partitions.append(groupId, bytes, this);
         } else {
           fences.recordFailure(this);
@@ -296,18 +334,19 @@ public final class ProduceHandler {
 
       @Override
       void refuse() {
-        failBatch(result, isGateway ? Errors.NOT_ENOUGH_REPLICAS : Errors.NOT_LEADER_OR_FOLLOWER);
+        failBatch(
+            result, isServedHere ? Errors.NOT_ENOUGH_REPLICAS : Errors.NOT_LEADER_OR_FOLLOWER);
         finishBatch();
       }
 
       @Override
+      void throttleClient(int millis) {
+        raiseThrottleTime(millis);
+      }
+
+      @Override
       void runWhenSent(Runnable task) {
-        if (sentTasks == null) {
-          List<Runnable> tasks = new ArrayList<>();
-          sentTasks = tasks;
-          request.runWhenSent(() -> tasks.forEach(Runnable::run));
-        }
-        sentTasks.add(task);
+        addSentTask(task);
       }
 
       private void finishBatch() {

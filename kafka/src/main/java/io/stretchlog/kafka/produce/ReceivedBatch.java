@@ -11,6 +11,9 @@ abstract class ReceivedBatch {
   /** The position among the connection's batches. */
   long arrivalIndex;
 
+  /** The position of the batch's request among the connection's Produce requests. */
+  long requestIndex;
+
   /** Set once the batch has failed, or has been recognized as a retry. */
   @Nullable FailedBatch failure;
 
@@ -35,6 +38,9 @@ abstract class ReceivedBatch {
 
   /** Responds with a retriable error, without appending. */
   abstract void refuse();
+
+  /** Makes the response tell the client to send nothing for {@code millis}. */
+  abstract void throttleClient(int millis);
 
   /** Runs {@code task} when the response is sent. Call it before responding. */
   abstract void runWhenSent(Runnable task);

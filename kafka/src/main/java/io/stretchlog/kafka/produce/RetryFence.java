@@ -21,7 +21,8 @@ import java.util.concurrent.TimeUnit;
  *   <li>A batch that shares only its first timestamp with a failed one is a retry by a client that
  *       rebuilds or numbers its batches. Such clients retry in order, so it ends the fence.
  *   <li>A client need not retry, so a new batch ends the fence too, once it cannot have been sent
- *       before the client saw the failure.
+ *       before the client saw the failure. For the Java client the number of requests in between
+ *       proves that; for others it is assumed after {@link #GUARD_MILLIS}.
  * </ul>
  */
 final class RetryFence {
@@ -34,19 +35,26 @@ final class RetryFence {
   /** Shorter than the first retry backoff of KafkaJS, whose retries get new timestamps. */
   private static final long GUARD_MILLIS = 200;
 
-  /** For a client that sends exact copies, a needless refusal costs only one more retry. */
-  private static final int COPYING_CLIENT_EXTENSION_COUNT = 10;
-
   /** Limits a guard's extensions for a connection that always has a backlog. */
   private static final int MAX_EXTENSION_COUNT = 25;
 
   /** Held requests can fill the client's pipeline, so that the awaited retry cannot be sent. */
   private static final long HOLD_MILLIS = 500;
 
-  /** The backoffs of the Java client's five batches line up within five rounds of retries. */
-  private static final int MAX_MISSED_ROUND_COUNT = 8;
+  /** The Java client's default {@code retry.backoff.max.ms}. */
+  private static final int MAX_RETRY_BACKOFF_MILLIS = 1_000;
 
-  private static final long RETRY_TIMEOUT_MILLIS = 30_000;
+  /** The Java client's default {@code max.in.flight.requests.per.connection}. */
+  private static final int MAX_IN_FLIGHT_REQUEST_COUNT = 5;
+
+  /** The longest pause of a Java client between sending a request and reading its response. */
+  private static final long MAX_CLIENT_PAUSE_MILLIS = 10_000;
+
+  /** A Java client misses a second round only if its retries exceed {@code max.request.size}. */
+  private static final int MAX_MISSED_ROUND_COUNT = 16;
+
+  /** The Java client's default {@code delivery.timeout.ms}. */
+  private static final long RETRY_TIMEOUT_MILLIS = 120_000;
 
   private static final int MAX_BATCH_COUNT = 64;
 
@@ -71,21 +79,20 @@ final class RetryFence {
 
   void submitBatch(ReceivedBatch batch) {
     BatchIdentity identity = batch.getOrCreateFailure().identity;
-    boolean isRebuiltRetry = false;
     for (FailedBatch failed : batches.values()) {
       if (isResponseOlderThan(failed, 0) && identity.isCopyOf(failed.identity)) {
         batch.failure = failed;
-        owner.recordCopy();
         failed.missedRoundCount = 0;
         startGuard(batch);
         enqueueBatch(batch);
         return;
       }
-      isRebuiltRetry |=
-          isResponseOlderThan(failed, GRACE_MILLIS)
-              && identity.baseTimestamp() == failed.identity.baseTimestamp();
     }
-    if (isRebuiltRetry || guardCount == 0) {
+    boolean endsFence =
+        owner.isRetriedOutOfOrder(batch.bytes)
+            ? removeDroppedBatches(batch) && guardCount == 0
+            : isRebuiltRetry(identity) || guardCount == 0;
+    if (endsFence) {
       batches.values().removeIf(FailedBatch::isAwaitingRetry);
     }
     if (batches.size() >= MAX_BATCH_COUNT
@@ -94,6 +101,28 @@ final class RetryFence {
     } else {
       enqueueBatch(batch);
     }
+  }
+
+  /**
+   * Removes the batches that the Java client has given up, and returns whether there were any. It
+   * sends a new batch only after it has resent every batch whose failure it has read.
+   */
+  private boolean removeDroppedBatches(ReceivedBatch newBatch) {
+    return batches.values().removeIf(failed -> wasFailureReadBefore(failed, newBatch));
+  }
+
+  private boolean wasFailureReadBefore(FailedBatch failed, ReceivedBatch newBatch) {
+    boolean exceedsPipeline =
+        newBatch.requestIndex - failed.requestIndex >= MAX_IN_FLIGHT_REQUEST_COUNT;
+    // GUARD_MILLIS covers a client that is configured with a deeper pipeline.
+    return isResponseOlderThan(failed, exceedsPipeline ? GUARD_MILLIS : MAX_CLIENT_PAUSE_MILLIS);
+  }
+
+  private boolean isRebuiltRetry(BatchIdentity identity) {
+    return batches.values().stream()
+        .anyMatch(failed ->
+            isResponseOlderThan(failed, GRACE_MILLIS)
+                && identity.baseTimestamp() == failed.identity.baseTimestamp());
   }
 
   void recordFailure(ReceivedBatch batch) {
@@ -113,15 +142,21 @@ final class RetryFence {
           HOLD_MILLIS,
           () -> {
             if (batch.equals(failed.heldAttempt)) {
-              endRetryRound(failed);
+              endRetryRound(batch);
             }
           });
     }
   }
 
   /** Refuses the held batches, unless the client seems to have dropped their predecessors. */
-  private void endRetryRound(FailedBatch timedOut) {
-    Collection<FailedBatch> predecessors = batches.headMap(timedOut.arrivalIndex).values();
+  private void endRetryRound(ReceivedBatch timedOut) {
+    if (owner.isRetriedOutOfOrder(timedOut.bytes)) {
+      // Afterwards the client has an empty pipeline and no batch in backoff, so its next five
+      // requests carry every failed batch of every partition.
+      timedOut.throttleClient(MAX_RETRY_BACKOFF_MILLIS);
+    }
+    Collection<FailedBatch> predecessors =
+        batches.headMap(timedOut.getOrCreateFailure().arrivalIndex).values();
     predecessors.stream()
         .filter(FailedBatch::isAwaitingRetry)
         .forEach(failed -> failed.missedRoundCount++);
@@ -165,6 +200,7 @@ final class RetryFence {
   private void awaitRetry(ReceivedBatch batch) {
     FailedBatch failed = batch.getOrCreateFailure();
     failed.heldAttempt = null;
+    failed.requestIndex = batch.requestIndex;
     failed.onOutcome = this::releaseBatches;
     batch.runWhenSent(() -> failed.responseNanos = loop.nanoTime());
     if (batches.size() < MAX_BATCH_COUNT) {
@@ -180,11 +216,7 @@ final class RetryFence {
   }
 
   private void endGuard(int extensionCount) {
-    if (owner.hasReceivedCopy() && extensionCount < COPYING_CLIENT_EXTENSION_COUNT) {
-      loop.scheduleMillis(
-          GUARD_MILLIS * COPYING_CLIENT_EXTENSION_COUNT,
-          () -> endGuard(extensionCount + COPYING_CLIENT_EXTENSION_COUNT));
-    } else if (connection.hasBacklog() && extensionCount < MAX_EXTENSION_COUNT) {
+    if (connection.hasBacklog() && extensionCount < MAX_EXTENSION_COUNT) {
       loop.scheduleMillis(GUARD_MILLIS, () -> endGuard(extensionCount + 1));
     } else {
       guardCount--;

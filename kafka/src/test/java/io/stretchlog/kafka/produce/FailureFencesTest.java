@@ -2,6 +2,7 @@ package io.stretchlog.kafka.produce;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.replication.partition.Partitions;
 import io.stretchlog.transport.SimulatedScheduler;
@@ -20,9 +21,11 @@ import org.junit.jupiter.api.Test;
 /** Each test starts just after the append of batch "first" has failed. */
 class FailureFencesTest implements Connection {
   private final SimulatedScheduler scheduler = new SimulatedScheduler(1);
-  private final FailureFences fences = new FailureFences(scheduler.createLoop(), this);
   private final List<String> appendedValues = new ArrayList<>();
   private boolean hasBacklog;
+  private int throttleMillis;
+  private ClientSoftware software = new ClientSoftware("other");
+  private FailureFences fences = new FailureFences(scheduler.createLoop(), this);
 
   private final class TestBatch extends ReceivedBatch {
     final String value;
@@ -50,6 +53,11 @@ class FailureFencesTest implements Connection {
     }
 
     @Override
+    void throttleClient(int millis) {
+      throttleMillis = millis;
+    }
+
+    @Override
     void runWhenSent(Runnable task) {
       task.run();
     }
@@ -62,6 +70,7 @@ class FailureFencesTest implements Connection {
 
   private TestBatch submitBatch(String value, long timestamp) {
     TestBatch batch = new TestBatch(1, value, timestamp);
+    fences.startRequest();
     fences.submitBatch(batch);
     return batch;
   }
@@ -73,6 +82,12 @@ class FailureFencesTest implements Connection {
     fences.recordFailure(retry);
     appendedValues.clear();
     return listener;
+  }
+
+  private void reconnectAsJavaClient() {
+    software = new ClientSoftware("apache-kafka-java");
+    fences = new FailureFences(scheduler.createLoop(), this);
+    failFirstBatch();
   }
 
   @BeforeEach
@@ -128,7 +143,7 @@ class FailureFencesTest implements Connection {
   @Test
   void aRetryIsRefusedUntilItsMissingPredecessorExpires() {
     submitBatch("second", 2);
-    for (int round = 0; round < 8; round++) {
+    for (int round = 0; round < 16; round++) {
       TestBatch retry = submitBatch("second", 2);
       scheduler.runForMillis(1_010);
       assertThat(retry.state).isEqualTo("refused");
@@ -136,6 +151,89 @@ class FailureFencesTest implements Connection {
     submitBatch("second", 2);
     scheduler.runForMillis(510);
     assertThat(appendedValues).containsExactly("second");
+  }
+
+  @Test
+  void anIncompleteRoundOfRetriesThrottlesAJavaClientForItsLongestBackoff() {
+    reconnectAsJavaClient();
+    submitBatch("second", 2);
+    submitBatch("second", 2);
+    assertThat(throttleMillis).isZero();
+    scheduler.runForMillis(510);
+    assertThat(throttleMillis).isEqualTo(1_000);
+  }
+
+  @Test
+  void aPausedJavaClientCannotOvertakeAFailureThatItHasNotRead() {
+    reconnectAsJavaClient();
+    for (int index = 2; index <= 5; index++) {
+      scheduler.runForMillis(2_000);
+      assertThat(submitBatch("successor", index).state).isEqualTo("refused");
+    }
+  }
+
+  @Test
+  void anIdleJavaClientWithoutRetriesIsServedTenSecondsAfterTheFailure() {
+    reconnectAsJavaClient();
+    scheduler.runForMillis(10_010);
+    assertThat(submitBatch("second", 2).state).isEqualTo("appended");
+  }
+
+  @Test
+  void aBatchBehindAFailingRetryKeepsItsPositionForAMinute() {
+    reconnectAsJavaClient();
+    submitBatch("second", 2);
+    submitBatch("third", 3);
+    for (int second = 0; second < 65; second++) {
+      scheduler.runForMillis(1_000);
+      fences.recordFailure(submitBatch("first", 1));
+    }
+    appendedValues.clear();
+    submitBatch("first", 1);
+    submitBatch("third", 3);
+    submitBatch("second", 2);
+    assertThat(appendedValues).containsExactly("first", "second", "third");
+  }
+
+  @Test
+  void aHandoverWaitsForFailedBatchesForEightSeconds() {
+    reconnectAsJavaClient();
+    ProducerHandover handover =
+        new ProducerHandover(scheduler.createLoop(), this, fences, () -> true);
+    assertThat(handover.isDue()).isFalse();
+    scheduler.runForMillis(7_900);
+    assertThat(handover.isDue()).isFalse();
+    scheduler.runForMillis(200);
+    assertThat(handover.isDue()).isTrue();
+  }
+
+  @Test
+  void aJavaClientsSuccessorWithAnEqualTimestampIsNotARetry() {
+    reconnectAsJavaClient();
+    scheduler.runForMillis(50);
+    assertThat(submitBatch("second", 1).state).isEqualTo("refused");
+  }
+
+  @Test
+  void aJavaClientWithoutRetriesIsServedFromItsFifthRequestAfterTheFailure() {
+    reconnectAsJavaClient();
+    for (int index = 1; index <= 6; index++) {
+      scheduler.runForMillis(100);
+      submitBatch("request " + index, 1 + index);
+    }
+    assertThat(appendedValues).containsExactly("request 5", "request 6");
+  }
+
+  @Test
+  void aNewBatchReleasesTheRetriesBehindABatchThatAJavaClientHasDropped() {
+    reconnectAsJavaClient();
+    submitBatch("second", 2);
+    submitBatch("third", 3);
+    scheduler.runForMillis(1_000);
+    submitBatch("third", 3);
+    submitBatch("second", 2);
+    submitBatch("fourth", 4);
+    assertThat(appendedValues).containsExactly("second", "third", "fourth");
   }
 
   @Test
@@ -189,6 +287,11 @@ class FailureFencesTest implements Connection {
 
   @Override
   public <T extends Attachment> T getAttachment(Class<T> type, Supplier<T> factory) {
+    return type.cast(software);
+  }
+
+  @Override
+  public void closeQuietly() {
     throw new UnsupportedOperationException();
   }
 

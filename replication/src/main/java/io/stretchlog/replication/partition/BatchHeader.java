@@ -6,9 +6,10 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** Reads the header fields of a Kafka batch of magic 2 in place, without allocating. */
-final class BatchHeader {
+public final class BatchHeader {
+  public static final int PRODUCER_ID_POSITION = 43;
   private static final int LAST_OFFSET_DELTA_POSITION = 23;
-  private static final int PRODUCER_ID_POSITION = 43;
+  private static final int BASE_TIMESTAMP_POSITION = 27;
   private static final int PRODUCER_EPOCH_POSITION = 51;
   private static final int FIRST_SEQUENCE_POSITION = 53;
 
@@ -25,6 +26,14 @@ final class BatchHeader {
 
   static int getLastOffsetDelta(byte[] batch) {
     return (int) INTS.get(batch, LAST_OFFSET_DELTA_POSITION);
+  }
+
+  public static long getBaseTimestamp(byte[] batch) {
+    return (long) LONGS.get(batch, BASE_TIMESTAMP_POSITION);
+  }
+
+  public static boolean isIdempotent(byte[] batch) {
+    return getProducerId(batch) >= 0;
   }
 
   /** Returns the producer id, which is negative for a producer without idempotence. */

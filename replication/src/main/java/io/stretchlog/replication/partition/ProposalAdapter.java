@@ -35,7 +35,7 @@ record ProposalAdapter(AppendCallback callback) implements ProposalCallback {
   /** The retry of an idempotent producer is deduplicated by its sequence number instead. */
   @Override
   public @Nullable OutcomeQuery createOutcomeQuery(byte[] command) {
-    return BatchHeader.isBatch(command) && BatchHeader.getProducerId(command) < 0
+    return BatchHeader.isBatch(command) && !BatchHeader.isIdempotent(command)
         ? new BatchOutcomeQuery(callback.createOutcomeListener())
         : null;
   }
