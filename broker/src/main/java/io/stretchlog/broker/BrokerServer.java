@@ -120,6 +120,7 @@ public final class BrokerServer implements AutoCloseable {
                 agent.getMetadata(),
                 agent.getControllerClient(),
                 node.getPartitions(),
+                node.getGroups().getQueueingDelays(),
                 liveness),
             security);
     GroupService groups =

@@ -25,6 +25,7 @@ import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.HostPort;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.replication.QueueingDelays;
 import io.stretchlog.replication.partition.Partitions;
 import io.stretchlog.transport.EventLoop;
 import java.util.Set;
@@ -43,6 +44,7 @@ public final class KafkaService {
       MetadataSource metadata,
       ControllerClient controller,
       Partitions partitions,
+      QueueingDelays queueingDelays,
       BrokerLiveness liveness) {}
 
   /** Counters and gauges of the listener and of the two data APIs. */
@@ -83,6 +85,7 @@ public final class KafkaService {
                 limits,
                 new MemoryBudget(limits.requestBufferBytes()),
                 responseBudget,
+                backend.queueingDelays(),
                 security,
                 client -> config.findClientRegion(client).orElse(region)),
             config.getClusterId(),

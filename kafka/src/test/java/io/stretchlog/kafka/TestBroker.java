@@ -16,6 +16,7 @@ import io.stretchlog.metadata.config.ControllerConfig;
 import io.stretchlog.metadata.config.RegionConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.replication.QueueingDelays;
 import io.stretchlog.transport.netty.NettyChannels;
 import io.stretchlog.transport.netty.NettyEventLoop;
 import java.io.IOException;
@@ -77,7 +78,14 @@ final class TestBroker implements AutoCloseable {
       address = (InetSocketAddress) reservation.getLocalSocketAddress();
       ClusterConfig config = customizer.apply(createConfig());
       security = new ClientSecurity(config.getClientSecurity(), 1, "a");
-      var backend = new KafkaService.Backend(loop, controller, controller, partitions, liveness);
+      var backend =
+          new KafkaService.Backend(
+              loop,
+              controller,
+              controller,
+              partitions,
+              new QueueingDelays(() -> 0, _ -> false),
+              liveness);
       service = callOnLoop(() -> new KafkaService(config, 1, backend, security));
       reservation.close();
       EventLoopGroup threads =

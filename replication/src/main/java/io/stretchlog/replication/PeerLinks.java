@@ -70,6 +70,7 @@ final class PeerLinks implements SessionListener {
   private final DiskHistory history;
   private final long diskCheckTimeoutMillis;
   private final Listener listener;
+  private final QueueingDelays queueingDelays;
   private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>();
   private final List<Link> linksToFlush = new ArrayList<>();
   private final PeerBatchCodec codec = new PeerBatchCodec();
@@ -82,7 +83,9 @@ final class PeerLinks implements SessionListener {
       Transport transport,
       DiskHistory history,
       long diskCheckTimeoutMillis,
+      SlowDiskDetector slowDisk,
       Listener listener) {
+    this.queueingDelays = new QueueingDelays(this::findMaxRoundTripNanos, slowDisk::isPeerSlow);
     this.loop = loop;
     this.transport = transport;
     this.history = history;
@@ -95,6 +98,18 @@ final class PeerLinks implements SessionListener {
     transport.addSessionListener(this);
     setInterestInFormerPeers(PeerInterest.SLOW);
     transport.getPeers().forEach(this::onSessionUp);
+  }
+
+  QueueingDelays getQueueingDelays() {
+    return queueingDelays;
+  }
+
+  private long findMaxRoundTripNanos() {
+    long maxNanos = 0;
+    for (int nodeId : history.getPeerNodeIds()) {
+      maxNanos = Math.max(maxNanos, transport.getRoundTripTime(nodeId).minNanos());
+    }
+    return maxNanos;
   }
 
   /** Sends and delivers nothing from now on. */
@@ -238,6 +253,7 @@ final class PeerLinks implements SessionListener {
     } else if (link.isConnected()) {
       history.recordPeer(
           peer, batch.getBootId(), batch.getWalPosition(), !decoded.messages().isEmpty());
+      queueingDelays.recordPeerDelay(peer.nodeId(), batch.getQueueingDelayMillis());
       for (PeerMessage message : decoded.messages()) {
         listener.onMessage(peer, message);
       }
@@ -284,6 +300,7 @@ final class PeerLinks implements SessionListener {
   private void sendBatch(Link link, PeerBatch.Builder batch, List<PeerMessage> messages) {
     if (!isStopped) {
       if (link.isConnected()) {
+        batch.setQueueingDelayMillis(queueingDelays.getLocalDelayMillis());
         batch.setBootId(history.getBootId());
         batch.setWalPosition(history.recordSentPosition(link.peer.nodeId()));
       }

@@ -78,7 +78,9 @@ public final class ReplicationHost implements Groups {
     WriteAheadLog wal = storage.getWal();
     history =
         new DiskHistory(wal, storage.getRecovery(), localNode.diskId(), localNode.incarnation());
-    links = new PeerLinks(loop, transport, history, options.diskCheckTimeoutMillis(), events);
+    SlowDiskDetector slowDisk = new SlowDiskDetector(storage, transport);
+    links =
+        new PeerLinks(loop, transport, history, options.diskCheckTimeoutMillis(), slowDisk, events);
     context =
         new HostContext(
             localNode.nodeId(),
@@ -91,7 +93,7 @@ public final class ReplicationHost implements Groups {
             new UncommittedLimit(options.maxPendingProposalBytes()),
             new ActiveReplicas(),
             new SessionChanges(loop, replicas),
-            new SlowDiskDetector(storage, transport),
+            slowDisk,
             options,
             new ReplicationStats());
     forwarder = new Forwarder(context, replicas, locator);
@@ -114,6 +116,10 @@ public final class ReplicationHost implements Groups {
   /** Returns the live counters. */
   public ReplicationStats getStats() {
     return context.stats();
+  }
+
+  public QueueingDelays getQueueingDelays() {
+    return links.getQueueingDelays();
   }
 
   /** Returns the size of this node's unanswered proposals. */

@@ -19,14 +19,14 @@ final class ClientRequest implements KafkaRequest {
   private final ClientConnection connection;
   private final Frame.Request frame;
   private final ProduceWindow window;
-  private final long windowPeriodIndex;
+  private final ProduceWindow.@Nullable Admission admission;
   private boolean isStarted;
   private @Nullable Reply reply;
   private @Nullable Runnable sentTask;
 
   ClientRequest(ClientConnection connection, Frame.Request frame, ProduceWindow window) {
     this.window = window;
-    this.windowPeriodIndex = window.getPeriodIndex();
+    this.admission = frame.isProduce() ? window.createAdmission(frame.chargedBytes()) : null;
     this.connection = connection;
     this.frame = frame;
   }
@@ -128,8 +128,8 @@ final class ClientRequest implements KafkaRequest {
       throw new IllegalStateException("request " + frame.header() + " was answered twice");
     }
     reply = newReply;
-    if (frame.isProduce()) {
-      window.releaseBytes(frame.chargedBytes(), windowPeriodIndex);
+    if (admission != null) {
+      window.releaseBytes(admission);
     }
     connection.advance();
   }

@@ -65,7 +65,9 @@ public final class KafkaListener {
     ListenerLimits limits = context.limits();
     this.produceWindow =
         new ProduceWindow(
-            context.loop(), limits.produceWindowBytes(), limits.getMinProduceBytesPerSecond());
+            context.loop(),
+            new WindowSizer(context.loop(), context.queueingDelays(), limits.produceWindowBytes()),
+            limits.getMinProduceBytesPerSecond());
     this.sweepIntervalMillis =
         Math.min(limits.idleTimeoutMillis(), limits.stallTimeoutMillis()) / 8;
     ApiRegistry registry = context.registry();

@@ -2,6 +2,7 @@ package io.stretchlog.kafka.network;
 
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.security.ClientSecurity;
+import io.stretchlog.replication.QueueingDelays;
 import io.stretchlog.transport.EventLoop;
 import java.net.InetAddress;
 import java.util.function.Function;
@@ -17,5 +18,6 @@ public record ListenerContext(
     ListenerLimits limits,
     MemoryBudget requestBudget,
     MemoryBudget responseBudget,
+    QueueingDelays queueingDelays,
     ClientSecurity security,
     Function<InetAddress, String> regionLocator) {}

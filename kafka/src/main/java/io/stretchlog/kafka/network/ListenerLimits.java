@@ -15,7 +15,7 @@ public record ListenerLimits(
 
   /** Returns the rate that is admitted whatever the latency of replication. */
   double getMinProduceBytesPerSecond() {
-    return 1.5 * (double) produceWindowBytes;
+    return 6 * (double) produceWindowBytes;
   }
 
   public static ListenerLimits readFrom(Tuning tuning) {

@@ -13,49 +13,40 @@ import java.util.PriorityQueue;
  * ones. Bytes stop counting after one or two periods, so that requests for an unavailable partition
  * cannot close the window for the others.
  *
- * <p>The window starts at a quarter of its maximum, and grows only while requests wait for it. A
- * sudden backlog would otherwise run at the speed of the fastest two replicas, and leave the third
- * behind with its region's producers.
- *
- * <p>A token bucket admits a minimum rate past a full window. Without it, a slow host or a lossy
- * link would throttle normal load.
+ * <p>{@link WindowSizer} sets the size. A token bucket admits a minimum rate past a full window.
+ * Without it, a slow host or a lossy link would throttle normal load.
  */
 final class ProduceWindow {
   static final long PERIOD_MILLIS = 400;
-  private static final int INITIAL_LIMIT_DIVISOR = 4;
-
-  /** The window reaches its maximum after a minute. */
-  private static final int GROWTH_DIVISOR = 200;
-
-  private static final int DECAY_DIVISOR = 16;
   private static final double BURST_SECONDS = 0.1;
   private static final long REFILL_INTERVAL_MILLIS = 5;
 
+  /** The charge of one request, which {@link #releaseBytes} ends. */
+  record Admission(int bytes, long periodIndex, long startNanos) {}
+
   private final EventLoop loop;
   private final double minBytesPerSecond;
-  private final long initialLimitBytes;
-  private final long maxLimitBytes;
+  private final WindowSizer sizer;
   private final PriorityQueue<Flow> waitingFlows =
       new PriorityQueue<>(Comparator.comparingLong(flow -> flow.virtualFinishBytes));
-  private long limitBytes;
   private long virtualClockBytes;
   private long periodIndex;
   private long currentPeriodBytes;
   private long previousPeriodBytes;
   private boolean isPeriodEndScheduled;
   private boolean isGrantScheduled;
-  private boolean hasQueuedInPeriod;
+
+  /** Negative after the bucket has admitted a request that exceeds its burst. */
   private double tokenBytes;
+
   private long lastRefillNanos;
   private boolean isRefillScheduled;
 
-  ProduceWindow(EventLoop loop, long maxLimitBytes, double minBytesPerSecond) {
+  ProduceWindow(EventLoop loop, WindowSizer sizer, double minBytesPerSecond) {
     this.minBytesPerSecond = minBytesPerSecond;
     this.lastRefillNanos = loop.nanoTime();
     this.loop = loop;
-    this.maxLimitBytes = maxLimitBytes;
-    this.initialLimitBytes = maxLimitBytes / INITIAL_LIMIT_DIVISOR;
-    this.limitBytes = initialLimitBytes;
+    this.sizer = sizer;
   }
 
   /** Creates the flow of a connection; {@code onTurn} should repeat the refused acquisition. */
@@ -63,17 +54,19 @@ final class ProduceWindow {
     return new Flow(onTurn);
   }
 
-  /** Returns the period that acquisitions are charged to now. */
-  long getPeriodIndex() {
-    return periodIndex;
+  /** Describes {@code bytes} that a flow has just acquired. */
+  Admission createAdmission(int bytes) {
+    return new Admission(bytes, periodIndex, loop.nanoTime());
   }
 
-  void releaseBytes(int bytes, long acquiredPeriodIndex) {
-    if (acquiredPeriodIndex == periodIndex) {
-      currentPeriodBytes -= bytes;
-    } else if (acquiredPeriodIndex == periodIndex - 1) {
-      previousPeriodBytes -= bytes;
+  void releaseBytes(Admission admission) {
+    if (admission.periodIndex() == periodIndex) {
+      currentPeriodBytes -= admission.bytes();
+    } else if (admission.periodIndex() == periodIndex - 1) {
+      previousPeriodBytes -= admission.bytes();
     }
+    sizer.recordResponse(
+        admission.bytes(), loop.nanoTime() - admission.startNanos(), !waitingFlows.isEmpty());
     // Deferred, because a release runs inside a callback of replication.
     if (!waitingFlows.isEmpty() && !isGrantScheduled) {
       isGrantScheduled = true;
@@ -83,12 +76,17 @@ final class ProduceWindow {
 
   private boolean canAdmit(int bytes) {
     long nowNanos = loop.nanoTime();
+    double burstBytes = minBytesPerSecond * BURST_SECONDS;
     tokenBytes =
         Math.min(
-            minBytesPerSecond * BURST_SECONDS,
+            burstBytes,
             tokenBytes + minBytesPerSecond * 1e-9 * (double) (nowNanos - lastRefillNanos));
     lastRefillNanos = nowNanos;
-    return currentPeriodBytes + previousPeriodBytes < limitBytes || tokenBytes >= bytes;
+    return isOpen() || (tokenBytes > 0 && tokenBytes >= Math.min(bytes, burstBytes));
+  }
+
+  private boolean isOpen() {
+    return currentPeriodBytes + previousPeriodBytes < sizer.getLimitBytes();
   }
 
   private void scheduleRefill() {
@@ -126,17 +124,9 @@ final class ProduceWindow {
   private void endPeriod() {
     isPeriodEndScheduled = false;
     periodIndex++;
-    limitBytes =
-        Math.clamp(
-            hasQueuedInPeriod
-                ? limitBytes + maxLimitBytes / GROWTH_DIVISOR
-                : limitBytes - limitBytes / DECAY_DIVISOR,
-            initialLimitBytes,
-            maxLimitBytes);
-    hasQueuedInPeriod = !waitingFlows.isEmpty();
     previousPeriodBytes = currentPeriodBytes;
     currentPeriodBytes = 0;
-    if (previousPeriodBytes > 0 || limitBytes > initialLimitBytes) {
+    if (previousPeriodBytes > 0) {
       schedulePeriodEnd();
     }
     grantTurns();
@@ -157,7 +147,8 @@ final class ProduceWindow {
     /** Charges {@code bytes} to the window, or queues this flow and returns false. */
     boolean tryAcquireBytes(int bytes) {
       if (hasTurn || (waitingFlows.isEmpty() && canAdmit(bytes))) {
-        tokenBytes = Math.max(0, tokenBytes - bytes);
+        // An open window causes no debt, or a fast period would cancel the minimum rate after it.
+        tokenBytes -= isOpen() ? Math.clamp(tokenBytes, 0, bytes) : bytes;
         hasTurn = false;
         currentPeriodBytes += bytes;
         schedulePeriodEnd();
@@ -165,7 +156,6 @@ final class ProduceWindow {
       }
       if (!isWaiting) {
         isWaiting = true;
-        hasQueuedInPeriod = true;
         virtualFinishBytes = virtualClockBytes + bytes;
         requestedBytes = bytes;
         waitingFlows.add(this);

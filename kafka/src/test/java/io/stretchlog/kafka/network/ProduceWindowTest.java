@@ -3,6 +3,8 @@ package io.stretchlog.kafka.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.replication.QueueingDelays;
+import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.SimulatedScheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +12,8 @@ import org.junit.jupiter.api.Test;
 
 class ProduceWindowTest {
   private final SimulatedScheduler scheduler = new SimulatedScheduler(1);
-  private ProduceWindow window = new ProduceWindow(scheduler.createLoop(), 4_000, 0);
+  private ProduceWindow window = createWindow(1_000, 0);
+  private final List<ProduceWindow.Admission> admissions = new ArrayList<>();
   private final List<Integer> admittedSizes = new ArrayList<>();
   private int refusalCount;
 
@@ -26,44 +29,42 @@ class ProduceWindowTest {
     void sendRequest() {
       if (flow.tryAcquireBytes(sizeBytes)) {
         admittedSizes.add(sizeBytes);
+        admissions.add(window.createAdmission(sizeBytes));
       } else {
         refusalCount++;
       }
     }
   }
 
+  private ProduceWindow createWindow(long baseBytes, double minBytesPerSecond) {
+    EventLoop loop = scheduler.createLoop();
+    WindowSizer sizer = new WindowSizer(loop, new QueueingDelays(() -> 0, _ -> false), baseBytes);
+    return new ProduceWindow(loop, sizer, minBytesPerSecond);
+  }
+
   @Test
   void aSmallRequestPassesWaitingLargeOnes() {
     List.of(1_000, 5_000, 4_000, 10).forEach(size -> new Sender(size).sendRequest());
     assertThat(admittedSizes).containsExactly(1_000);
-    window.releaseBytes(1_000, window.getPeriodIndex());
+    window.releaseBytes(admissions.getLast());
     scheduler.runForMillis(1);
     assertThat(admittedSizes).containsExactly(1_000, 10, 4_000);
   }
 
   @Test
-  void theWindowGrowsUnderSustainedLoadAndShrinksAfterIt() {
-    for (int i = 0; i < 300; i++) {
-      new Sender(1_000).sendRequest();
+  void requestsAboveTheBurstGetTheMinimumRate() {
+    window = createWindow(1_000, 100_000);
+    for (int i = 0; i < 100; i++) {
+      new Sender(20_000).sendRequest();
     }
-    scheduler.runForMillis(60_001);
-    admittedSizes.clear();
-    scheduler.runForMillis(2 * ProduceWindow.PERIOD_MILLIS);
-    assertThat(admittedSizes).hasSize(4);
-    scheduler.runForMillis(60_000);
-    admittedSizes.clear();
-    List.of(1_000, 1_000).forEach(size -> new Sender(size).sendRequest());
-    assertThat(admittedSizes).hasSize(1);
+    scheduler.runForMillis(10_000);
+    assertThat(admittedSizes).hasSizeBetween(48, 52);
   }
 
   /** Uses the default limits, and requests that are never answered. */
   private void sendForTenSeconds(int bytesPerMillisecond) {
     ListenerLimits limits = ListenerLimits.readFrom(Tuning.DEFAULTS);
-    window =
-        new ProduceWindow(
-            scheduler.createLoop(),
-            limits.produceWindowBytes(),
-            limits.getMinProduceBytesPerSecond());
+    window = createWindow(limits.produceWindowBytes(), limits.getMinProduceBytesPerSecond());
     for (int i = 0; i < 10_000; i++) {
       scheduler.runForMillis(1);
       new Sender(bytesPerMillisecond).sendRequest();
@@ -88,7 +89,7 @@ class ProduceWindowTest {
     List.of(1_000, 10_500).forEach(size -> new Sender(size).sendRequest());
     for (int i = 0; i < 11; i++) {
       new Sender(1_000).sendRequest();
-      window.releaseBytes(1_000, window.getPeriodIndex());
+      window.releaseBytes(admissions.getLast());
       scheduler.runForMillis(1);
     }
     assertThat(admittedSizes).hasSize(12).endsWith(10_500);
@@ -96,11 +97,10 @@ class ProduceWindowTest {
 
   @Test
   void anUnansweredRequestStopsCountingAndIsNotReleasedTwice() {
-    long periodIndex = window.getPeriodIndex();
     List.of(1_000, 1_101, 1_102).forEach(size -> new Sender(size).sendRequest());
     scheduler.runForMillis(2 * ProduceWindow.PERIOD_MILLIS + 1);
     assertThat(admittedSizes).containsExactly(1_000, 1_101);
-    window.releaseBytes(1_000, periodIndex);
+    window.releaseBytes(admissions.getFirst());
     scheduler.runForMillis(1);
     assertThat(admittedSizes).hasSize(2);
   }

@@ -161,11 +161,11 @@ public final class Settings {
       register(
           Setting.ofLong(
               "kafka.produce_window_bytes",
-              8L << 20,
+              2L << 20,
               1024,
               Long.MAX_VALUE,
-              "Most Produce bytes that a broker has in replication; a sudden backlog starts at a"
-                  + " quarter."));
+              "Produce bytes that a broker keeps queued in replication, beyond the round trip, and"
+                  + " its initial window."));
 
   public static final Setting<Long> KAFKA_RESPONSE_BUFFER_BYTES =
       register(

@@ -1,0 +1,53 @@
+package io.stretchlog.replication;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+
+/**
+ * How long the writes of this gateway and of its peers take beyond their round trips. Each
+ * replication message carries the sender's delay: a write commits on two replicas, so its gateway
+ * cannot observe the queue that it causes in front of the third. Confined to the event loop.
+ */
+public final class QueueingDelays {
+  private final LongSupplier maxRoundTripNanos;
+  private final IntPredicate hasSlowDisk;
+  private int localMillis;
+  private int maxPeerMillis;
+
+  /**
+   * Creates an instance without delays.
+   *
+   * @param maxRoundTripNanos the longest round trip to a peer, without queueing
+   * @param hasSlowDisk selects the peers whose delay is ignored, because a lower rate of this
+   *     gateway would not shorten it
+   */
+  public QueueingDelays(LongSupplier maxRoundTripNanos, IntPredicate hasSlowDisk) {
+    this.hasSlowDisk = hasSlowDisk;
+    this.maxRoundTripNanos = maxRoundTripNanos;
+  }
+
+  /** Sets the recent latency of this gateway's writes; 0 if there are none. */
+  public void setLocalLatency(long latencyNanos) {
+    long delayMillis = TimeUnit.NANOSECONDS.toMillis(latencyNanos - maxRoundTripNanos.getAsLong());
+    localMillis = Math.clamp(delayMillis, 0, Integer.MAX_VALUE);
+  }
+
+  /** Returns the largest of the local delay and those that peers have sent since the last call. */
+  public long pollMaxDelayNanos() {
+    int delayMillis = Math.max(localMillis, maxPeerMillis);
+    maxPeerMillis = 0;
+    return TimeUnit.MILLISECONDS.toNanos(delayMillis);
+  }
+
+  /** Returns the delay to send to peers. */
+  public int getLocalDelayMillis() {
+    return localMillis;
+  }
+
+  public void recordPeerDelay(int nodeId, int delayMillis) {
+    if (delayMillis > maxPeerMillis && !hasSlowDisk.test(nodeId)) {
+      maxPeerMillis = delayMillis;
+    }
+  }
+}
