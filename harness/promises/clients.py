@@ -14,8 +14,12 @@ from record import Clients
 from topology import REGIONS, STRETCHLOG, Topology
 
 SOURCE_DIRECTORY = Path(__file__).parent
-JAVA_SHARE = 0.75
+JVM_OPTIONS = ["-Xmx1g", "-XX:+UseSerialGC", "-XX:-UsePerfData"]
 RECOVERY_TIMEOUT_S = 300
+# Near the limit of an idempotent producer, which has five one-partition requests in flight.
+LIBRDKAFKA_RATE = 200
+# With client security, this region's clients log in by certificate, and the others by SCRAM.
+CERTIFICATE_REGION = "c"
 TOPIC_OPTIONS = {
     "keep": [f"--partitions={PARTITION_COUNT}"],
     "expire": [f"--partitions={PARTITION_COUNT}", f"--set=retention.ms={RETENTION_MS}"],
@@ -27,34 +31,54 @@ TOPIC_OPTIONS = {
 def create_java_command(source_file: str, *arguments: object) -> list[str]:
     java = Path(os.environ.get("JAVA_HOME", "/usr")) / "bin" / "java"
     library = Path(os.environ.get("STRETCHLOG_LIB", STRETCHLOG.parents[1] / "lib"))
-    command = [java, "-Xmx1g", "-cp", library / "*", SOURCE_DIRECTORY / source_file, *arguments]
+    command = [java, *JVM_OPTIONS, "-cp", library / "*", SOURCE_DIRECTORY / source_file, *arguments]
     return list(map(str, command))
 
 
-def format_java_config(topology: Topology, bootstrap_servers: str, user: str) -> str:
+def format_java_config(topology: Topology, region: str, bootstrap_servers: str, user: str) -> str:
     lines = [f"bootstrap.servers={bootstrap_servers}"]
-    if topology.has_client_security:
+    if not topology.has_client_security:
+        return lines[0]
+    lines += [
+        "ssl.truststore.type=PEM",
+        f"ssl.truststore.location={topology.get_secret_file('listener.crt')}",
+    ]
+    if region == CERTIFICATE_REGION:
+        lines += [
+            "security.protocol=SSL",
+            "ssl.keystore.type=PEM",
+            f"ssl.keystore.location={topology.get_secret_file('client.pem')}",
+        ]
+    else:
         password = topology.get_secret_file("password").read_text()
         lines += [
             "security.protocol=SASL_SSL",
             "sasl.mechanism=SCRAM-SHA-256",
             "sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required"
             f' username="{user}" password="{password}";',
-            "ssl.truststore.type=PEM",
-            f"ssl.truststore.location={topology.get_secret_file('listener.crt')}",
         ]
     return "\n".join(lines)
 
 
-def create_librdkafka_config(topology: Topology, bootstrap_servers: str) -> dict[str, object]:
+def create_librdkafka_config(
+    topology: Topology, region: str, bootstrap_servers: str
+) -> dict[str, object]:
     config: dict[str, object] = {"bootstrap.servers": bootstrap_servers}
-    if topology.has_client_security:
+    if not topology.has_client_security:
+        return config
+    config["ssl.ca.location"] = str(topology.get_secret_file("listener.crt"))
+    if region == CERTIFICATE_REGION:
+        config |= {
+            "security.protocol": "SSL",
+            "ssl.certificate.location": str(topology.get_secret_file("client.crt")),
+            "ssl.key.location": str(topology.get_secret_file("client.key")),
+        }
+    else:
         config |= {
             "security.protocol": "SASL_SSL",
             "sasl.mechanism": "SCRAM-SHA-256",
             "sasl.username": "application",
             "sasl.password": topology.get_secret_file("password").read_text(),
-            "ssl.ca.location": str(topology.get_secret_file("listener.crt")),
         }
     return config
 
@@ -79,7 +103,9 @@ def wait_until_in_sync(topology: Topology, region: str, min_topic_count: int = 0
 def create_topics_and_user(topology: Topology, region: str) -> None:
     wait_until_in_sync(topology, region)
     if topology.has_client_security:
-        config = format_java_config(topology, topology.get_bootstrap_servers(region), "root")
+        config = format_java_config(
+            topology, region, topology.get_bootstrap_servers(region), "root"
+        )
         command = create_java_command("CreateUser.java", topology.get_secret_file("password"))
         subprocess.run(command, input=config, text=True, check=True)
     for name, options in TOPIC_OPTIONS.items():
@@ -91,7 +117,7 @@ def main() -> None:
     parser.add_argument("topology", type=Topology, metavar="config_directory")
     parser.add_argument("region", choices=REGIONS)
     parser.add_argument("output_directory", type=Path)
-    parser.add_argument("--rate", type=float, default=800, help="messages per second")
+    parser.add_argument("--java-rate", type=float, default=600, help="messages per second")
     parser.add_argument("--end", type=int, required=True, help="Unix time at which the faults end")
     arguments = parser.parse_args()
     topology, region, directory = arguments.topology, arguments.region, arguments.output_directory
@@ -107,14 +133,14 @@ def main() -> None:
     probe_arguments = [topology.config_directory, region, directory]
     probe = subprocess.Popen([sys.executable, SOURCE_DIRECTORY / "probe.py", *probe_arguments])
     java_config_file = directory / "client.properties"
-    java_config_file.write_text(format_java_config(topology, servers, "application"))
-    java_arguments = [region, regional_servers, directory, arguments.rate * JAVA_SHARE]
+    java_config_file.write_text(format_java_config(topology, region, servers, "application"))
+    java_arguments = [region, regional_servers, directory, arguments.java_rate]
     recorder = subprocess.Popen(create_java_command("Recorder.java", *java_arguments))
     wait_until((directory / "ready").exists)
-    config = create_librdkafka_config(topology, servers)
+    config = create_librdkafka_config(topology, region, servers)
     history = HistoryWriter(directory, region, "librdkafka")
     stop_file = directory / "stop"
-    producers = Clients(config, history).start_clients(arguments.rate * (1 - JAVA_SHARE), stop_file)
+    producers = Clients(config, history).start_clients(LIBRDKAFKA_RATE, stop_file)
 
     time.sleep(max(0, arguments.end - time.time()))
     if not wait_until_in_sync(topology, region):

@@ -3,35 +3,31 @@
 
 import argparse
 import json
+import os
 import secrets
 import subprocess
 from pathlib import Path
 
-from topology import REGIONS, Node, Topology
+from topology import REGIONS, Topology
 
 CLIENT_SECURITY = {
-    "tls": {"certificate_file": "tls/listener.crt", "private_key_file": "tls/listener.key"},
+    "tls": {
+        "certificate_file": "tls/listener.crt",
+        "private_key_file": "tls/listener.key",
+        "client_ca_file": "tls/client.crt",
+    },
     "scram": True,
     "bootstrap_user": {"name": "root", "password_file": "tls/password"},
 }
 
 
-def describe_node(topology: Topology, node: Node) -> dict[str, object]:
-    return {
-        "id": node.node_id,
-        "host": node.host,
-        "peer_port": node.peer_port,
-        "client_port" if node.role == "broker" else "admin_port": node.service_port,
-        "data_directory": str(topology.get_node_directory(node)),
-    }
-
-
 def describe_region(topology: Topology, region: str) -> dict[str, object]:
-    controller, *brokers = (describe_node(topology, node) for node in topology.list_nodes(region))
+    controller, *brokers = map(topology.describe_node, topology.list_nodes(region))
     settings: dict[str, object] = {"controller": controller, "brokers": brokers}
     if topology.is_supervised:
         directory = topology.data_directory / f"supervisor-{region}"
-        settings["supervisor"] = {"data_directory": str(directory)}
+        jvm_options = os.environ.get("STRETCHLOG_JVM_OPTIONS", "").split()
+        settings["supervisor"] = {"data_directory": str(directory), "jvm_options": jvm_options}
     if topology.has_client_cidrs:
         settings["client_cidrs"] = [f"{topology.client_hosts[region]}/32"]
     return settings
@@ -61,9 +57,15 @@ def write_config_file(topology: Topology) -> None:
 def create_client_secrets(topology: Topology) -> None:
     topology.get_secret_file("password").write_text(secrets.token_hex(16))
     names = ",".join({f"IP:{node.host}" for node in topology.nodes})
+    create_certificate(topology, "listener", "/CN=broker", "-addext", f"subjectAltName={names}")
+    create_certificate(topology, "client", "/CN=application")
+    parts = (topology.get_secret_file(f"client.{suffix}").read_text() for suffix in ("key", "crt"))
+    topology.get_secret_file("client.pem").write_text("".join(parts))
+
+
+def create_certificate(topology: Topology, name: str, subject: str, *options: str) -> None:
     command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes".split()
-    command += ["-subj", "/CN=broker", "-addext", f"subjectAltName={names}"]
-    command += ["-keyout", "tls/listener.key", "-out", "tls/listener.crt"]
+    command += ["-subj", subject, *options, "-keyout", f"tls/{name}.key", "-out", f"tls/{name}.crt"]
     subprocess.run(command, cwd=topology.config_directory, check=True)
 
 

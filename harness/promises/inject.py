@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs this machine's nodes and applies its part of a random fault schedule.
 
-It needs root, sets the clock, filters packets and fills the data directory's file system, so run it
-only on a disposable machine. After a power loss, run it again with the same arguments.
+It needs root, filters packets and fills the data directory's file system, so run it only on a
+disposable or emulated machine. After a power loss, run it again with the same arguments.
 """
 
 import argparse
@@ -12,9 +12,11 @@ import time
 import zlib
 from pathlib import Path
 
+from clock import Clock
 from machine import Machine, start_daemon
-from node_faults import FILLER_FILE, NodeFault, set_clock
-from schedule import NETWORK_FAULTS, ScheduledFault, ScheduleGenerator
+from node_faults import FILLER_FILE, NodeFault
+from schedule import NETWORK_FAULTS, SCHEDULES, ScheduledFault, ScheduleGenerator
+from temporary_broker import resume_temporary_brokers
 from topology import Topology
 
 
@@ -49,10 +51,12 @@ class PacketFilter:
             machine.record_fault(fault.name, 0, start_ms)
 
 
-def apply_schedule(machine: Machine, seed: int, start_ms: int, duration_s: int) -> None:
+def apply_schedule(
+    machine: Machine, faults: list[ScheduledFault], start_ms: int, duration_s: int
+) -> None:
     packet_filter = PacketFilter(machine)
     end_ms = start_ms + duration_s * 1000
-    for fault in ScheduleGenerator(machine.topology, seed).draw_schedule(duration_s):
+    for fault in faults:
         delay_s = (start_ms - machine.get_time_ms()) / 1000 + fault.start_s
         time.sleep(max(0, delay_s))
         # A cut that began before a power loss continues; other faults ended with it.
@@ -74,13 +78,22 @@ def main() -> None:
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--start", type=int, required=True, help="Unix time of the first fault")
     parser.add_argument("--seconds", type=int, required=True, help="length of the schedule")
+    parser.add_argument("--schedule", choices=SCHEDULES, default="random")
+    parser.add_argument("--set-system-clock", action="store_true", help="instead of libfaketime")
     arguments = parser.parse_args()
-    machine = Machine(arguments.topology, arguments.host, arguments.output_directory)
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    clock = Clock(arguments.output_directory, arguments.set_system_clock)
+    machine = Machine(arguments.topology, arguments.host, arguments.output_directory, clock)
     if machine.nodes:
-        set_clock(machine, 0)
+        if not machine.topology.data_directory.is_mount():
+            parser.error(f"{machine.topology.data_directory} is not a file system of its own")
+        clock.set_offset(0)
         (machine.topology.data_directory / FILLER_FILE).unlink(missing_ok=True)
         machine.start_nodes()
-    apply_schedule(machine, arguments.seed, arguments.start * 1000, arguments.seconds)
+        resume_temporary_brokers(machine)
+    generator = ScheduleGenerator(machine.topology, arguments.seed)
+    faults = SCHEDULES[arguments.schedule](generator, arguments.seconds)
+    apply_schedule(machine, faults, arguments.start * 1000, arguments.seconds)
     signal.pause()
 
 

@@ -10,7 +10,8 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from history import HistoryWriter, get_time_ms
+from clock import Clock
+from history import HistoryWriter
 from topology import Node, Topology
 
 POLL_INTERVAL_S = 0.05
@@ -44,26 +45,21 @@ def wait_for_exit(pid: int, timeout_s: float = float("inf")) -> bool:
 class Machine:
     """`output_directory` must survive a power loss of the data directory's file system."""
 
-    def __init__(self, topology: Topology, host: str, output_directory: Path) -> None:
+    def __init__(self, topology: Topology, host: str, output_directory: Path, clock: Clock) -> None:
+        self.clock = clock
         self.topology = topology
         self.host = host
         self.output_directory = output_directory
         self.nodes = [node for node in topology.nodes if node.host == host]
         regions = {client: region for region, client in topology.client_hosts.items()}
         self.region = self.nodes[0].region if self.nodes else regions[host]
-        output_directory.mkdir(parents=True, exist_ok=True)
         self._history = HistoryWriter(output_directory, self.region, f"machine-{host}")
-        boot_time_file = output_directory / "boot-time"
-        if not boot_time_file.exists():
-            boot_time_file.write_text(str(get_time_ms() - time.monotonic_ns() // 1_000_000))
-        self._boot_time_ms = int(boot_time_file.read_text())
         self._pids: dict[int, int] = {}
         self._supervisor: subprocess.Popen[str] | None = None
         self._start_lock = threading.Lock()
 
     def get_time_ms(self) -> int:
-        """Is unaffected by clock jumps."""
-        return self._boot_time_ms + time.monotonic_ns() // 1_000_000
+        return self.clock.get_time_ms()
 
     def record_fault(self, name: str, node_id: int, start_ms: int) -> None:
         self._history.write_event("fault", name, node_id, start_ms, self.get_time_ms())
@@ -107,7 +103,7 @@ class Machine:
         start_daemon(self._write_heartbeats, heartbeat_file)
         if not self.topology.is_supervised:
             for node in self.nodes:
-                start_daemon(self._run_node, node)
+                start_daemon(self.run_node, node, self.topology.config_file)
         else:
             start_daemon(self._run_supervisor)
 
@@ -117,11 +113,13 @@ class Machine:
             os.pwrite(descriptor, str(self.get_time_ms()).encode(), 0)
             time.sleep(POLL_INTERVAL_S)
 
-    def _run_node(self, node: Node) -> None:
-        """Restarts the node whenever it exits, as the systemd unit does."""
-        command = self.topology.create_command("run", node.role, "--id", node.node_id)
+    def run_node(self, node: Node, config_file: Path) -> None:
+        """Restarts the node when it exits, as the systemd unit does, while `config_file` exists."""
+        command = self.topology.create_command(
+            "run", node.role, "--id", node.node_id, config_file=config_file
+        )
         with (self.output_directory / f"{node.role}-{node.node_id}.log").open("a") as log:
-            while True:
+            while config_file.exists():
                 with self._start_lock:
                     process = subprocess.Popen(command, stdout=log, stderr=log)
                 self._watch_process(node.node_id, process.pid)
@@ -148,12 +146,14 @@ class Machine:
         if match := re.search(r"(Started|Adopted|Stopping) node (\d+) with pid (\d+)", line):
             task = self.record_gated_stop if match[1] == "Stopping" else self._watch_process
             start_daemon(task, int(match[2]), int(match[3]))
+        elif match := re.search(r"Node (\d+) hangs; sending SIGKILL", line):
+            start_daemon(self.record_gated_stop, int(match[1]), self._pids[int(match[1])])
         # The task can outlive the command that requested it.
         elif match := re.search(r"restart node (\d+) with an empty disk\) is STOPPING", line):
             self.record_fault("replace-disk", int(match[1]), self.get_time_ms())
 
     def record_gated_stop(self, node_id: int, pid: int) -> None:
-        """Records the interval from the SIGTERM, which has just been sent, to the exit."""
+        """Records the interval from the signal, which has just been sent, to the exit."""
         start_ms = self.get_time_ms()
         wait_for_exit(pid)
         self.record_fault("gated-stop", node_id, start_ms)

@@ -11,9 +11,10 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from history import PARTITION_COUNT, TOPICS
+from history import RETENTION_MS
 from machine import Machine, wait_for_exit, wait_until
 from schedule import ScheduledFault
+from temporary_broker import TemporaryBroker, request_move
 from topology import Node
 
 # Shorter than the interval between episodes, so that two regions never lose disks at once.
@@ -24,10 +25,6 @@ FILLER_FILE = "filler"
 SYNC_CALLS = "fsync,fdatasync"
 # A WAL commit is a synchronous write.
 WRITE_CALLS = "pwrite64"
-
-
-def set_clock(machine: Machine, offset_s: float) -> None:
-    time.clock_settime(time.CLOCK_REALTIME, machine.get_time_ms() / 1000 + offset_s)
 
 
 def copy_directory(source: Path, destination: Path) -> bool:
@@ -70,13 +67,18 @@ class NodeFault:
             "wipe": lambda: self._change_disk(lambda: shutil.rmtree(self._directory)),
             "restore": self._restore_snapshot,
             "corrupt": lambda: self._change_disk(self._overwrite_random_bytes),
-            "slow-disk": lambda: self._delay_calls(self._random.choice([100, 400, 1000, 2500])),
+            "slow-disk": lambda: self._delay_calls(
+                self._fault.delay_ms or self._random.choice([100, 400, 1000, 2500])
+            ),
             "stall-disk": lambda: self._delay_calls(8000),
             "fill-disk": self._fill_disk,
             "fail-fsync": lambda: self._fail_call(SYNC_CALLS),
             "fail-write": lambda: self._fail_call(WRITE_CALLS),
             "jump-clock": self._jump_clock,
             "move": self._move_replica,
+            "temporary-broker": TemporaryBroker(
+                self._machine, int(self._fault.start_s)
+            ).run_life_cycle,
             "replace-disk": self._replace_disk,
             "gated-restart": lambda: self._restart_node(
                 60, "broker", "restart", self._node.node_id
@@ -205,20 +207,18 @@ class NodeFault:
         return True
 
     def _jump_clock(self) -> bool:
-        """A clock that is over 60 s ahead would expire records before they are read back."""
-        set_clock(self._machine, self._random.choice([-3600, -60, -2, 2, 60]))
+        """A clock that is far ahead expires records early, so it must precede those read back."""
+        remaining_ms = self._schedule_end_ms - self._start_ms - self._fault.duration_s * 1000
+        max_offset_s = 3600 if remaining_ms > RETENTION_MS else 60
+        offset_s = self._random.choice([-3600, -60, -2, 2, 60, 3600])
+        self._machine.clock.set_offset(min(offset_s, max_offset_s))
         time.sleep(self._fault.duration_s)
-        set_clock(self._machine, 0)
+        self._machine.clock.set_offset(0)
         return True
 
     def _move_replica(self) -> bool:
         target = self._random.choice(self._topology.list_nodes(self._node.region, "broker"))
-        request = {
-            "topic": self._random.choice(TOPICS),
-            "partition": self._random.randrange(PARTITION_COUNT),
-            "targetBrokerId": target.node_id,
-        }
-        self._topology.call_admin_api(self._node.region, "moves", request)
+        request_move(self._topology, target, self._random)
         return True
 
     def _run_gated_command(self, timeout_s: int, *arguments: object) -> bool:

@@ -10,8 +10,12 @@ from schedule import DISK_LOSSES
 # A stop that begins this long into another region's outage cannot be a race with that outage.
 GATE_MARGIN_S = 3
 # The faults after which a node can be dead or hung.
-DISABLING_FAULTS = {"kill", "terminate", "pause", "power-loss", "fail-fsync", "fail-write"}
-STOPPING_FAULTS = {"kill", "terminate", "gated-stop", "fail-fsync", "fail-write", *DISK_LOSSES}
+PAUSES = {"pause", "snapshot"}
+DISABLING_FAULTS = {*PAUSES, "kill", "terminate", "power-loss", "fail-fsync", "fail-write"}
+REQUESTED_STOPS = {"kill", "terminate", "gated-stop", "change-address", "decommission"}
+STOPPING_FAULTS = {*REQUESTED_STOPS, "fail-fsync", "fail-write", *DISK_LOSSES}
+# From a passed last check to the exit: the drain's timeout of 3 s, and closing the storage.
+SHUTDOWN_TIME_MS = 5000
 EXIT_MARGIN_MS = 2000
 RESTART_TIME_MS = 15_000
 # A node exits once more when a peer tells it that its disk is behind.
@@ -26,6 +30,7 @@ class OperationsChecker:
 
     def check_all(self) -> None:
         self._check_gated_stops()
+        self._count_contested_requests()
         self._check_exits()
         for time_ms, _, misplaced_count, _ in self._events.statuses:
             if misplaced_count:
@@ -50,6 +55,13 @@ class OperationsChecker:
             for fault in self._events.faults
         )
 
+    def _has_resumed(self, stop: Fault) -> bool:
+        return any(
+            True in self._outages.get_results(origin, (stop.region, stop.node_id), second)
+            for second in range(stop.start_ms // 1000, stop.end_ms // 1000 + 1)
+            for origin in self._outages.regions
+        )
+
     def _list_unreachable_peers(self, fault: Fault, time_ms: int) -> list[Broker]:
         """Peers share a partition in the last placement; without one, all remote brokers do."""
         placements = self._events.placements
@@ -66,20 +78,31 @@ class OperationsChecker:
         ]
 
     def _check_gated_stops(self) -> None:
-        stops = [
-            fault
-            for fault in self._events.faults
-            if fault.name == "gated-stop"
-            and (fault.region, fault.node_id) in self._outages.brokers
-            and not self._was_dead(fault)
-        ]
+        stops = []
+        for stop in self._events.faults:
+            is_broker = (stop.region, stop.node_id) in self._outages.brokers
+            if stop.name != "gated-stop" or not is_broker:
+                continue
+            if not self._was_dead(stop):
+                stops.append(stop)
+                peers = set(self._list_unreachable_peers(stop, stop.start_ms))
+            elif self._has_resumed(stop):
+                # The process must pass the gate itself, between its SIGTERM and its exit.
+                stops.append(stop._replace(start_ms=stop.end_ms))
+                peers = set(self._list_unreachable_peers(stop, stop.end_ms))
+                check_ms = max(stop.start_ms, stop.end_ms - SHUTDOWN_TIME_MS)
+                peers &= set(self._list_unreachable_peers(stop, check_ms))
+                self._findings.counts["gated_stops_of_resumed_brokers"] += 1
+            else:
+                continue
+            if peers:
+                self._findings.add_violation("permit_while_other_region_down", stop, peers)
         self._findings.counts["gated_broker_stops"] = len(stops)
         for first, second in itertools.permutations(stops, 2):
             if first.region != second.region and first.start_ms <= second.start_ms < first.end_ms:
                 self._findings.add_violation("permits_in_two_regions", first, second)
-        for stop in stops:
-            if peers := self._list_unreachable_peers(stop, stop.start_ms):
-                self._findings.add_violation("permit_while_other_region_down", stop, peers)
+
+    def _count_contested_requests(self) -> None:
         for fault in self._events.faults:
             if fault.name == "permit-request" and any(
                 self._list_unreachable_peers(fault, time_ms)

@@ -1,7 +1,8 @@
 """Draws a fault schedule. Every machine draws the same one from the seed, and applies its part."""
 
+import itertools
 import random
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from topology import REGIONS, Node, Topology
@@ -15,14 +16,29 @@ EPISODE_FAULTS = [
     *DISK_LOSSES,
     *DISK_FAULTS,
     *PROCESS_FAULTS,
-    *["isolate", "isolate", "pause", "gated-restart", "gated-restart"],
+    *["isolate", "isolate", "pause", "gated-restart", "gated-restart", "hung-restart"],
 ]
-SINGLE_NODE_FAULTS = {"replace-disk", "gated-restart", "kill-supervisor", "jump-clock", "move"}
+SINGLE_NODE_FAULTS = {
+    "replace-disk",
+    "gated-restart",
+    "hung-restart",
+    "kill-supervisor",
+    "jump-clock",
+    "move",
+    "temporary-broker",
+}
 # These overlap the episodes.
-MEAN_INTERVALS_S = {"jump-clock": 30, "move": 6, "rolling-restart": 450}
+MEAN_INTERVALS_S = {"jump-clock": 30, "move": 6, "rolling-restart": 450, "temporary-broker": 400}
 DURATIONS_S = [0.4, 0.7, 2, 5, 12, 20, 20, 25, 25, 30]
 SAME_REGION_PROBABILITY = 0.75
 SNAPSHOT_AGE_S = 30
+# Long enough to get a permit as a hung node, and short enough to resume during the episode.
+HANG_DURATION_S = 10
+# A disk that is only a little slow needs time to build a backlog.
+LONG_SLOW_DISK_DELAYS_MS = [20, 50, 100, 200, 300, 450]
+LONG_SLOW_DISK_DURATION_S = 60
+LONG_SLOW_DISK_INTERVAL_S = 500
+SLOW_DISK_SWEEP_INTERVAL_S = 80
 
 
 class ScheduledFault(NamedTuple):
@@ -33,6 +49,8 @@ class ScheduledFault(NamedTuple):
     nodes: list[Node]
     # For the choices that are left to the machine that applies the fault.
     seed: int
+    # A slow disk's delay per write; with 0, the machine draws it.
+    delay_ms: int = 0
 
     def list_cut_directions(self) -> list[tuple[str, str]]:
         """Returns the (source, destination) regions whose packets a network fault drops."""
@@ -60,7 +78,28 @@ class ScheduleGenerator:
         for name, interval_s in MEAN_INTERVALS_S.items():
             for start_s in self._draw_times(interval_s, duration_s):
                 faults.append(self._draw_fault(start_s, name, self._random.choice(REGIONS)))
+        faults += self._draw_long_slow_disks(
+            self._draw_times(LONG_SLOW_DISK_INTERVAL_S, duration_s)
+        )
         return sorted(fault for fault in faults if 0 <= fault.start_s < duration_s)
+
+    def draw_slow_disk_sweep(self, duration_s: float) -> list[ScheduledFault]:
+        return self._draw_long_slow_disks(range(0, int(duration_s), SLOW_DISK_SWEEP_INTERVAL_S))
+
+    def _draw_long_slow_disks(self, start_times_s: Iterable[float]) -> list[ScheduledFault]:
+        """Applies each delay once to one broker and once to a region, before it repeats any."""
+        cases = list(itertools.product(LONG_SLOW_DISK_DELAYS_MS, [False, True]))
+        self._random.shuffle(cases)
+        faults = []
+        for start_s, (delay_ms, is_regional) in zip(start_times_s, itertools.cycle(cases)):
+            region = self._random.choice(REGIONS)
+            broker = self._random.choice(self._topology.list_nodes(region, "broker"))
+            nodes = self._topology.list_nodes(region) if is_regional else [broker]
+            fault = ScheduledFault(
+                start_s, "slow-disk", LONG_SLOW_DISK_DURATION_S, region, nodes, 0
+            )
+            faults.append(fault._replace(delay_ms=delay_ms))
+        return faults
 
     def _shuffle_names(self) -> Iterator[str]:
         """Draws without replacement, so that a run of ten minutes has every kind of fault."""
@@ -79,7 +118,7 @@ class ScheduleGenerator:
         for _ in range(self._random.randint(1, 3)):
             name = next(self._names)
             region, start_s = main_region, episode_start_s + self._random.uniform(0, 5)
-            if name == "gated-restart":
+            if name in ("gated-restart", "hung-restart"):
                 # The gate must refuse while the episode's other faults last.
                 region, start_s = self._draw_other_region(main_region), start_s + 5
             elif name not in DISK_LOSSES and self._random.random() > SAME_REGION_PROBABILITY:
@@ -87,6 +126,9 @@ class ScheduleGenerator:
             fault = self._draw_fault(start_s, name, region)
             if name == "restore":
                 yield fault._replace(name="snapshot", start_s=start_s - SNAPSHOT_AGE_S)
+            elif name == "hung-restart":
+                yield fault._replace(name="pause", start_s=start_s - 4, duration_s=HANG_DURATION_S)
+                fault = fault._replace(name="gated-restart")
             yield fault
 
     def _draw_other_region(self, region: str) -> str:
@@ -103,3 +145,9 @@ class ScheduleGenerator:
         duration_s = self._random.choice(DURATIONS_S)
         seed = self._random.getrandbits(32)
         return ScheduledFault(start_s, name, duration_s, region, nodes, seed)
+
+
+SCHEDULES = {
+    "random": ScheduleGenerator.draw_schedule,
+    "slow-disks": ScheduleGenerator.draw_slow_disk_sweep,
+}

@@ -166,6 +166,17 @@ class CheckTest(unittest.TestCase):
         self.assertEqual(list_violations(stop, outages=outages), expected)
         self.assertEqual(list_violations([*stop, "fault pause 1 15000 25000"], outages=outages), [])
 
+    def test_a_hung_broker_that_resumes_must_wait_for_the_other_region(self) -> None:
+        outages = (isolate_region("c", range(10, 40)), stop_region("a", range(15, 25)))
+        for pause, exit_ms, expected in [
+            ("pause", 26000, ["permit_while_other_region_down"]),
+            ("snapshot", 26000, ["permit_while_other_region_down"]),
+            ("snapshot", 24000, []),
+            ("snapshot", 42000, []),
+        ]:
+            lines = [f"fault {pause} 1 15000 25000", f"fault gated-stop 1 20000 {exit_ms}"]
+            self.assertEqual(list_violations(lines, outages=outages), expected)
+
     def test_a_permit_ignores_only_brokers_that_share_no_partition(self) -> None:
         for placement, expected in [
             ("1,2,3 4,5,6", ["permit_while_other_region_down"]),

@@ -54,11 +54,20 @@ class Topology:
     def get_node_directory(self, node: Node) -> Path:
         return self.data_directory / f"node-{node.node_id}"
 
+    def describe_node(self, node: Node) -> dict[str, object]:
+        return {
+            "id": node.node_id,
+            "host": node.host,
+            "peer_port": node.peer_port,
+            "client_port" if node.role == "broker" else "admin_port": node.service_port,
+            "data_directory": str(self.get_node_directory(node)),
+        }
+
     def get_secret_file(self, name: str) -> Path:
         return self.config_directory / "tls" / name
 
-    def create_command(self, *arguments: object) -> list[str]:
-        return list(map(str, [STRETCHLOG, *arguments, "--config", self.config_file]))
+    def create_command(self, *arguments: object, config_file: Path | None = None) -> list[str]:
+        return list(map(str, [STRETCHLOG, *arguments, "--config", config_file or self.config_file]))
 
     def call_admin_api(self, region: str, path: str, body: object = None) -> Any:  # noqa: ANN401
         """Sends a POST if there is a `body`, and otherwise a GET. Raises OSError on failure."""

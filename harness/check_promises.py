@@ -1,0 +1,159 @@
+#!/usr/bin/env python3
+"""Runs the history checker (promises/) on this machine. Exits with 1 on any violation."""
+
+import argparse
+import itertools
+import os
+import random
+import re
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from emulated_machine import EmulatedMachine
+from layout import REGIONS
+from network import Network
+from workload import HARNESS_DIRECTORY
+
+RTT_MS = [20, 30, 40]
+SETUP_TIME_S = 75
+OUTSIDE_FAULTS = ["power-loss-machine", "power-loss-region", "power-loss-all", "packet-loss"]
+OUTSIDE_FAULT_INTERVAL_S = 120
+PACKET_LOSS_DURATION_S = 45
+# By default, each server could use 40% of the machine's memory.
+JVM_OPTIONS = "-Xmx512m"
+SERVER_MACHINE_COUNTS = {"plain": 2, "supervised": 1}
+CONFIGURE_OPTIONS = {"plain": [], "supervised": ["--client-security", "--client-cidrs"]}
+
+
+def create_command(script: str, *arguments: object) -> list[str]:
+    return list(map(str, [sys.executable, HARNESS_DIRECTORY / "promises" / script, *arguments]))
+
+
+def find_build() -> dict[str, str]:
+    """Builds if needed. The result pins the JDK and the jars, even if the sources change later."""
+    command = [str(HARNESS_DIRECTORY.parent / "bin" / "stretchlog"), "--version"]
+    subprocess.run(command, check=True)
+    environment = os.environ | {"STRETCHLOG_JVM_OPTIONS": "-XshowSettings:properties"}
+    output = subprocess.check_output(command, env=environment, stderr=subprocess.STDOUT, text=True)
+    properties = dict(re.findall(r"(\S+) = (.*)", output))
+    return {"JAVA_HOME": properties["java.home"], "STRETCHLOG_LIB": properties["stretchlog.lib"]}
+
+
+class PromiseCheck:
+    def __init__(self, arguments: argparse.Namespace, network: Network) -> None:
+        self._arguments = arguments
+        self._network = network
+        self._config_directory = arguments.dir / "config"
+        self._random = random.Random(arguments.seed)
+        self._start_s = int(time.time()) + SETUP_TIME_S
+        self._end_s = self._start_s + arguments.seconds
+        self._machines = [
+            EmulatedMachine(network, region, index, arguments.dir)
+            for region in REGIONS
+            for index in range(SERVER_MACHINE_COUNTS[arguments.cluster] + 1)
+        ]
+
+    def record_histories(self) -> None:
+        self._configure_cluster()
+        try:
+            for machine in self._machines:
+                self._boot_machine(machine)
+            clients = [
+                self._start_clients(machine) for machine in self._machines if not machine.is_server
+            ]
+            if self._arguments.schedule == "random":
+                self._apply_outside_faults()
+            for client in clients:
+                client.wait()
+        finally:
+            for machine in self._machines:
+                machine.stop_machine()
+
+    def _configure_cluster(self) -> None:
+        hosts = [
+            ",".join(machine.host for machine in self._machines if machine.region == region)
+            for region in REGIONS
+        ]
+        command = create_command("configure.py", self._config_directory, *hosts)
+        command += [f"--data-directory={self._arguments.dir / 'data'}"]
+        command += [f"--brokers-per-region={self._arguments.brokers_per_region}"]
+        command += CONFIGURE_OPTIONS[self._arguments.cluster]
+        subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+
+    def _boot_machine(self, machine: EmulatedMachine) -> None:
+        arguments = self._arguments
+        command = create_command("inject.py", self._config_directory, machine.host)
+        command += [str(machine.output_directory), f"--schedule={arguments.schedule}"]
+        command += [f"--seed={arguments.seed}", f"--seconds={arguments.seconds}"]
+        machine.boot_machine([*command, f"--start={self._start_s}"])
+
+    def _start_clients(self, machine: EmulatedMachine) -> subprocess.Popen[bytes]:
+        command = create_command("clients.py", self._config_directory, machine.region)
+        command += [str(machine.output_directory), f"--java-rate={self._arguments.java_rate}"]
+        return machine.start_process([*command, f"--end={self._end_s}"], "clients.log")
+
+    def _apply_outside_faults(self) -> None:
+        for name in itertools.cycle(self._random.sample(OUTSIDE_FAULTS, len(OUTSIDE_FAULTS))):
+            delay_s = self._random.uniform(0.5, 1.5) * OUTSIDE_FAULT_INTERVAL_S
+            if time.time() + delay_s + PACKET_LOSS_DURATION_S > self._end_s:
+                return
+            time.sleep(delay_s)
+            print(f"{time.time_ns() // 1_000_000}: {name}", flush=True)
+            if name == "packet-loss":
+                self._set_packet_loss(1)
+                time.sleep(PACKET_LOSS_DURATION_S)
+                self._set_packet_loss(0)
+            else:
+                self._approximate_power_loss(self._draw_machines(name))
+
+    def _set_packet_loss(self, percent: float) -> None:
+        self._network.loss_percent = percent
+        self._network.apply_links()
+
+    def _draw_machines(self, name: str) -> list[EmulatedMachine]:
+        servers = [machine for machine in self._machines if machine.is_server]
+        drawn = self._random.choice(servers)
+        if name == "power-loss-region":
+            return [machine for machine in servers if machine.region == drawn.region]
+        return servers if name == "power-loss-all" else [drawn]
+
+    def _approximate_power_loss(self, machines: list[EmulatedMachine]) -> None:
+        """Unlike a real power loss, it neither tears a write nor loses the device's own cache."""
+        for machine in machines:
+            machine.disconnect_network()
+            machine.drop_unsynced_writes()
+        for machine in machines:
+            machine.stop_machine()
+        time.sleep(self._random.uniform(1, 20))
+        for machine in machines:
+            self._boot_machine(machine)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cluster", choices=CONFIGURE_OPTIONS)
+    parser.add_argument("--dir", type=lambda text: Path(text).resolve(), required=True)
+    parser.add_argument("--seed", type=int, required=True)
+    parser.add_argument("--seconds", type=int, default=600, help="length of the fault schedule")
+    parser.add_argument("--schedule", choices=["random", "slow-disks"], default="random")
+    parser.add_argument("--brokers-per-region", type=int, default=2)
+    parser.add_argument("--java-rate", type=float, default=100, help="messages/s in each region")
+    arguments = parser.parse_args()
+    os.environ.update(find_build())
+    os.environ.setdefault("STRETCHLOG_JVM_OPTIONS", JVM_OPTIONS)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    arguments.dir.mkdir(parents=True)
+    network = Network(arguments.dir, RTT_MS, name_prefix="promise")
+    try:
+        network.start()
+        PromiseCheck(arguments, network).record_histories()
+    finally:
+        network.stop()
+    return subprocess.run(create_command("check.py", arguments.dir / "output")).returncode
+
+
+if __name__ == "__main__":
+    sys.exit(main())
