@@ -29,19 +29,30 @@ public final class ConsumerReplayBenchmark {
 
   private ConsumerReplayBenchmark() {}
 
-  /** Runs the consumers and prints one line of results. */
+  /** Replays twice and prints a line for each; the first replay warms up the JIT compilers. */
   public static void main(String[] args) throws InterruptedException, ExecutionException {
     List<TopicPartition> partitions = listPartitions(args[0], args[1]);
     int consumerCount = Math.min(partitions.size(), Integer.parseInt(args[2]));
+    replayPartitions(args[0], partitions, consumerCount);
+    replayPartitions(args[0], partitions, consumerCount);
+  }
+
+  private static void replayPartitions(
+      String bootstrapServers, List<TopicPartition> partitions, int consumerCount)
+      throws InterruptedException, ExecutionException {
     List<Callable<Long>> tasks = new ArrayList<>();
     for (int firstIndex = 0; firstIndex < consumerCount; firstIndex++) {
       List<TopicPartition> assignment = new ArrayList<>();
       for (int index = firstIndex; index < partitions.size(); index += consumerCount) {
         assignment.add(partitions.get(index));
       }
-      KafkaConsumer<byte[], byte[]> consumer = createConsumer(args[0]);
+      KafkaConsumer<byte[], byte[]> consumer = createConsumer(bootstrapServers);
       Map<TopicPartition, Long> endOffsets = consumer.endOffsets(assignment);
-      tasks.add(() -> readPartitions(consumer, endOffsets));
+      tasks.add(() -> {
+        try (consumer) {
+          return readPartitions(consumer, endOffsets);
+        }
+      });
     }
     try (ExecutorService threads = Executors.newFixedThreadPool(consumerCount)) {
       long startNanos = System.nanoTime();

@@ -38,6 +38,9 @@ final class FakePartitions implements Partitions {
   /** Groups that have no local replica, so that every read takes {@link #readDelayMillis}. */
   final Set<Long> remoteGroupIds = new HashSet<>();
 
+  /** Whether no record is in memory. */
+  boolean isOnDisk;
+
   boolean holdsAppends;
   boolean refusesAppends;
   boolean isUnavailable;
@@ -82,7 +85,8 @@ final class FakePartitions implements Partitions {
   public ReadResult readFromMemory(long groupId, long offset, int maxBytes) {
     memoryReadCount++;
     Log log = getLog(groupId);
-    boolean isInRange = offset >= log.startOffset && offset <= log.endOffset;
+    boolean isInRange =
+        offset >= (isOnDisk ? log.endOffset : log.startOffset) && offset <= log.endOffset;
     return hasReplica(groupId) && isInRange ? readLog(log, offset, maxBytes) : null;
   }
 

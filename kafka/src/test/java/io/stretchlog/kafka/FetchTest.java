@@ -114,6 +114,22 @@ class FetchTest {
   }
 
   @Test
+  void aLargeResponseHasTheRecordsOfEachPartition() {
+    int[] valueSizes = {900_000, 10, 70_000, 900_000, 10};
+    for (int index = 0; index < valueSizes.length; index++) {
+      producer.produceBatch("t", index, createBatch(valueSizes[index]));
+    }
+    List<PartitionData> partitions = fetchPartitions(createFetch(0, new long[valueSizes.length]));
+    assertThat(partitions).hasSize(valueSizes.length);
+    for (PartitionData partition : partitions) {
+      var batch = FetchResponse.recordsOrFail(partition).batches().iterator().next();
+      assertThat(batch.isValid()).isTrue();
+      assertThat(batch.iterator().next().valueSize())
+          .isEqualTo(valueSizes[partition.partitionIndex()]);
+    }
+  }
+
+  @Test
   void returnsAnOversizedFirstBatch() {
     producer.produceBatch("t", 0, createBatch(5_000));
     producer.produceBatch("t", 1, createBatch(5_000));
@@ -181,6 +197,52 @@ class FetchTest {
             fetchPartitions(createFetch(LONG_WAIT_MILLIS, 0, 0)).stream()
                 .allMatch(partition -> FetchResponse.recordsSize(partition) > 0));
     assertThat(broker.callOnLoop(() -> broker.partitions.slowReadCount)).isEqualTo(1);
+  }
+
+  /** Fetches the first of three batches on disk, and waits for the read-ahead of the second. */
+  private FetchResponseData startReplay() {
+    broker.runOnLoop(() -> broker.partitions.isOnDisk = true);
+    for (int i = 0; i < 3; i++) {
+      producer.produceBatch("t", 0, createBatch(600_000));
+    }
+    FetchResponseData response =
+        consumer.exchange(createFetch(LONG_WAIT_MILLIS, 0).setSessionEpoch(0), VERSION);
+    assertThat(getBaseOffset(listPartitions(response))).isZero();
+    // A finished read is charged its size, and an outstanding one its limit of 1 MiB.
+    broker.waitUntil(() ->
+        broker.partitions.slowReadCount == 2
+            && broker.service.getStats().listener().responseBufferBytes() < 700_000);
+    return response;
+  }
+
+  private static long getBaseOffset(List<PartitionData> partitions) {
+    return FetchResponse.recordsOrFail(partitions.getFirst())
+        .batches()
+        .iterator()
+        .next()
+        .baseOffset();
+  }
+
+  @Test
+  void readsHistoryAheadOfTheRequest() {
+    startReplay();
+    broker.runOnLoop(() -> broker.partitions.isUnavailable = true);
+    assertThat(getBaseOffset(fetchPartitions(createFetch(0, 1)))).isEqualTo(1);
+  }
+
+  @Test
+  void repeatsHistoryForASessionThatKeepsItsOffset() {
+    FetchRequestData unchanged =
+        createFetch(LONG_WAIT_MILLIS).setSessionId(startReplay().sessionId()).setSessionEpoch(1);
+    assertThat(getBaseOffset(fetchPartitions(unchanged))).isZero();
+  }
+
+  @Test
+  void discardsAReadAheadOfDeletedRecords() {
+    startReplay();
+    broker.runOnLoop(() -> broker.partitions.deleteRecords(topic.getGroupId(0), 2, _ -> {}));
+    assertThat(fetchPartitions(createFetch(LONG_WAIT_MILLIS, 1)).getFirst().errorCode())
+        .isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
   }
 
   @Test

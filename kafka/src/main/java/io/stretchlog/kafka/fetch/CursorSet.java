@@ -2,6 +2,7 @@ package io.stretchlog.kafka.fetch;
 
 import io.stretchlog.kafka.api.KafkaRequest;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -40,6 +41,9 @@ final class CursorSet {
 
   /** Cursors that may have something to tell the client. */
   private final ArrayDeque<PartitionCursor> reportableCursors = new ArrayDeque<>();
+
+  /** Cursors that read from disk, and have moved to the offset that the next request should ask. */
+  private final List<PartitionCursor> advancedCursors = new ArrayList<>();
 
   private int maxBytes = 1;
   private int readyBytes;
@@ -81,11 +85,16 @@ final class CursorSet {
         }
       }
     }
+    advancedCursors.forEach(PartitionCursor::seekToRequestedOffset);
+    advancedCursors.clear();
+    reportableCursors.forEach(PartitionCursor::discardDeletedRecords);
     if (isFull) {
       removeUnlistedCursors();
     } else {
       removeForgottenCursors(body.forgottenTopicsData());
     }
+    hasUrgentResult =
+        hasUrgentResult && reportableCursors.stream().anyMatch(PartitionCursor::hasResultOrError);
     // Removed cursors leave the queues lazily; this bounds them if a queue is not being drained.
     if (staleCursors.size() > 2 * cursors.size()) {
       staleCursors.removeIf(cursor -> cursor.isRemoved);
@@ -128,6 +137,7 @@ final class CursorSet {
     cursors.values().forEach(CursorSet::releaseCursor);
     cursors.clear();
     staleCursors.clear();
+    advancedCursors.clear();
     reportableCursors.clear();
   }
 
@@ -142,6 +152,17 @@ final class CursorSet {
       }
     }
     hasUrgentResult |= readyBytes >= limit;
+  }
+
+  /**
+   * Starts the reads of the next response if the last one came from disk, so that they overlap its
+   * transfer and the client's processing. Idle clients hold the results, so half of the response
+   * memory is left to requests.
+   */
+  void readAhead() {
+    if (!advancedCursors.isEmpty() && context.budget().isHalfFree()) {
+      refreshCursors();
+    }
   }
 
   boolean isSatisfied(int minBytes) {
@@ -215,6 +236,10 @@ final class CursorSet {
       cursor.isStale = true;
       staleCursors.add(cursor);
     }
+  }
+
+  void markAdvanced(PartitionCursor cursor) {
+    advancedCursors.add(cursor);
   }
 
   void markReportable(PartitionCursor cursor) {

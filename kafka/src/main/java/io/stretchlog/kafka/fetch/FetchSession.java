@@ -166,6 +166,7 @@ final class FetchSession implements Connection.Attachment, CursorSet.Listener {
     response.setSessionId(responseSessionId);
     response.setThrottleTimeMs(handler.recordResponse(waitingRequest, sizeBytes));
     request = null;
+    cursors.readAhead();
     waitingRequest.respond(response);
   }
 

@@ -39,6 +39,10 @@ final class PartitionCursor implements AppendListener {
   private boolean isFollowingEnd;
 
   private boolean hasUnreadAppend;
+
+  /** The client's position. {@link #fetchOffset} is past it during a read-ahead. */
+  private long requestedOffset = Partitions.UNKNOWN;
+
   private long fetchOffset = Partitions.UNKNOWN;
   private int maxBytes;
 
@@ -94,9 +98,22 @@ final class PartitionCursor implements AppendListener {
   }
 
   void seek(long newFetchOffset, int newMaxBytes) {
+    requestedOffset = newFetchOffset;
     if (newFetchOffset != fetchOffset || newMaxBytes != maxBytes) {
       fetchOffset = newFetchOffset;
       maxBytes = newMaxBytes;
+      reset();
+    }
+  }
+
+  /** Undoes the advance of {@link #takeResponse} if the client has not made the same one. */
+  void seekToRequestedOffset() {
+    seek(requestedOffset, maxBytes);
+  }
+
+  /** Discards records that were read before the log start passed them. */
+  void discardDeletedRecords() {
+    if (getResultBytes() > 0 && fetchOffset < context.partitions().getLogStartOffset(groupId)) {
       reset();
     }
   }
@@ -234,6 +251,10 @@ final class PartitionCursor implements AppendListener {
     owner.addReadyBytes(getResultBytes() - previousBytes);
   }
 
+  boolean hasResultOrError() {
+    return result != null || accessError != Errors.NONE;
+  }
+
   boolean hasRecordsAfterResult() {
     return result != null
         && result.sizeBytes() > 0
@@ -262,6 +283,12 @@ final class PartitionCursor implements AppendListener {
     ReadResult taken = takesResult ? result : null;
     Errors error = taken == null ? accessError : convertError(taken.error());
     if (taken != null) {
+      if (!isResultFromMemory
+          && hasRecordsAfterResult()
+          && context.partitions().hasReplica(groupId)) {
+        fetchOffset = taken.batches().getLast().getEndOffset();
+        owner.markAdvanced(this);
+      }
       setResult(null);
     }
     if (taken != null || error != Errors.NONE || (wasLastReadEmpty && !isReading)) {

@@ -50,6 +50,10 @@ public final class MemoryBudget {
     return usedBytes.get() >= limitBytes;
   }
 
+  public boolean isHalfFree() {
+    return usedBytes.get() <= limitBytes / 2;
+  }
+
   public long getUsedBytes() {
     return usedBytes.get();
   }

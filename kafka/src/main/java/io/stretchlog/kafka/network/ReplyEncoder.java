@@ -2,15 +2,27 @@ package io.stretchlog.kafka.network;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.CompositeByteBuf;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.record.internal.BaseRecords;
 
-/** Serializes a reply, with its size prefix, into one direct buffer. */
+/** Serializes a reply, with its size prefix, into direct memory. */
 final class ReplyEncoder {
+  /**
+   * Netty allocates a larger buffer from the system, with a page fault per 4 KiB. A larger response
+   * therefore has a buffer for each partition with at least {@link #MIN_SEPARATE_BYTES}.
+   */
+  private static final int MAX_POOLED_BYTES = 1 << 20;
+
+  private static final int MIN_SEPARATE_BYTES = 64 << 10;
+
   private ReplyEncoder() {}
 
   static ByteBuf encodeToken(Reply.SaslToken token, ByteBufAllocator allocator) {
@@ -28,32 +40,72 @@ final class ReplyEncoder {
     ObjectSerializationCache cache = new ObjectSerializationCache();
     int size = Integer.BYTES + (hasTaggedFields ? 1 : 0) + body.size(cache, version);
     int frameSize = Integer.BYTES + size;
-    ByteBuf buffer = allocator.ioBuffer(frameSize, frameSize);
+    boolean isSplit = frameSize > MAX_POOLED_BYTES;
+    int fieldBytes = frameSize - (isSplit ? sumSeparateBytes(body) : 0);
+    ByteBuf fields = allocator.ioBuffer(fieldBytes, fieldBytes);
     try {
-      ByteBuffer target = buffer.internalNioBuffer(0, frameSize);
+      ByteBuffer target = fields.internalNioBuffer(0, fieldBytes);
       target.putInt(size).putInt(response.correlationId());
       if (hasTaggedFields) {
         target.put((byte) 0);
       }
-      body.write(new Writer(target), cache, version);
-      return buffer.writerIndex(frameSize);
-    } catch (RuntimeException e) {
-      buffer.release();
-      throw e;
+      Writer writer = new Writer(target, isSplit);
+      body.write(writer, cache, version);
+      fields.writerIndex(fieldBytes);
+      return isSplit ? insertRecords(fields, writer.insertions, allocator) : fields.retain();
+    } finally {
+      fields.release();
     }
   }
 
+  private static int sumSeparateBytes(ApiMessage body) {
+    return body instanceof FetchResponseData fetch
+        ? fetch.responses().stream()
+            .flatMap(topic -> topic.partitions().stream())
+            .map(FetchResponseData.PartitionData::records)
+            .filter(ReplyEncoder::isSeparable)
+            .mapToInt(BaseRecords::sizeInBytes)
+            .sum()
+        : 0;
+  }
+
+  private static boolean isSeparable(BaseRecords records) {
+    return records instanceof ChunkRecords && records.sizeInBytes() >= MIN_SEPARATE_BYTES;
+  }
+
+  private static ByteBuf insertRecords(
+      ByteBuf fields, List<Insertion> insertions, ByteBufAllocator allocator) {
+    CompositeByteBuf frame = allocator.compositeDirectBuffer(Integer.MAX_VALUE);
+    for (Insertion insertion : insertions) {
+      int unreadBytes = fields.readableBytes() - insertion.followingFieldBytes();
+      frame.addComponent(true, fields.readRetainedSlice(unreadBytes));
+      int recordBytes = insertion.records().sizeInBytes();
+      ByteBuf records = allocator.ioBuffer(recordBytes, recordBytes);
+      insertion.records().writeTo(records.internalNioBuffer(0, recordBytes));
+      frame.addComponent(true, records.writerIndex(recordBytes));
+    }
+    return frame.addComponent(true, fields.retain());
+  }
+
+  private record Insertion(int followingFieldBytes, ChunkRecords records) {}
+
   private static final class Writer extends ByteBufferAccessor {
-    Writer(ByteBuffer target) {
+    final List<Insertion> insertions = new ArrayList<>(0);
+    private final boolean isSplit;
+
+    Writer(ByteBuffer target, boolean isSplit) {
       super(target);
+      this.isSplit = isSplit;
     }
 
     @Override
     public void writeRecords(BaseRecords records) {
-      if (records instanceof ChunkRecords chunks) {
-        chunks.writeTo(buffer());
-      } else {
+      if (!(records instanceof ChunkRecords chunks)) {
         super.writeRecords(records);
+      } else if (isSplit && isSeparable(chunks)) {
+        insertions.add(new Insertion(buffer().remaining(), chunks));
+      } else {
+        chunks.writeTo(buffer());
       }
     }
   }
