@@ -5,6 +5,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stretchlog.kafka.KafkaService;
 import io.stretchlog.kafka.group.GroupService;
+import io.stretchlog.kafka.network.PeerGateways;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.PeerLiveness;
 import io.stretchlog.kafka.routing.StandbySessions;
@@ -121,7 +122,8 @@ public final class BrokerServer implements AutoCloseable {
                 agent.getControllerClient(),
                 node.getPartitions(),
                 node.getGroups().getQueueingDelays(),
-                liveness),
+                liveness,
+ new PeerGateways(loop, transport)),
             security);
     GroupService groups =
         new GroupService(

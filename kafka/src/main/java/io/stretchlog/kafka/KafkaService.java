@@ -13,6 +13,7 @@ import io.stretchlog.kafka.network.KafkaListener;
 import io.stretchlog.kafka.network.ListenerContext;
 import io.stretchlog.kafka.network.ListenerLimits;
 import io.stretchlog.kafka.network.MemoryBudget;
+import io.stretchlog.kafka.network.OtherGateways;
 import io.stretchlog.kafka.produce.ProduceHandler;
 import io.stretchlog.kafka.routing.BrokerLiveness;
 import io.stretchlog.kafka.routing.ClusterView;
@@ -45,7 +46,8 @@ public final class KafkaService {
       ControllerClient controller,
       Partitions partitions,
       QueueingDelays queueingDelays,
-      BrokerLiveness liveness) {}
+      BrokerLiveness liveness,
+ OtherGateways otherGateways) {}
 
   /** Counters and gauges of the listener and of the two data APIs. */
   public record Stats(
@@ -87,6 +89,7 @@ public final class KafkaService {
                 responseBudget,
                 backend.queueingDelays(),
                 security,
+                backend.otherGateways(),
                 client -> config.findClientRegion(client).orElse(region)),
             config.getClusterId(),
             nodeId);

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -108,6 +109,14 @@ final class RawClient implements AutoCloseable {
   <T extends ApiMessage> T exchange(ApiMessage request, int version) {
     sendRequest(request, version);
     return receiveResponse();
+  }
+
+  void identifyAsJavaClient() {
+    exchange(
+        new ApiVersionsRequestData()
+            .setClientSoftwareName("apache-kafka-java")
+            .setClientSoftwareVersion("4.4.0"),
+        3);
   }
 
   void sendBatch(String topic, int partitionIndex, MemoryRecords records) {

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -46,14 +45,6 @@ class RoutingTest {
     return requestMetadata(client).topics().find("t").partitions().stream()
         .map(MetadataResponsePartition::leaderId)
         .toList();
-  }
-
-  private void identifyAsJavaClient() {
-    client.exchange(
-        new ApiVersionsRequestData()
-            .setClientSoftwareName("apache-kafka-java")
-            .setClientSoftwareVersion("4.4.0"),
-        3);
   }
 
   /** Returns the throttle time of the next response, which must have {@code expectedError}. */
@@ -124,7 +115,7 @@ class RoutingTest {
   void aSubstituteKeepsAJavaProducerWithoutIdempotence() {
     createTopicOn(2, 1);
     broker.runOnLoop(() -> broker.liveness.setServing(2));
-    identifyAsJavaClient();
+    client.identifyAsJavaClient();
     client.sendBatch("t", 0, createBatch(1));
     assertThat(receiveThrottleMillis(Errors.NONE)).isZero();
     client.sendBatch(
@@ -138,7 +129,7 @@ class RoutingTest {
   @Test
   void aDrainingBrokerEmptiesTheJavaProducersPipelineBeforeItDisconnects() throws Exception {
     createTopicOn(1, 1);
-    identifyAsJavaClient();
+    client.identifyAsJavaClient();
     broker.runOnLoop(() -> {
       broker.liveness.setServing(2);
       broker.partitions.holdsAppends = true;
@@ -159,7 +150,7 @@ class RoutingTest {
   @Test
   void aJavaProducerIsHandedOverOnlyAfterItsFailedBatchIsStored() throws Exception {
     createTopicOn(1, 1);
-    identifyAsJavaClient();
+    client.identifyAsJavaClient();
     broker.runOnLoop(() -> {
       broker.liveness.setServing(2);
       broker.liveness.setSlowDisk(1);

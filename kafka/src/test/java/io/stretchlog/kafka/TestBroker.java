@@ -56,6 +56,7 @@ final class TestBroker implements AutoCloseable {
   final FakePartitions partitions = new FakePartitions(loop);
   final FakeController controller = new FakeController();
   final FakeLiveness liveness = new FakeLiveness();
+  final FakeGateways otherGateways = new FakeGateways(loop);
   final KafkaService service;
   final InetSocketAddress address;
 
@@ -85,7 +86,7 @@ final class TestBroker implements AutoCloseable {
               controller,
               partitions,
               new QueueingDelays(() -> 0, _ -> false),
-              liveness);
+              liveness, otherGateways);
       service = callOnLoop(() -> new KafkaService(config, 1, backend, security));
       reservation.close();
       EventLoopGroup threads =

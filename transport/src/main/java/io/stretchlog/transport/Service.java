@@ -25,7 +25,9 @@ public enum Service {
   /** Sessions dialed ahead of a gateway change. Carries no messages. */
   STANDBY_GATEWAY(11),
   /** Sessions whose liveness decides what clients are told. Carries no messages. */
-  CLIENT_ROUTING(12);
+  CLIENT_ROUTING(12),
+  /** Queries for a producer's unfinished writes at its previous gateway. */
+  GATEWAY_CHANGE(13);
 
   private static final @Nullable Service[] BY_ID = new Service[256];
 

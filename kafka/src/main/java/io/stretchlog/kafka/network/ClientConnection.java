@@ -2,7 +2,9 @@ package io.stretchlog.kafka.network;
 
 import io.netty.channel.Channel;
 import io.stretchlog.kafka.api.ApiRegistry.Ordering;
+import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
+import io.stretchlog.kafka.network.proto.EarlierWriteQuery;
 import io.stretchlog.kafka.security.Authentication;
 import io.stretchlog.transport.EventLoop;
 import java.io.IOException;
@@ -12,12 +14,15 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +51,9 @@ final class ClientConnection implements Connection {
   private final ArrayDeque<ClientRequest> activeRequests = new ArrayDeque<>(4);
 
   private final Map<Class<?>, Attachment> attachments = new LinkedHashMap<>(4);
+  private @Nullable RequestHeader lastHeader;
+  private @Nullable OvertakingGuard overtakingGuard;
+  private boolean hasProduced;
   private boolean isOpen = true;
   private boolean isAdvancing;
   private boolean isPaused;
@@ -122,6 +130,9 @@ final class ClientConnection implements Connection {
     if (isOpen) {
       hasProgressed = true;
       listener.countRequest();
+      if (frame instanceof Frame.Request request) {
+        lastHeader = request.header();
+      }
       waitingFrames.add(frame);
       advance();
     }
@@ -173,7 +184,8 @@ final class ClientConnection implements Connection {
     }
     if (frame instanceof Frame.Request request
         && request.isProduce()
-        && !produceFlow.tryAcquireBytes(request.chargedBytes())) {
+        && !(passesOvertakingGuard(request)
+            && produceFlow.tryAcquireBytes(request.chargedBytes()))) {
       return false;
     }
     waitingFrames.remove();
@@ -189,6 +201,32 @@ final class ClientConnection implements Connection {
                   request.chargedBytes()));
     }
     return true;
+  }
+
+  /** Precedes the Produce window, so that a waiting request cannot block the one it waits for. */
+  private boolean passesOvertakingGuard(Frame.Request produce) {
+    if (!hasProduced && isAuthenticated()) {
+      hasProduced = true;
+      if (ClientSoftware.isJavaClient(this) && OvertakingGuard.lacksIdempotence(produce)) {
+        overtakingGuard =
+            new OvertakingGuard(context.otherGateways(), clientAddress, this::advance);
+      }
+    }
+    return overtakingGuard == null || overtakingGuard.tryAdmitRequest(produce);
+  }
+
+  /** Returns whether a request that matches {@code query} is unanswered, or may be unread. */
+  boolean hasPendingWrite(EarlierWriteQuery query) {
+    if (lastHeader == null || !lastHeader.clientId().equals(query.getClientId())) {
+      return false;
+    }
+    return (hasUnreadBytes() && OvertakingGuard.precedesQuery(lastHeader, query))
+        || Stream.concat(
+                activeRequests.stream()
+                    .filter(request -> request.getReply() == null)
+                    .map(ClientRequest::getFrame),
+                waitingFrames.stream())
+            .anyMatch(frame -> OvertakingGuard.matchesQuery(frame, query));
   }
 
   private static boolean isExclusive(Frame frame) {
@@ -281,8 +319,11 @@ final class ClientConnection implements Connection {
 
   @Override
   public boolean hasBacklog() {
-    return isOpen
-        && (!waitingFrames.isEmpty() || hasIncompleteFrame || !channel.config().isAutoRead());
+    return isOpen && (!waitingFrames.isEmpty() || hasUnreadBytes());
+  }
+
+  private boolean hasUnreadBytes() {
+    return hasIncompleteFrame || !channel.config().isAutoRead();
   }
 
   @Override

@@ -35,6 +35,10 @@ final class ClientRequest implements KafkaRequest {
     return frame.api().ordering();
   }
 
+  Frame.Request getFrame() {
+    return frame;
+  }
+
   boolean isStarted() {
     return isStarted;
   }

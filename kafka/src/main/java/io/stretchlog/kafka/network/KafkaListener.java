@@ -11,11 +11,13 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.ApiRegistry.Ordering;
+import io.stretchlog.kafka.network.proto.EarlierWriteQuery;
 import io.stretchlog.transport.Timer;
 import io.stretchlog.transport.netty.NettyChannels;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +80,14 @@ public final class KafkaListener {
     registry.register(ApiKeys.SASL_HANDSHAKE, SaslHandlers::handleHandshake);
     registry.register(ApiKeys.SASL_AUTHENTICATE, SaslHandlers::handleAuthenticate);
     context.security().addCredentialRemovalListener(this::closeRevokedConnections);
+    context.otherGateways().setQueryHandler(this::hasPendingWrite);
+  }
+
+  private boolean hasPendingWrite(EarlierWriteQuery query) {
+    byte[] address = query.getClientAddress().toByteArray();
+    return connections.stream()
+        .filter(connection -> Arrays.equals(connection.getClientAddress().getAddress(), address))
+        .anyMatch(connection -> connection.hasPendingWrite(query));
   }
 
   private void closeRevokedConnections() {

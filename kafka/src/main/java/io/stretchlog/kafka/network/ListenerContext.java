@@ -20,4 +20,5 @@ public record ListenerContext(
     MemoryBudget responseBudget,
     QueueingDelays queueingDelays,
     ClientSecurity security,
+    OtherGateways otherGateways,
     Function<InetAddress, String> regionLocator) {}
