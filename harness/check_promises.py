@@ -91,7 +91,8 @@ class PromiseCheck:
         machine.boot_machine([*command, f"--start={self._start_s}"])
 
     def _start_clients(self, machine: EmulatedMachine) -> subprocess.Popen[bytes]:
-        command = create_command("clients.py", self._config_directory, machine.region)
+        command = ["env", f"LD_PRELOAD={self._arguments.librdkafka}"]
+        command += create_command("clients.py", self._config_directory, machine.region)
         command += [str(machine.output_directory), f"--java-rate={self._arguments.java_rate}"]
         return machine.start_process([*command, f"--end={self._end_s}"], "clients.log")
 
@@ -141,6 +142,7 @@ def main() -> int:
     parser.add_argument("--schedule", choices=["random", "slow-disks"], default="random")
     parser.add_argument("--brokers-per-region", type=int, default=2)
     parser.add_argument("--java-rate", type=float, default=100, help="messages/s in each region")
+    parser.add_argument("--librdkafka", default="", help="absolute path of another librdkafka.so")
     arguments = parser.parse_args()
     os.environ.update(find_build())
     os.environ.setdefault("STRETCHLOG_JVM_OPTIONS", JVM_OPTIONS)

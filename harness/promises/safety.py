@@ -180,20 +180,20 @@ class SafetyChecker:
 
     def _check_producer_order(self) -> None:
         for partition, ids in self._ids.items():
-            unseen_ids = {ack.record_id for ack in self.acks.get(partition, [])}
+            unseen_acks = {ack.record_id: ack for ack in self.acks.get(partition, [])}
             last_ids: dict[int, int] = {}
-            for offset, record_id in sorted(ids.items()):
-                if record_id in unseen_ids:
-                    unseen_ids.remove(record_id)
+            for _, record_id in sorted(ids.items()):
+                if ack := unseen_acks.pop(record_id, None):
                     if record_id < last_ids.get(record_id >> 32, 0):
-                        self._add_reordering(self._events.get_mode(record_id), partition, offset)
+                        self._add_reordering(ack)
                     last_ids[record_id >> 32] = record_id
 
-    def _add_reordering(self, mode: str, partition: str, offset: int) -> None:
+    def _add_reordering(self, ack: Send) -> None:
+        mode = self._events.get_mode(ack.record_id)
         if mode == "idempotent":
-            self._findings.add_violation("reordered", partition, offset)
+            self._findings.add_violation("reordered", ack)
         else:
-            self._findings.counts[f"reordered_{mode}"] += 1
+            self._findings.counts[f"reordered_{mode}_{ack.source}"] += 1
 
 
 def get_offset(ack: Send) -> int:
