@@ -123,7 +123,7 @@ public final class BrokerServer implements AutoCloseable {
                 node.getPartitions(),
                 node.getGroups().getQueueingDelays(),
                 liveness,
- new PeerGateways(loop, transport)),
+                new PeerGateways(loop, transport)),
             security);
     GroupService groups =
         new GroupService(

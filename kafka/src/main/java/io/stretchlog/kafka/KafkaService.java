@@ -47,7 +47,7 @@ public final class KafkaService {
       Partitions partitions,
       QueueingDelays queueingDelays,
       BrokerLiveness liveness,
- OtherGateways otherGateways) {}
+      OtherGateways otherGateways) {}
 
   /** Counters and gauges of the listener and of the two data APIs. */
   public record Stats(

@@ -86,7 +86,8 @@ final class TestBroker implements AutoCloseable {
               controller,
               partitions,
               new QueueingDelays(() -> 0, _ -> false),
-              liveness, otherGateways);
+              liveness,
+              otherGateways);
       service = callOnLoop(() -> new KafkaService(config, 1, backend, security));
       reservation.close();
       EventLoopGroup threads =

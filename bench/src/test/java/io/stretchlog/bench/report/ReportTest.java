@@ -79,8 +79,8 @@ class ReportTest {
 
   @Test
   void usesTheRecordedTimesOfFaults() throws IOException {
-    recordSend("a", 14_900, 15_100);
-    recordSend("a", 15_500, 15_550);
+    recordSend("a", 15_009, 15_100);
+    recordSend("a", 15_010, 15_060);
     recordSend("a", 29_000, 29_050);
     Files.writeString(
         directory.resolve("run.json"),
