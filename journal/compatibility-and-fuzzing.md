@@ -12,6 +12,8 @@ Clients other than Java 4.4 had only been tried without faults, nothing compared
 - **The transaction error depends on the FindCoordinator version.** With TRANSACTIONAL_ID_AUTHORIZATION_FAILED the Java client discards our message and reports an authorization problem, which sends the user to the ACLs. It prints the message for an error that it does not know, but librdkafka stops only at the authorization error. Java uses version 4 or later and the tested librdkafka does not.
 - **Fuzz targets are plain static methods.** Jazzer needs no annotations, so the build does not depend on it, and the same methods run on seeded mutations in every build.
 
+Debian's librdkafka 2.0 predates leader epochs, topic ids and the consumer protocol, so librdkafka 2.13 was added from conda-forge, and @platformatic/kafka as one more independent implementation. Neither needed a change in the server. The latter's driver first crashed after its region returned: the automatic commit of the evicted member got UNKNOWN_MEMBER_ID, which that library passes to the application.
+
 ## What the differential test found
 
 Seven differences were fixed: ListOffsets answered undefined queries and duplicate partitions, DescribeConfigs had wrong types, and four responses had another error code or lacked a field. The first run showed about 35 more that were the test's fault: its records had timestamps in 1970, and our retention deleted them between two requests. Kafka 4.4 never answers a Produce whose records are null, so that request is not in the script.

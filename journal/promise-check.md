@@ -180,7 +180,7 @@ registration then completes the permit. Not exempting dead nodes for a while aft
 would not cover a single broker that starts slowly. Test:
 `SupervisorTest.permitOfACrashedProcessDoesNotStopItsStartingSuccessor`.
 
-### 7. Disks at 400 ms per write stall librdkafka everywhere (open)
+### 7. Disks at 400 ms per write stall librdkafka everywhere
 
 This is failure 1 again, just below the 0.5 s limit that fixed it. All of region b wrote with 400 ms of
 delay for 20 s, which is too little to hand over leaders. 21 sends of librdkafka producers in a and c
@@ -188,9 +188,8 @@ waited 15.0 to 18.3 s, most until the fault ended. In the tenth of the partition
 the idempotent ones were slow. They also lagged by 5 to 8 s at times without any fault in run 7, probably because
 100 messages/s over 90 partitions is near the limit of five one-partition requests per round trip.
 
-Not fixed. A lower fixed limit only moves the window, and risks hand-overs under ordinary load; comparing
-a node's write latency with its followers' is the next thing to try. To reproduce: seed 32 with two
-brokers on two machines per region, 934 s into the schedule.
+It was seed 32 with two brokers on two machines per region, 934 s into the schedule. The fix is in
+[slow-disks.md](slow-disks.md).
 
 Run 8's `permit_while_other_region_down` is also open. Broker 4 was paused for 8.4 s by a disk snapshot,
 and was granted as hung after 6 s, while broker 6 restarted. `DISABLING_FAULTS` lacks `snapshot`; adding

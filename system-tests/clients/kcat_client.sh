@@ -1,11 +1,15 @@
 #!/usr/bin/env bash
-# The kcat driver; ClientDriver in the tests defines the commands.
+# The kcat driver. Its first argument is the kcat program; ClientDriver in the tests defines the rest.
 set -euo pipefail
-case $1 in
-  produce) exec kcat -b "$2" -P -t "$3" -K : ;;
-  seek) exec kcat -b "$2" -C -t "$3" -p 0 -o "$4" -c 1 ;;
+kcat=("$1" -b "$3")
+topic=$4
+case $2 in
+  produce) exec "${kcat[@]}" -P -t "$topic" -K : ;;
+  seek) exec "${kcat[@]}" -C -t "$topic" -p 0 -o "$5" -c 1 ;;
+  transact) exec "${kcat[@]}" -P -t "$topic" -X "transactional.id=$topic" ;;
   consume)
-    kcat -b "$2" -u -G "$3" "$3" &
+    settings=("${@:5}")
+    "${kcat[@]}" "${settings[@]/#/-X}" -u -G "$topic" "$topic" &
     cat >/dev/null
     kill $!
     wait $!

@@ -26,13 +26,16 @@ enum ClientDriver {
       JAVA_4.program,
       "group.instance.id={region}",
       "partition.assignment.strategy=org.apache.kafka.clients.consumer.CooperativeStickyAssignor"),
-  KCAT(List.of("clients/kcat_client.sh")),
+  KCAT_2_0(List.of("clients/kcat_client.sh", "/usr/bin/kcat")),
+  KCAT_2_13(List.of("clients/kcat_client.sh", getToolPath("kcat"))),
+  KCAT_2_13_CONSUMER_PROTOCOL(KCAT_2_13.program, "group.protocol=consumer"),
   // Debian's packages are installed for Debian's interpreter, which may not be first on the PATH.
   CONFLUENT_KAFKA(List.of("/usr/bin/python3", "clients/confluent_client.py")),
   CONFLUENT_KAFKA_COOPERATIVE(
       CONFLUENT_KAFKA.program, "partition.assignment.strategy=cooperative-sticky"),
   KAFKA_PYTHON(List.of("/usr/bin/python3", "clients/kafka_python_client.py")),
-  KAFKAJS(List.of("node", "clients/kafkajs_client.js"));
+  KAFKAJS(List.of(getToolPath("node"), "clients/kafkajs_client.js")),
+  PLATFORMATIC(List.of(getToolPath("node"), "clients/platformatic_client.js"));
 
   private final List<String> program;
   private final List<String> consumerSettings;
@@ -40,6 +43,10 @@ enum ClientDriver {
   ClientDriver(List<String> program, String... consumerSettings) {
     this.program = program;
     this.consumerSettings = List.of(consumerSettings);
+  }
+
+  private static String getToolPath(String name) {
+    return ClientProcess.INSTALL_DIRECTORY.resolve("tools/bin").resolve(name).toString();
   }
 
   List<String> buildCommand(String... arguments) {

@@ -123,7 +123,7 @@ class CompatibilityTest {
         for (ClientScenario scenario : scenarios) {
           scenario.startClients();
           feeder.scheduleWithFixedDelay(scenario::sendValue, 0, 100, TimeUnit.MILLISECONDS);
-          // One library at a time: 27 processes that start together would starve the brokers.
+          // One library at a time: 36 processes that start together would starve the brokers.
           scenario.awaitProducerStart();
         }
         runPhase("balanced", scenarios, ClientScenario::awaitSharedConsumption);
@@ -147,6 +147,7 @@ class CompatibilityTest {
         List.of(
             ClientDriver.JAVA_3_9,
             ClientDriver.JAVA_4,
+            ClientDriver.KCAT_2_13,
             ClientDriver.CONFLUENT_KAFKA,
             ClientDriver.KAFKAJS)) {
       List<String> command =

@@ -1,0 +1,49 @@
+// The @platformatic/kafka driver; ClientDriver in the tests defines the commands.
+const { once } = require("node:events");
+const readline = require("node:readline");
+const { Consumer, Producer, stringSerializers } = require("@platformatic/kafka");
+
+const [command, servers, topic, offset] = process.argv.slice(2);
+const options = { clientId: topic, bootstrapBrokers: servers.split(",") };
+
+async function produceLines() {
+  const producer = new Producer({ ...options, serializers: stringSerializers });
+  const results = [];
+  for await (const line of readline.createInterface({ input: process.stdin })) {
+    const [key, value] = line.split(":");
+    results.push(producer.send({ messages: [{ topic, key, value }] }));
+  }
+  await Promise.all(results);
+  await producer.close();
+}
+
+// A stream ends when its automatic commit is refused, as after the member's eviction.
+async function printValues(consumer) {
+  const stream = await consumer.consume({ topics: [topic], mode: "committed" });
+  stream.on("data", (message) => console.log(`${message.value}`));
+  stream.once("error", (error) => {
+    console.error(error);
+    printValues(consumer);
+  });
+}
+
+async function consumeValues() {
+  const consumer = new Consumer({ ...options, groupId: topic });
+  await printValues(consumer);
+  await once(process.stdin.resume(), "end");
+  await consumer.close(true);
+}
+
+async function printValueAt() {
+  const consumer = new Consumer({ ...options, groupId: `${topic}-seek` });
+  const offsets = [{ topic, partition: 0, offset: BigInt(offset) }];
+  for await (const message of await consumer.consume({ topics: [topic], mode: "manual", offsets })) {
+    if (message.partition === 0) {
+      console.log(`${message.value}`);
+      process.exit(0);
+    }
+  }
+}
+
+const commands = { produce: produceLines, consume: consumeValues, seek: printValueAt };
+commands[command]();
