@@ -13,7 +13,9 @@ import io.stretchlog.metadata.Permit.State;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.transport.Channel;
+import io.stretchlog.transport.PeerAddress;
 import io.stretchlog.transport.PeerFlags;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -176,6 +178,29 @@ class GateTest {
     long permitId = admin.requestPermit(2);
     assertThat(scheduler.confirmPermit(permitId).error()).isEqualTo(ControllerError.FORBIDDEN);
     assertThat(scheduler.withdrawPermit(permitId).error()).isEqualTo(ControllerError.FORBIDDEN);
+  }
+
+  /** Two clusters whose pods have the same name start brokers with the same id. */
+  @Test
+  void brokerWithTheSameIdInAnotherRegionNeitherObtainsNorEndsAPermit() throws IOException {
+    startCluster(1);
+    PeerAddress address = new PeerAddress(1, "b", "duplicate", 9093);
+    SimulatedProcess duplicate = cluster.startProcess(address, cluster.getDisk(99));
+    PermitRequest request = new PermitRequest(1, false, false, "");
+    assertThat(cluster.getAdmin("b").asScheduler().call("POST", "/v1/permits", request).error())
+        .isEqualTo(ControllerError.FORBIDDEN);
+
+    long permitId = admin.requestPermit(1);
+    awaitState(permitId, State.GRANTED);
+    assertThat(admin.confirmPermit(permitId).error()).isEqualTo(ControllerError.NONE);
+    cluster.kill(1);
+    cluster.scheduler.runForMillis(BLOCKED_MILLIS);
+    assertThat(getState(permitId)).isEqualTo(State.STOPPING);
+
+    cluster.start(1);
+    awaitState(permitId, State.RELEASED);
+    assertThat(duplicate.broker().getAgent().isServing()).isFalse();
+    assertThat(cluster.getImage().getNode(1).region()).isEqualTo("a");
   }
 
   @Test

@@ -125,17 +125,20 @@ public final class SimulatedCluster {
 
   /** Starts a node that is not running. An unknown broker id adds a broker with an empty disk. */
   public SimulatedProcess start(int nodeId) {
+    PeerAddress address =
+        addresses.computeIfAbsent(nodeId, id -> SimulatedNetwork.getAddress(id, getRegion(id)));
     try {
-      return startProcess(nodeId);
+      SimulatedProcess process = startProcess(address, getDisk(nodeId));
+      processes.put(nodeId, process);
+      return process;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private SimulatedProcess startProcess(int nodeId) throws IOException {
-    PeerAddress address =
-        addresses.computeIfAbsent(nodeId, id -> SimulatedNetwork.getAddress(id, getRegion(id)));
-    SimulatedDisk disk = getDisk(nodeId);
+  /** Starts a process that the other methods of this class do not know. */
+  SimulatedProcess startProcess(PeerAddress address, SimulatedDisk disk) throws IOException {
+    int nodeId = address.nodeId();
     DataDirectory.initialize(disk, CLUSTER_ID, nodeId, address.region(), scheduler.getRandom());
     SimulatedLoop loop = scheduler.createLoop();
     StorageExecutors executors =
@@ -184,7 +187,6 @@ public final class SimulatedCluster {
       broker.start();
       process = new SimulatedProcess(node, storage, broker, null);
     }
-    processes.put(nodeId, process);
     return process;
   }
 

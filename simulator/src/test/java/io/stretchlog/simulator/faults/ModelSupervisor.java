@@ -34,6 +34,7 @@ final class ModelSupervisor {
 
   private final Set<Long> executedPermitIds = new HashSet<>();
   private boolean isChurnEnabled;
+  private boolean restartsHungNodes;
   private boolean isSuspended;
 
   ModelSupervisor(
@@ -48,6 +49,11 @@ final class ModelSupervisor {
   /** Sets whether the supervisor requests permits of its own. */
   void setChurnEnabled(boolean isEnabled) {
     isChurnEnabled = isEnabled;
+  }
+
+  /** Makes the supervisor request permits for paused nodes, like a liveness probe. */
+  void enableHungNodeRestarts() {
+    restartsHungNodes = true;
   }
 
   /** While suspended, the supervisor stops no further node and wipes no disk. */
@@ -78,6 +84,14 @@ final class ModelSupervisor {
       requestPermit(
           cluster.chooseRandom(cluster.listNodes(region)),
           budget.allowsPermittedWipe(region) && cluster.random.nextInt(3) == 0);
+    }
+    for (ClusterNode node : cluster.listNodes(region)) {
+      if (restartsHungNodes
+          && node.isRunning()
+          && node.getProcess().getLoop().isPaused()
+          && cluster.random.nextInt(5) == 0) {
+        requestPermit(node, false);
+      }
     }
     for (Permit permit : permits) {
       if (isChurnEnabled

@@ -67,6 +67,9 @@ final class Simulation {
     }
     boolean isChurnEnabled = isFaultFree || random.nextInt(5) < 2;
     checked.supervisors.forEach(supervisor -> supervisor.setChurnEnabled(isChurnEnabled));
+    if (random.nextInt(3) > 0) {
+      checked.supervisors.forEach(ModelSupervisor::enableHungNodeRestarts);
+    }
     checked.gateChecker.setFaultFree(isFaultFree);
     if (isFaultFree) {
       cluster.scheduler.runForMillis(3 * FAULT_PERIOD_MILLIS);
