@@ -1,5 +1,7 @@
 {{- $config := include "stretchlog.config" . | fromJson }}
 {{- $controller := include "stretchlog.controller" . | fromJson }}
+{{- $clusterTls := dig "tuning" "controller" "admin_tls" false $config }}
+{{- $adminTls := dig "regions" (toString .Values.region) "tuning" "controller" "admin_tls" $clusterTls $config | toString | lower | eq "true" }}
 apiVersion: apps/v1
 kind: Deployment
 metadata:
@@ -45,11 +47,14 @@ spec:
             - --region={{ .Values.region }}
             - --namespace={{ .Release.Namespace }}
             - --identity=$(POD_NAME)
-            - --controller=http://stretchlog-admin.{{ .Release.Namespace }}.svc:{{ int $controller.admin_port }}
+            - --controller={{ ternary "https" "http" $adminTls }}://stretchlog-admin.{{ .Release.Namespace }}.svc:{{ int $controller.admin_port }}
             - {{ printf "--listen-address=%s" .Values.listenAddress | quote }}
             - --tls-directory=/etc/stretchlog/webhook-tls
             {{- if $config.admin_token_file }}
             - --token-file=/etc/stretchlog/admin/token
+            {{- end }}
+            {{- if $adminTls }}
+            - --ca-file=/etc/stretchlog/peer-ca/ca.crt
             {{- end }}
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
@@ -71,6 +76,9 @@ spec:
             {{- if $config.admin_token_file }}
             - {name: admin-token, mountPath: /etc/stretchlog/admin, readOnly: true}
             {{- end }}
+            {{- if $adminTls }}
+            - {name: peer-ca, mountPath: /etc/stretchlog/peer-ca, readOnly: true}
+            {{- end }}
       volumes:
         - name: webhook-tls
           secret:
@@ -81,6 +89,12 @@ spec:
           secret:
             secretName: {{ quote .Values.secrets.adminToken }}
             defaultMode: 0440
+        {{- end }}
+        {{- if $adminTls }}
+        - name: peer-ca
+          secret:
+            secretName: {{ quote .Values.secrets.peerTls }}
+            items: [{key: ca.crt, path: ca.crt}]
         {{- end }}
 ---
 # The webhook does not gate the operator's own pods. This keeps one of them up during a drain.

@@ -36,6 +36,9 @@ final class OperatorOptions {
   @Option(names = "--token-file", paramLabel = "FILE", description = "The region's admin token.")
   private @Nullable Path tokenFile;
 
+  @Option(names = "--ca-file", paramLabel = "FILE", description = "The CAs of an https controller.")
+  private @Nullable Path caFile;
+
   @Option(
       names = "--listen-address",
       paramLabel = "IP",
@@ -62,6 +65,7 @@ final class OperatorOptions {
         identity,
         controllerUri,
         tokenFile,
+        caFile,
         new InetSocketAddress(listenAddress, port),
         tlsDirectory);
   }

@@ -96,7 +96,7 @@ final class SupervisorRequests {
         throw new CommandException(
             "--id " + brokerId + " is in use or not positive: choose another");
       }
-      Credentials.createCertificateIfMissing(config, brokerId, region);
+      Credentials.createCertificateIfMissing(config, brokerId, region, List.of());
       supervisor.send(new Request.AddBroker(brokerId));
       Progress progress = new Progress(output, REGISTRATION_TIMEOUT);
       while (!progress.isExpired()) {

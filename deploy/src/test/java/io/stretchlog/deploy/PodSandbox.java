@@ -7,6 +7,7 @@ import io.fabric8.kubernetes.api.model.Probe;
 import io.fabric8.kubernetes.api.model.Volume;
 import io.fabric8.kubernetes.api.model.VolumeMount;
 import io.fabric8.kubernetes.client.KubernetesClient;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.stretchlog.supervisor.process.FreePorts;
 import java.io.IOException;
 import java.net.URI;
@@ -15,6 +16,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
 
 /**
  * Runs one pod's container as a process of the release archive, on a loopback address of its own.
@@ -38,7 +41,10 @@ final class PodSandbox {
       " -Xmx384m -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2";
 
   private static final HttpClient HTTP =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .sslContext(createProbeContext())
+          .build();
 
   final Pod pod;
   final String address;
@@ -80,6 +86,17 @@ final class PodSandbox {
         .getContainerPort();
   }
 
+  /** The kubelet does not verify the certificate of a pod that it probes. */
+  private static SSLContext createProbeContext() {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot create the TLS context of the probes", e);
+    }
+  }
+
   /** Runs the readiness probe, if there is one. */
   boolean probeReadiness() throws InterruptedException {
     Probe probe = getContainer().getReadinessProbe();
@@ -89,7 +106,8 @@ final class PodSandbox {
     }
     URI uri =
         URI.create(
-            "http://"
+            probe.getHttpGet().getScheme()
+                + "://"
                 + address
                 + ":"
                 + getPort(probe.getHttpGet().getPort().getStrVal())

@@ -56,7 +56,14 @@ final class ThreeClusters {
             WanSettings.DEFAULTS);
     Files.writeString(directory.resolve("cluster.yaml"), formatConfig(controlPlanes, wanAddress));
     release
-        .startCommand(directory, "certificates", "create", "--config", "cluster.yaml")
+        .startCommand(
+            directory,
+            "certificates",
+            "create",
+            "--config",
+            "cluster.yaml",
+            "--controller-host",
+            "stretchlog-admin.stretchlog.svc")
         .awaitSuccess();
     release.startCommand(directory, "init", "--config", "cluster.yaml").awaitSuccess();
     controlPlanes.forEach(ControlPlane::startControllers);
@@ -95,11 +102,13 @@ final class ThreeClusters {
       text.append(
           """
             %s:
+              tuning: {controller: {admin_tls: %b}}
               cross_region_proxy: %s:%d
               controller: {id: %d, host: %s, peer_port: 9093, admin_port: 9080, data_directory: /var/lib/stretchlog}
           """
               .formatted(
                   name,
+                  name.equals("b"),
                   wanAddress,
                   wan.getPort(name),
                   1001 + index,

@@ -48,6 +48,7 @@ public final class Operator implements AutoCloseable {
    *
    * @param identity unique among the replicas, such as the pod's name
    * @param adminTokenFile null if the admin API is unauthenticated
+   * @param controllerCaFile the authorities of an {@code https} controller; null for the JDK's
    */
   public record Options(
       String region,
@@ -55,6 +56,7 @@ public final class Operator implements AutoCloseable {
       String identity,
       URI controllerUri,
       @Nullable Path adminTokenFile,
+      @Nullable Path controllerCaFile,
       InetSocketAddress webhookAddress,
       Path webhookTlsDirectory) {}
 
@@ -74,7 +76,8 @@ public final class Operator implements AutoCloseable {
             tokenFile == null
                 ? null
                 : AdminTokens.deriveSchedulerToken(
-                    ConfigFile.readToken(tokenFile), options.region()));
+                    ConfigFile.readToken(tokenFile), options.region()),
+            options.controllerCaFile());
     Config config = Config.autoConfigure(null);
     config.setNamespace(options.namespace());
     // Every pass and every review is itself a retry.

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Creates the admin tokens and peer certificates that a configuration names. */
 public final class Credentials {
@@ -25,8 +26,13 @@ public final class Credentials {
 
   private Credentials() {}
 
-  /** Returns the files that it created. Existing files are never replaced. */
-  public static List<Path> createMissing(ClusterConfig config) throws IOException {
+  /**
+   * Returns the files that it created. Existing files are never replaced.
+   *
+   * @param controllerHosts further names in the controllers' certificates
+   */
+  public static List<Path> createMissing(ClusterConfig config, List<String> controllerHosts)
+      throws IOException {
     List<Path> created = new ArrayList<>();
     for (String region : config.getRegionNames()) {
       Optional<Path> file = config.findAdminTokenFile(region).filter(Files::notExists);
@@ -38,7 +44,9 @@ public final class Credentials {
       }
     }
     for (NodeConfig node : config.getNodes()) {
-      created.addAll(createCertificateIfMissing(config, node.id(), config.getRegionOf(node.id())));
+      created.addAll(
+          createCertificateIfMissing(
+              config, node.id(), config.getRegionOf(node.id()), controllerHosts));
     }
     return created;
   }
@@ -47,7 +55,8 @@ public final class Credentials {
    * Issues a node's certificate, and the CA if there is none. Returns the files that it created.
    */
   public static List<Path> createCertificateIfMissing(
-      ClusterConfig config, int nodeId, String region) throws IOException {
+      ClusterConfig config, int nodeId, String region, List<String> controllerHosts)
+      throws IOException {
     PeerTlsConfig template = config.peerTls();
     if (template == null) {
       return List.of();
@@ -73,10 +82,10 @@ public final class Credentials {
     List<String> hosts =
         config.getNodes().stream()
             .filter(node -> node.id() == nodeId)
-            .map(node ->
+            .flatMap(node ->
                 node instanceof BrokerConfig broker
-                    ? broker.getClientAddress().host()
-                    : node.host())
+                    ? Stream.of(broker.getClientAddress().host())
+                    : Stream.concat(Stream.of(node.host()), controllerHosts.stream()))
             .toList();
     CertificateGenerator.issueCertificate(authority, "node-" + nodeId, region, hosts, VALIDITY)
         .write(files.certificateFile(), files.privateKeyFile());

@@ -299,7 +299,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void startProcesses() throws IOException, InterruptedException {
-    Credentials.createMissing(readConfig());
+    Credentials.createMissing(readConfig(), List.of());
     processes.startWanEmulator();
     createWanClient().configure(readWanSettings());
     heal();

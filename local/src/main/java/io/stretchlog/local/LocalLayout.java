@@ -89,7 +89,7 @@ record LocalLayout(Path directory) {
     config =
         config.withIdentity(ClusterIdentity.generate(config.getControllers(), new SecureRandom()));
     config = applyOptions(setPeerTls(config, true), options);
-    Credentials.createMissing(config);
+    Credentials.createMissing(config, List.of());
     for (ControllerConfig controller : config.getControllers()) {
       ControllerServer.formatDataDirectory(config, controller.id());
     }

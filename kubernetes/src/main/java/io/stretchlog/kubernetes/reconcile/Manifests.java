@@ -210,13 +210,12 @@ final class Manifests {
             : List.of(
                 buildPort("admin", configs.getController().adminPort()),
                 buildPort("peer", configs.getController().peerPort()));
-    String httpPortName = role == Role.BROKER ? "http" : "admin";
     return createContainerBuilder(role)
         .withArgs("run", role.getLabel(), "--config", NodeConfigs.CONFIG_FILE, "--id", "$(NODE_ID)")
         .withPorts(ports)
-        .withStartupProbe(buildProbe(httpPortName, "/healthz", Duration.ofMinutes(30)))
-        .withLivenessProbe(buildProbe(httpPortName, "/healthz", Duration.ofMinutes(1)))
-        .withReadinessProbe(buildProbe(httpPortName, "/readyz", Duration.ofSeconds(6)))
+        .withStartupProbe(buildProbe(role, "/healthz", Duration.ofMinutes(30)))
+        .withLivenessProbe(buildProbe(role, "/healthz", Duration.ofMinutes(1)))
+        .withReadinessProbe(buildProbe(role, "/readyz", Duration.ofSeconds(6)))
         .build();
   }
 
@@ -292,10 +291,11 @@ final class Manifests {
     return mounts;
   }
 
-  private static Probe buildProbe(String portName, String path, Duration failureDuration) {
+  private Probe buildProbe(Role role, String path, Duration failureDuration) {
     return new ProbeBuilder()
         .withNewHttpGet()
-        .withNewPort(portName)
+        .withNewPort(role == Role.BROKER ? "http" : "admin")
+        .withScheme(role == Role.CONTROLLER && configs.hasAdminTls() ? "HTTPS" : null)
         .withPath(path)
         .endHttpGet()
         .withPeriodSeconds(PROBE_PERIOD_SECONDS)

@@ -41,6 +41,7 @@ final class NodeConfigs {
 
   private final RegionSpec spec;
   private final ClusterConfig config;
+  private final boolean hasAdminTls;
 
   /** Throws {@link ConfigException} if a node would reject its file. */
   NodeConfigs(RegionSpec spec) {
@@ -53,11 +54,7 @@ final class NodeConfigs {
               + spec.region()
               + ": remove them and set spec.brokers.count");
     }
-    if (config.findAdminTls(spec.region()).isPresent()) {
-      throw new ConfigException(
-          "the operator does not support controller.admin_tls: turn it off in region "
-              + spec.region());
-    }
+    hasAdminTls = config.findAdminTls(spec.region()).isPresent();
     int firstId = spec.brokers().firstId();
     config.getNodes().stream()
         .filter(node -> node.id() >= firstId && node.id() - firstId < spec.brokers().count())
@@ -89,6 +86,10 @@ final class NodeConfigs {
 
   boolean hasPeerTls() {
     return config.peerTls() != null;
+  }
+
+  boolean hasAdminTls() {
+    return hasAdminTls;
   }
 
   boolean hasAdminToken() {

@@ -52,11 +52,6 @@ class NodeConfigsTest {
   @Test
   void specThatNodesWouldRejectIsInvalid() {
     assertInvalid(example, "east", 101, "stretchlog init");
-    assertInvalid(
-        example + IDENTITY + "tuning: {controller: {admin_tls: true}}\n",
-        "east",
-        101,
-        "controller.admin_tls");
     assertInvalid(example + IDENTITY, "north", 101, "unknown region 'north'");
     assertInvalid(example + IDENTITY, "east", 1000, "include 1002");
     assertInvalid(example + IDENTITY + "tunning: {}\n", "east", 101, "unknown key 'tunning'");
