@@ -90,7 +90,10 @@ final class DiskHistory {
     return wal.getDurablePosition() >= bootRecordPosition;
   }
 
-  /** Returns the nodes with which this disk has exchanged group messages. */
+  /**
+   * Returns the nodes from which this disk has received Raft messages. Gateways that only forwarded
+   * requests do not count, or each start would dial all that ever did.
+   */
   Set<Integer> getPeerNodeIds() {
     return groupPeerNodeIds;
   }
@@ -131,9 +134,9 @@ final class DiskHistory {
    * Queues the position of a batch in the WAL without starting a write. Called before the batch's
    * messages are handled, so that the position is durable no later than any of their effects.
    */
-  void recordPeer(NodeInfo sender, long peerBootId, long walPosition, boolean hasGroupMessages) {
+  void recordPeer(NodeInfo sender, long peerBootId, long walPosition, boolean hasRaftMessage) {
     Peer peer = getOrCreatePeer(sender.nodeId());
-    boolean isNewGroupPeer = hasGroupMessages && groupPeerNodeIds.add(sender.nodeId());
+    boolean isNewGroupPeer = hasRaftMessage && groupPeerNodeIds.add(sender.nodeId());
     int index = findDiskIndex(peer, sender.diskId());
     if (index >= 0) {
       DiskPosition known = peer.disks.get(index);

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class Forwarder {
   private static final long TICK_MILLIS = 50;
   private static final long REFUSAL_BACKOFF_MILLIS = 100;
-  private static final long REMOTE_SESSION_IDLE_MILLIS = 60_000;
+  private static final long REMOTE_SESSION_PERIOD_MILLIS = 1_500;
+  private static final long REMOTE_SESSION_IDLE_MILLIS = 10_000;
 
   /** The longest default delivery timeout of the Kafka clients. */
   private static final long PLACEHOLDER_TIMEOUT_MILLIS = 300_000;
@@ -49,6 +50,7 @@ final class Forwarder {
             context.loop(),
             context.transport(),
             Service.REQUEST_FORWARDING,
+            REMOTE_SESSION_PERIOD_MILLIS,
             REMOTE_SESSION_IDLE_MILLIS);
   }
 

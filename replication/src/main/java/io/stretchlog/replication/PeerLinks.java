@@ -252,12 +252,21 @@ final class PeerLinks implements SessionListener {
       notifyIfConnected(link);
     } else if (link.isConnected()) {
       history.recordPeer(
-          peer, batch.getBootId(), batch.getWalPosition(), !decoded.messages().isEmpty());
+          peer, batch.getBootId(), batch.getWalPosition(), hasRaftMessage(decoded.messages()));
       queueingDelays.recordPeerDelay(peer.nodeId(), batch.getQueueingDelayMillis());
       for (PeerMessage message : decoded.messages()) {
         listener.onMessage(peer, message);
       }
     }
+  }
+
+  private static boolean hasRaftMessage(List<PeerMessage> messages) {
+    for (PeerMessage message : messages) {
+      if (message instanceof PeerMessage.Raft) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void checkHello(Link link, DiskPosition seen) {

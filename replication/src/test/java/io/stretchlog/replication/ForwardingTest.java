@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.raft.RaftOptions;
 import io.stretchlog.replication.ListCluster.Write;
+import io.stretchlog.storage.StorageConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -53,15 +54,21 @@ class ForwardingTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void groupWithAWaitingProposalElectsBeforeIdleGroups(int gatewayNodeId) {
-    ListCluster list = new ListCluster(1, 6000);
+    // With the small sizes, a checkpoint would visit the idle groups early in about half the seeds.
+    ListCluster list =
+        new ListCluster(
+            1,
+            6000,
+            ReplicationOptions.SIMULATION,
+            new StorageConfig(1 << 20, 1 << 28, 8192, 1024, 16384, 16384, 1 << 18));
     list.scheduler.runForMillis(3000);
     assertThat(list.cluster.awaitLeader(5998).nodeId()).isEqualTo(1);
     list.cluster.kill(1);
     assertThat(list.proposeAndWait(gatewayNodeId, 5998).waitMillis).isLessThan(200);
-    // A checkpoint may visit any one of the 2,000 idle groups early.
+    // Of the 2,000 idle groups that node 1 led.
     assertThat(LongStream.rangeClosed(1, 6000).map(list.getHost(gatewayNodeId)::getLeaderNodeId))
         .filteredOn(leaderNodeId -> leaderNodeId == 1)
-        .hasSizeGreaterThan(500);
+        .hasSizeGreaterThan(1000);
 
     list.scheduler.runForMillis(600);
     for (long groupId = 1; groupId <= 6000; groupId++) {
@@ -106,6 +113,20 @@ class ForwardingTest {
     writes.addAll(list.runLoad(3000, 4));
     list.assertAcknowledgedWithin(writes, 1200);
     list.assertConsistent(1, 3);
+  }
+
+  @Test
+  void restartedLeaderDoesNotWaitForAGatewayThatOnlyForwarded() {
+    ListCluster list = new ListCluster(1, 1);
+    list.assertAcknowledgedWithin(list.runLoad(1500, 4), 500);
+    list.cluster.kill(4);
+    list.cluster.kill(1);
+    list.scheduler.runForMillis(2_000);
+
+    list.cluster.start(1);
+
+    // The disk check waits 1.5 s for a former peer that is down.
+    list.scheduler.runUntil(() -> list.getHost(1).getLeaderNodeId(1) != Groups.NO_NODE, 1_000);
   }
 
   /** The gateway's entry commits while it is cut off, and a snapshot later skips that entry. */

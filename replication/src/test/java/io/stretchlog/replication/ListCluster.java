@@ -3,6 +3,7 @@ package io.stretchlog.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.storage.StorageConfig;
 import io.stretchlog.transport.SimulatedScheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,9 +65,14 @@ final class ListCluster {
   }
 
   ListCluster(long seed, int groupCount, ReplicationOptions options) {
+    this(seed, groupCount, options, StorageConfig.SIMULATION);
+  }
+
+  ListCluster(long seed, int groupCount, ReplicationOptions options, StorageConfig storageConfig) {
     this.groupCount = groupCount;
     cluster = new TestCluster(seed, 4);
     cluster.options = options;
+    cluster.storageConfig = storageConfig;
     scheduler = cluster.scheduler;
     List<ReplicaId> voters = cluster.defineGroup(1, 1, 2, 3);
     for (long groupId = 2; groupId <= groupCount; groupId++) {

@@ -4,41 +4,57 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Keeps one service's sessions with the nodes that it has used recently. The transport stores one
- * interest per service and node, so nothing else may set that service's interest. Confined to the
- * event loop.
+ * Keeps one service's sessions with the nodes that it has used recently. Only those in use have
+ * fast heartbeats, because thousands of others would overload the cluster: see
+ * journal/rolling-restart.md. The transport stores one interest per service and node, so nothing
+ * else may set that service's interest. Confined to the event loop.
  */
 public final class OnDemandSessions {
   private final EventLoop loop;
   private final Transport transport;
   private final Service service;
-  private final long idleMillis;
+  private final long periodMillis;
+  private final long maxIdlePeriodCount;
 
-  /** The nodes in which the service has an interest, and whether this period has used them. */
-  private final Map<Integer, Boolean> isUsedByNodeId = new TreeMap<>();
+  /**
+   * By node in which the service has an interest, the periods that have ended since its last use.
+   */
+  private final Map<Integer, Integer> endedPeriodCounts = new TreeMap<>();
 
-  /** An interest ends between one and two periods of {@code idleMillis} after its last use. */
-  public OnDemandSessions(EventLoop loop, Transport transport, Service service, long idleMillis) {
+  /**
+   * After its last use, a session stays fast for one to two periods of {@code periodMillis}. The
+   * interest in it lasts for at least {@code idleMillis}, which must exceed the longest call.
+   */
+  public OnDemandSessions(
+      EventLoop loop, Transport transport, Service service, long periodMillis, long idleMillis) {
     this.loop = loop;
     this.transport = transport;
     this.service = service;
-    this.idleMillis = idleMillis;
+    this.periodMillis = periodMillis;
+    maxIdlePeriodCount = Math.ceilDiv(idleMillis, periodMillis);
   }
 
   /** Records a use of {@code nodeId}, and dials it unless it is connected or the local node. */
   public void keepSession(int nodeId) {
-    if (isUsedByNodeId.put(nodeId, true) == null) {
+    Integer endedPeriodCount = endedPeriodCounts.put(nodeId, 0);
+    if (endedPeriodCount == null) {
+      loop.scheduleMillis(periodMillis, () -> endPeriod(nodeId));
+    }
+    if (endedPeriodCount == null || endedPeriodCount > 1) {
       transport.setInterest(service, nodeId, PeerInterest.FAST);
-      loop.scheduleMillis(idleMillis, () -> releaseSessionIfIdle(nodeId));
     }
   }
 
-  private void releaseSessionIfIdle(int nodeId) {
-    if (isUsedByNodeId.replace(nodeId, true, false)) {
-      loop.scheduleMillis(idleMillis, () -> releaseSessionIfIdle(nodeId));
-    } else {
-      isUsedByNodeId.remove(nodeId);
+  private void endPeriod(int nodeId) {
+    int idlePeriodCount = endedPeriodCounts.merge(nodeId, 1, Integer::sum) - 1;
+    if (idlePeriodCount == maxIdlePeriodCount) {
+      endedPeriodCounts.remove(nodeId);
       transport.setInterest(service, nodeId, PeerInterest.NONE);
+      return;
     }
+    if (idlePeriodCount == 1) {
+      transport.setInterest(service, nodeId, PeerInterest.SLOW);
+    }
+    loop.scheduleMillis(periodMillis, () -> endPeriod(nodeId));
   }
 }

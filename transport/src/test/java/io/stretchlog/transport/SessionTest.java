@@ -44,6 +44,19 @@ class SessionTest {
   }
 
   @Test
+  void handshakeThatTakesSecondsIsNotAbandoned() {
+    SimulatedScheduler scheduler = new SimulatedScheduler(1);
+    SimulatedNetwork network = new SimulatedNetwork(scheduler);
+    network.setRoundTripMillis("a", "b", 1_200);
+    Transport dialer = network.startNode(1, "a", 11).getTransport();
+    dialer.declarePeer(network.startNode(2, "b", 22).getAddress());
+
+    dialer.setInterest(Service.METADATA, 2, PeerInterest.SLOW);
+
+    scheduler.runUntil(() -> dialer.isUp(2), 10_000);
+  }
+
+  @Test
   void nodeOfAnotherClusterOrRegionIsRefused() {
     SimulatedMesh mesh = new SimulatedMesh(1, 3);
     mesh.nodes[1].kill();

@@ -35,7 +35,8 @@ final class ShardRouter {
   /** Longer than {@link ShardRuntime} keeps a call open. */
   private static final long REBALANCE_CALL_TIMEOUT_MILLIS = 600_000;
 
-  private static final long IDLE_SESSION_MILLIS = 300_000;
+  /** Exceeds the default heartbeat intervals of both group protocols. */
+  private static final long SESSION_PERIOD_MILLIS = 6_000;
 
   private final EventLoop loop;
   private final Transport transport;
@@ -65,7 +66,13 @@ final class ShardRouter {
     this.metadata = metadata;
     this.host = host;
     localNode = transport.getLocalNode();
-    sessions = new OnDemandSessions(loop, transport, Service.GROUP_FORWARDING, IDLE_SESSION_MILLIS);
+    sessions =
+        new OnDemandSessions(
+            loop,
+            transport,
+            Service.GROUP_FORWARDING,
+            SESSION_PERIOD_MILLIS,
+            REBALANCE_CALL_TIMEOUT_MILLIS);
     rpc =
         new Rpc<>(
             loop,

@@ -14,12 +14,13 @@ import java.util.TreeSet;
 
 /**
  * Dials the remote replicas of a broker of this region as soon as it starts to drain, so that the
- * sessions exist when its clients arrive here. Forwarding keeps those that it goes on to use.
+ * sessions exist when its clients arrive here, and keeps them until it has taken all its clients
+ * back.
  */
 public final class StandbySessions {
   private final Transport transport;
   private final MetadataSource metadata;
-  private List<Integer> drainingNodeIds = List.of();
+  private List<Integer> drainedNodeIds = List.of();
   private Set<Integer> dialedNodeIds = Set.of();
 
   public StandbySessions(Transport transport, MetadataSource metadata) {
@@ -32,14 +33,15 @@ public final class StandbySessions {
     String region = transport.getLocalNode().region();
     List<Integer> nodeIds =
         metadata.getImage().getBrokers(region).stream()
+            .filter(broker -> broker.state() != Node.State.DECOMMISSIONED)
             .map(Node::nodeId)
             .filter(nodeId -> nodeId != transport.getLocalNode().nodeId())
-            .filter(nodeId -> (transport.getPeerFlags(nodeId) & PeerFlags.DRAINING) != 0)
+            .filter(this::needsSubstitutes)
             .toList();
-    if (nodeIds.equals(drainingNodeIds)) {
+    if (nodeIds.equals(drainedNodeIds)) {
       return;
     }
-    drainingNodeIds = nodeIds;
+    drainedNodeIds = nodeIds;
     Set<Integer> remoteNodeIds = nodeIds.isEmpty() ? Set.of() : findRemoteReplicas(region);
     for (int nodeId : dialedNodeIds) {
       if (!remoteNodeIds.contains(nodeId)) {
@@ -51,15 +53,24 @@ public final class StandbySessions {
     dialedNodeIds = remoteNodeIds;
   }
 
+  private boolean needsSubstitutes(int nodeId) {
+    int flags = transport.getPeerFlags(nodeId);
+    boolean servesAllClients =
+        (flags & (PeerFlags.SERVING_CLIENTS | PeerFlags.WITHHELD_SHARES))
+            == PeerFlags.SERVING_CLIENTS;
+    return (flags & PeerFlags.DRAINING) != 0
+        || (drainedNodeIds.contains(nodeId) && !servesAllClients);
+  }
+
   private Set<Integer> findRemoteReplicas(String region) {
     Set<Integer> nodeIds = new TreeSet<>();
     for (Partition partition : metadata.getImage().getPartitions()) {
       ReplicaId local = partition.findReplicaInRegion(region);
-      if (local != null && drainingNodeIds.contains(local.nodeId())) {
+      if (local != null && drainedNodeIds.contains(local.nodeId())) {
         nodeIds.addAll(partition.getReplicaNodeIds());
       }
     }
-    nodeIds.removeAll(drainingNodeIds);
+    nodeIds.removeAll(drainedNodeIds);
     return nodeIds;
   }
 }

@@ -29,7 +29,7 @@ final class ReplicaClient {
 
   private static final long CONNECT_POLL_MILLIS = 25;
   private static final int CONNECT_POLL_COUNT = 20;
-  private static final long IDLE_SESSION_MILLIS = 60_000;
+  private static final long SESSION_PERIOD_MILLIS = 1_500;
 
   private final EventLoop loop;
   private final Transport transport;
@@ -47,7 +47,13 @@ final class ReplicaClient {
     this.transport = transport;
     this.rpc = rpc;
     this.backfill = backfill;
-    sessions = new OnDemandSessions(loop, transport, Service.PARTITION_READ, IDLE_SESSION_MILLIS);
+    sessions =
+        new OnDemandSessions(
+            loop,
+            transport,
+            Service.PARTITION_READ,
+            SESSION_PERIOD_MILLIS,
+            MAX_WAIT_MILLIS + RESPONSE_TIMEOUT_MILLIS);
   }
 
   /** As {@link Partitions#read}, from one of {@code nodeIds}. */

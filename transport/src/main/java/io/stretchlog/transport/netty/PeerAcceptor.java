@@ -49,6 +49,11 @@ final class PeerAcceptor extends ChannelInitializer<SocketChannel> {
       channel.close();
       return;
     }
+    if (!transport.get().isAvailable()) {
+      // A node that is starting or overloaded must not spend a TLS handshake on each refusal.
+      channel.close();
+      return;
+    }
     channel.config().setTcpNoDelay(true);
     // The peer's region is not known yet, and most traffic crosses regions.
     socketOptions.configureCrossRegion(channel);

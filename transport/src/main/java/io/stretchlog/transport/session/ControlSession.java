@@ -1,6 +1,7 @@
 package io.stretchlog.transport.session;
 
 import io.stretchlog.transport.Channel;
+import io.stretchlog.transport.PeerInterest;
 import io.stretchlog.transport.proto.Heartbeat;
 import io.stretchlog.transport.proto.Join;
 import io.stretchlog.transport.proto.PeerFrame;
@@ -21,6 +22,10 @@ final class ControlSession implements Link.Listener {
 
   private static final int SLOW_INTERVAL_FACTOR = 5;
   private static final int SLOW_TIMEOUT_FACTOR = 6;
+
+  /** A session ends when neither node has had an interest in it or sent bulk data for this long. */
+  private static final long IDLE_TIMEOUT_MILLIS = 3_000;
+
   private static final List<Channel> CHANNELS = List.of(Channel.values());
 
   final SessionState state;
@@ -40,11 +45,12 @@ final class ControlSession implements Link.Listener {
   private long newestArrivalNanos;
   private long lastHeardNanos;
   private long lastTickNanos;
+  private long lastNeededNanos;
   private long heartbeatCount;
   private int nextLinkIndex;
   private int ticksSinceHeartbeat;
   private int peerFlags;
-  private boolean fastRequested;
+  private PeerInterest interest = PeerInterest.NONE;
   private boolean closed;
 
   ControlSession(
@@ -57,6 +63,7 @@ final class ControlSession implements Link.Listener {
     startNanos = clock.readNanos();
     lastHeardNanos = startNanos;
     lastTickNanos = startNanos;
+    lastNeededNanos = startNanos;
     Arrays.fill(lastProgressNanos, startNanos);
     boolean sameRegion = state.peer.region().equals(context.localNode().region());
     for (int index = 0; index < (sameRegion ? 1 : CROSS_REGION_LINK_COUNT); index++) {
@@ -64,8 +71,8 @@ final class ControlSession implements Link.Listener {
     }
   }
 
-  void start(Connection connection, boolean fast) {
-    fastRequested = fast;
+  void start(Connection connection, PeerInterest initialInterest) {
+    interest = initialInterest;
     links.getFirst().adopt(connection);
     sendHeartbeat();
     Route route = state.dialedRoute;
@@ -105,9 +112,9 @@ final class ControlSession implements Link.Listener {
     return TimeUnit.NANOSECONDS.toMillis(clock.readNanos() - startNanos);
   }
 
-  void setFastRequested(boolean fast) {
-    if (fastRequested != fast) {
-      fastRequested = fast;
+  void setInterest(PeerInterest newInterest) {
+    if (interest != newInterest) {
+      interest = newInterest;
       sendHeartbeat();
     }
   }
@@ -122,6 +129,7 @@ final class ControlSession implements Link.Listener {
       checkProgress(channel, now);
     }
     lastTickNanos = now;
+    endIfIdle(now);
     long remainingNanos = getRemainingNanos(now);
     if (remainingNanos < toNanos(context.options().heartbeatIntervalMillis())) {
       context.controlLoop().scheduleNanos(Math.max(0, remainingNanos), this::checkTimeout);
@@ -137,7 +145,8 @@ final class ControlSession implements Link.Listener {
             .setSequence(++heartbeatCount)
             .setFlags(plane.getLocalFlags())
             .setIsMissingRegion(plane.isMissingRegion())
-            .setRequestsFast(fastRequested)
+            .setRequestsFast(interest == PeerInterest.FAST)
+            .setHasNoInterest(interest == PeerInterest.NONE)
             .setSendingFast(isSendingFast())
             .setLiveSentCount(state.sentCounts.get(Channel.LIVE.ordinal()))
             .setBulkSentCount(state.sentCounts.get(Channel.BULK.ordinal()));
@@ -200,12 +209,14 @@ final class ControlSession implements Link.Listener {
   }
 
   private boolean isSendingFast() {
-    return fastRequested || (newestHeartbeat != null && newestHeartbeat.getRequestsFast());
+    return interest == PeerInterest.FAST
+        || (newestHeartbeat != null && newestHeartbeat.getRequestsFast());
   }
 
   /** The short timeout applies only once the peer has confirmed that it sends at the fast rate. */
   boolean isReceivingFast() {
-    return fastRequested && (newestHeartbeat == null || newestHeartbeat.getSendingFast());
+    return interest == PeerInterest.FAST
+        && (newestHeartbeat == null || newestHeartbeat.getSendingFast());
   }
 
   /** Returns the running time since the last heartbeat or live data. */
@@ -230,11 +241,24 @@ final class ControlSession implements Link.Listener {
     }
   }
 
+  private void endIfIdle(long now) {
+    if (interest != PeerInterest.NONE
+        || newestHeartbeat == null
+        || !newestHeartbeat.getHasNoInterest()) {
+      lastNeededNanos = now;
+    } else if (now - lastNeededNanos > toNanos(IDLE_TIMEOUT_MILLIS)) {
+      plane.endSession(state, "neither node has an interest in it");
+    }
+  }
+
   private void checkProgress(Channel channel, long now) {
     int index = channel.ordinal();
     long progress = state.getReceiveProgress(channel);
     boolean dataArrived = progress != receiveProgress[index];
     receiveProgress[index] = progress;
+    if (dataArrived && channel == Channel.BULK) {
+      lastNeededNanos = now;
+    }
     if (dataArrived && channel == Channel.LIVE) {
       // Live data proves liveness too. It arrived no earlier than the previous tick.
       lastHeardNanos = Math.max(lastHeardNanos, lastTickNanos);

@@ -8,6 +8,7 @@ import io.stretchlog.transport.proto.PeerFrame;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +21,9 @@ final class Dialer {
   private static final Logger LOG = LoggerFactory.getLogger(Dialer.class);
   private static final long FIRST_RETRY_MILLIS = 100;
   private static final long MAX_RETRY_MILLIS = 500;
+
+  /** An older attempt is abandoned if it has not connected, and otherwise raced by a new one. */
+  private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /**
    * After this many rounds the peer is probably down, and only every such round tries a relay.
@@ -65,6 +69,11 @@ final class Dialer {
   }
 
   private void runRound() {
+    for (Attempt attempt : List.copyOf(attempts)) {
+      if (attempt.isOverdue() && !attempt.isConnected()) {
+        attempt.handshake.onClosed("connect timed out");
+      }
+    }
     PeerAddress target = context.directory().findAddress(nodeId);
     if (target != null && !isAwaitingDirectAnswer()) {
       attempts.add(new Attempt(new Route(target, null)));
@@ -85,13 +94,14 @@ final class Dialer {
   /** A peer that accepts connections but is slow to answer must not be sent more of them. */
   private boolean isAwaitingDirectAnswer() {
     return attempts.stream()
-        .anyMatch(attempt ->
-            !attempt.route.isRelayed() && attempt.handshake.getConnection().isConnected());
+        .anyMatch(
+            attempt -> !attempt.route.isRelayed() && attempt.isConnected() && !attempt.isOverdue());
   }
 
   private final class Attempt implements Handshake.Listener {
     private final Route route;
     private final Handshake handshake;
+    private final long startNanos = context.controlLoop().nanoTime();
 
     Attempt(Route route) {
       this.route = route;
@@ -99,6 +109,14 @@ final class Dialer {
       handshake = new Handshake(context.controlLoop(), connection, this);
       Hello hello = plane.createHello(nodeId, route.isRelayed());
       PeerFrames.send(connection, PeerFrame.newBuilder().setHello(hello).build());
+    }
+
+    boolean isConnected() {
+      return handshake.getConnection().isConnected();
+    }
+
+    boolean isOverdue() {
+      return context.controlLoop().nanoTime() - startNanos > OVERDUE_NANOS;
     }
 
     @Override

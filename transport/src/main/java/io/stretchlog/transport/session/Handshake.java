@@ -8,7 +8,8 @@ import java.nio.ByteBuffer;
 
 /** A connection that belongs to no session yet. It is closed unless detached in time. */
 final class Handshake implements ConnectionHandler {
-  static final long TIMEOUT_MILLIS = 3_000;
+  /** Long enough for a node that is short of CPU, which gains nothing from starting over. */
+  private static final long TIMEOUT_MILLIS = 15_000;
 
   /** Receives the handshake's events. */
   interface Listener {

@@ -52,7 +52,7 @@ final class PeerControl {
   void setInterest(PeerInterest newInterest) {
     interest = newInterest;
     if (session != null) {
-      session.setFastRequested(interest == PeerInterest.FAST);
+      session.setInterest(interest);
     } else if (dialer == null || interest == PeerInterest.NONE) {
       restartDialer(0);
     }
@@ -143,7 +143,7 @@ final class PeerControl {
     restartDialer(0);
     context.directory().learn(state.peer.address());
     plane.publishSessionStart(state, peerFlags);
-    started.start(connection, interest == PeerInterest.FAST);
+    started.start(connection, interest);
   }
 
   private void moveToDirect(Route route) {

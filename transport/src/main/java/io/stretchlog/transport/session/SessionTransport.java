@@ -74,6 +74,11 @@ public final class SessionTransport implements Transport {
         });
   }
 
+  /** Returns whether this node is started and healthy. Called on the control loop. */
+  public boolean isAvailable() {
+    return controlPlane.isAvailable();
+  }
+
   /** Takes an inbound connection. Called on the loop that owns connections of that {@code kind}. */
   public void acceptConnection(ConnectionKind kind, Connection connection) {
     switch (kind) {

@@ -11,6 +11,8 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
@@ -20,6 +22,10 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 public final class PeerTls implements AutoCloseable {
   private final ReloadingSslContext clientContext;
   private final ReloadingSslContext serverContext;
+
+  /** Verifies certificates, so that a burst of handshakes delays no heartbeat and no request. */
+  private final ExecutorService handshakeExecutor =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("peer-tls").daemon().factory());
 
   private PeerTls(ReloadingSslContext clientContext, ReloadingSslContext serverContext) {
     this.clientContext = clientContext;
@@ -56,17 +62,18 @@ public final class PeerTls implements AutoCloseable {
   }
 
   public SslHandler createClientHandler(ByteBufAllocator allocator) {
-    return clientContext.getContext().newHandler(allocator);
+    return clientContext.getContext().newHandler(allocator, handshakeExecutor);
   }
 
   public SslHandler createServerHandler(ByteBufAllocator allocator) {
-    return serverContext.getContext().newHandler(allocator);
+    return serverContext.getContext().newHandler(allocator, handshakeExecutor);
   }
 
   @Override
   public void close() {
     clientContext.close();
     serverContext.close();
+    handshakeExecutor.shutdown();
   }
 
   private static SslContext createContext(TlsFiles files, String region, boolean server)

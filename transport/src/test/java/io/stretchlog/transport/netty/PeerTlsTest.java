@@ -2,6 +2,7 @@ package io.stretchlog.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.List;
 import java.util.zip.CRC32C;
 import javax.net.ssl.KeyManagerFactory;
@@ -41,6 +43,10 @@ class PeerTlsTest {
     certificates = new TestCertificates(directory);
     node =
         new LoopbackNode(LoopbackNode.createConfig(1, "a", certificates.writeFiles(1, "a"), null));
+    await()
+        .ignoreExceptions()
+        .atMost(Duration.ofSeconds(90))
+        .until(() -> sendHello(issue("b", "b"), "b").hasWelcome());
   }
 
   @AfterEach
@@ -50,9 +56,7 @@ class PeerTlsTest {
 
   @Test
   void claimedRegionMustMatchCertificate() throws Exception {
-    CertifiedKey key = issue("b", "b");
-    LoopbackNode.waitUntil(() -> sendHello(key, "b").hasWelcome());
-    assertThat(sendHello(key, "c").getRefusal())
+    assertThat(sendHello(issue("b", "b"), "c").getRefusal())
         .isEqualTo("node 2 claims region 'c', but its certificate is for region 'b'");
   }
 
@@ -64,6 +68,17 @@ class PeerTlsTest {
   @Test
   void clientWithoutCertificateIsRefused() {
     assertThatThrownBy(() -> sendHello(null, "b")).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void unhealthyNodeClosesConnectionsBeforeTheHandshake() {
+    node.loop.execute(() -> node.transport.addHealthCheck("disk", () -> false));
+
+    await()
+        .atMost(Duration.ofSeconds(90))
+        .untilAsserted(() ->
+            assertThatThrownBy(() -> sendHello(issue("b", "b"), "b"))
+                .isInstanceOf(IOException.class));
   }
 
   private CertifiedKey issue(String authorityRegion, String region) {
