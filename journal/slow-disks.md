@@ -23,7 +23,10 @@ heartbeat's flags.
 - **Hand-over at four levels, return at two.** With one limit, a latency near it would move leaders back and forth.
 - **A slow gateway asks for the leader's result.** Otherwise its own clients would still wait for its fsync,
   although the two other regions had committed. It costs the third WAN copy of the payload, and a wait for
-  the third replica, for as long as the disk is slow.
+  the third replica, for as long as the disk is slow. The first version compared with the peers for each batch.
+  The promise check found that a brief slowdown of theirs then made the gateway wait for its own 300 ms disk
+  for 10 s, and its librdkafka producers for 10.2 s. Asking always above a fixed latency would add the copy
+  just when an overload slows all disks, so the gateway instead keeps asking until it has recovered.
 
 ## A second kind, found by a wrong test
 

@@ -31,6 +31,7 @@ final class SlowDiskDetector {
   private final WriteLatencyMeter meter = new WriteLatencyMeter();
   private int peakLevel;
   private int sustainedLevel;
+  private boolean isRequestingResults;
 
   SlowDiskDetector(Storage storage, Transport transport) {
     this.storage = storage;
@@ -46,6 +47,7 @@ final class SlowDiskDetector {
     meter.addSample(stats.walWriteCount(), stats.walWriteNanos(), waitNanos);
     peakLevel = meter.getPeakLevel();
     sustainedLevel = meter.getSustainedLevel();
+    isRequestingResults &= peakLevel >= SLOW_LEVEL_DIFFERENCE;
     transport.replaceLocalFlags(PeerFlags.WRITE_LATENCY, PeerFlags.encodeLatencyLevel(peakLevel));
     transport.setLocalFlags(PeerFlags.DISK_SLOW, isTooSlowForClients());
   }
@@ -67,9 +69,13 @@ final class SlowDiskDetector {
     return hasFasterQuorum(raft, sustainedLevel);
   }
 
-  /** Returns whether the leader's result should arrive before this node's own write completes. */
+  /**
+   * Returns whether the leader's result should arrive before this node's own write completes. It
+   * then stays true until this disk recovers, because peers report a brief slowdown for 10 s.
+   */
   boolean shouldRequestResult(RaftNode raft) {
-    return hasFasterQuorum(raft, peakLevel);
+    isRequestingResults |= hasFasterQuorum(raft, peakLevel);
+    return isRequestingResults;
   }
 
   /** Returns whether the peer must not get its leaderships back from this node yet. */

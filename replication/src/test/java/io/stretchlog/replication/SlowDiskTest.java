@@ -61,6 +61,18 @@ class SlowDiskTest {
   }
 
   @Test
+  void slowGatewayKeepsUsingTheLeadersResultsAfterTheOtherDisksWereBrieflySlow() {
+    cluster.setIoDelay(1, 300);
+    list.runLoad(5000, 1, 2, 3);
+    List.of(2, 3).forEach(nodeId -> cluster.setIoDelay(nodeId, 100));
+    list.runLoad(2000, 1);
+    List.of(2, 3).forEach(nodeId -> cluster.setIoDelay(nodeId, 0));
+    list.runLoad(1000, 1);
+
+    list.assertAcknowledgedWithin(list.runLoad(5000, 1), 100);
+  }
+
+  @Test
   void occasionalStallsChangeNoLeader() {
     long term = getTerm();
     for (int round = 0; round < 10; round++) {
