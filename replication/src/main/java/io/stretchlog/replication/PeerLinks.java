@@ -48,6 +48,7 @@ final class PeerLinks implements SessionListener {
 
   private static final class Link {
     final NodeInfo peer;
+    final long startNanos;
     final ArrayDeque<PeerMessage> outbox = new ArrayDeque<>();
     long outboxBytes;
     boolean isListed;
@@ -56,7 +57,8 @@ final class PeerLinks implements SessionListener {
     boolean isReadySent;
     boolean isPeerReady;
 
-    Link(NodeInfo peer) {
+    Link(NodeInfo peer, long startNanos) {
+      this.startNanos = startNanos;
       this.peer = peer;
     }
 
@@ -214,7 +216,7 @@ final class PeerLinks implements SessionListener {
       hasHadRemoteSession = true;
       loop.scheduleMillis(diskCheckTimeoutMillis, this::trustDisk);
     }
-    links.put(peer.nodeId(), new Link(peer));
+    links.put(peer.nodeId(), new Link(peer, loop.nanoTime()));
     advanceHandshakes();
   }
 
@@ -226,6 +228,9 @@ final class PeerLinks implements SessionListener {
     }
     link.outbox.clear();
     if (link.isConnected() && !isStopped) {
+      if (history.getPeerNodeIds().contains(peer.nodeId())) {
+        queueingDelays.recordPeerLoss(loop.nanoTime());
+      }
       listener.onPeerDisconnected(peer.nodeId());
     }
   }
@@ -253,7 +258,8 @@ final class PeerLinks implements SessionListener {
     } else if (link.isConnected()) {
       history.recordPeer(
           peer, batch.getBootId(), batch.getWalPosition(), hasRaftMessage(decoded.messages()));
-      queueingDelays.recordPeerDelay(peer.nodeId(), batch.getQueueingDelayMillis());
+      queueingDelays.recordPeerDelay(
+          peer.nodeId(), batch.getQueueingDelayMillis(), loop.nanoTime() - link.startNanos);
       for (PeerMessage message : decoded.messages()) {
         listener.onMessage(peer, message);
       }

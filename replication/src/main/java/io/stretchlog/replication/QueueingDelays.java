@@ -10,10 +10,18 @@ import java.util.function.LongSupplier;
  * cannot observe the queue that it causes in front of the third. Confined to the event loop.
  */
 public final class QueueingDelays {
+  /** Covers the elections and the resends that follow the loss of a peer. */
+  private static final long FAILOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** A peer that has just connected waits for its snapshots and its JIT compiler, not in queues. */
+  private static final long CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final LongSupplier maxRoundTripNanos;
   private final IntPredicate hasSlowDisk;
   private int localMillis;
   private int maxPeerMillis;
+  private boolean hasLostPeer;
+  private long peerLossNanos;
 
   /**
    * Creates an instance without delays.
@@ -45,9 +53,23 @@ public final class QueueingDelays {
     return localMillis;
   }
 
-  public void recordPeerDelay(int nodeId, int delayMillis) {
-    if (delayMillis > maxPeerMillis && !hasSlowDisk.test(nodeId)) {
+  /** Records the delay that a peer has sent {@code sessionAgeNanos} after its session started. */
+  public void recordPeerDelay(int nodeId, int delayMillis, long sessionAgeNanos) {
+    if (delayMillis > maxPeerMillis
+        && sessionAgeNanos >= CATCH_UP_NANOS
+        && !hasSlowDisk.test(nodeId)) {
       maxPeerMillis = delayMillis;
     }
+  }
+
+  /** Records the end of a session with a peer that shares groups with this node. */
+  public void recordPeerLoss(long nowNanos) {
+    hasLostPeer = true;
+    peerLossNanos = nowNanos;
+  }
+
+  /** Returns whether a write that started at {@code startNanos} may have waited for an election. */
+  public boolean overlapsFailover(long startNanos) {
+    return hasLostPeer && startNanos - peerLossNanos < FAILOVER_NANOS;
   }
 }

@@ -53,8 +53,11 @@ final class WindowSizer {
    * @param hasWaitingRequests whether other requests wait for the window
    */
   void recordResponse(int requestBytes, long latencyNanos, boolean hasWaitingRequests) {
-    answeredBytes += requestBytes;
-    latencyByteNanos += requestBytes * (double) latencyNanos;
+    // Counting an election would shrink the window just when the held writes need it.
+    if (!delays.overlapsFailover(loop.nanoTime() - latencyNanos)) {
+      answeredBytes += requestBytes;
+      latencyByteNanos += requestBytes * (double) latencyNanos;
+    }
     wasLimiting |= hasWaitingRequests;
     if (!isIntervalRunning) {
       startInterval();

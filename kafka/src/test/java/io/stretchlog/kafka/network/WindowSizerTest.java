@@ -70,7 +70,7 @@ class WindowSizerTest {
       int delayMillis = delays.getLocalDelayMillis();
       Runnable delivery =
           () -> {
-            receiver.delays.recordPeerDelay(index, delayMillis);
+            receiver.delays.recordPeerDelay(index, delayMillis, Long.MAX_VALUE);
             onArrival.run();
           };
       links.get(receiver.index).sendBytes(bytes, delivery);
@@ -164,6 +164,27 @@ class WindowSizerTest {
     limitLinks(gatewayA, gatewayC, 25);
     slowDiskIndexes.addAll(List.of(gatewayA.index, gatewayC.index));
     assertThat(measureRates().get(gatewayB.index)).isGreaterThan(100.0);
+  }
+
+  @Test
+  void theDelayOfAPeerThatHasJustConnectedIsIgnored() {
+    gatewayA.delays.recordPeerDelay(gatewayB.index, 900, TimeUnit.SECONDS.toNanos(1));
+    gatewayA.delays.recordPeerDelay(gatewayC.index, 70, TimeUnit.SECONDS.toNanos(6));
+    assertThat(gatewayA.delays.pollMaxDelayNanos()).isEqualTo(TimeUnit.MILLISECONDS.toNanos(70));
+  }
+
+  @Test
+  void writesThatAnElectionHeldAreNoDelay() {
+    gatewayA.delays.recordPeerLoss(loop.nanoTime());
+    scheduler.runForMillis(150);
+    gatewayA.sizer.recordResponse(REQUEST_BYTES, TimeUnit.MILLISECONDS.toNanos(640), true);
+    scheduler.runForMillis(150);
+    assertThat(gatewayA.delays.getLocalDelayMillis()).isZero();
+
+    scheduler.runForMillis(1_000);
+    gatewayA.sizer.recordResponse(REQUEST_BYTES, TimeUnit.MILLISECONDS.toNanos(640), true);
+    scheduler.runForMillis(100);
+    assertThat(gatewayA.delays.getLocalDelayMillis()).isEqualTo(600);
   }
 
   @Test
