@@ -89,6 +89,7 @@ public final class Backfill {
           @Override
           public void onSessionDown(NodeInfo peer) {
             server.discardResponsesOfNode(peer.nodeId());
+            client.onSourceLost(peer.nodeId());
             scheduler.onSourcesChanged();
           }
         });

@@ -111,6 +111,17 @@ final class TransferClient {
         });
   }
 
+  /**
+   * Restarts all windows if a source in use has failed. They have grown while writes waited for its
+   * leaders, and those writes are about to need the remaining links.
+   */
+  void onSourceLost(int nodeId) {
+    Flow lostFlow = flowsByNodeId.get(nodeId);
+    if (lostFlow != null && !lostFlow.window.isIdle(loop.nanoTime())) {
+      flowsByNodeId.values().forEach(flow -> flow.window.restartGrowth(loop.nanoTime()));
+    }
+  }
+
   private Flow getFlow(int nodeId) {
     return flowsByNodeId.computeIfAbsent(nodeId, unused -> new Flow());
   }

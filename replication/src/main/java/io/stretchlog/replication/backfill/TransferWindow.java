@@ -3,13 +3,13 @@ package io.stretchlog.replication.backfill;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The bytes that one receiver may have in flight from one source. Once per round trip it is scaled
- * by {@code (baseRtt + allowedDelay) / rtt}. All windows on a link see the same queue and apply the
- * same factor, so they add up to the spare capacity plus the allowed delay, however many there are.
- * See journal/backfill-pacing.md.
+ * The bytes that one receiver may have in flight from one source. It grows while the link's queue
+ * drains in every round trip, slowly at first and then ever faster, and shrinks when the queue
+ * stands for two. All windows on a link see the same queue and apply the same factors, so they add
+ * up to just under the spare capacity, however many there are. See journal/backfill-pacing.md.
  */
 final class TransferWindow {
-  static final int MIN_SLICE_BYTES = 2 << 10;
+  static final int MIN_SLICE_BYTES = 1 << 10;
 
   private static final int MAX_SLICE_BYTES = 64 << 10;
   private static final int SLICES_PER_WINDOW = 32;
@@ -20,26 +20,39 @@ final class TransferWindow {
   private static final int MAX_BYTES = 16 << 20;
   private static final int INITIAL_BYTES = 8 << 10;
 
-  /** The minimum of fewer samples is too noisy to shrink the window for. */
-  private static final int MIN_SAMPLES_TO_SHRINK = 4;
+  /** The minimum of fewer samples is too noisy to count as a queue. */
+  private static final int MIN_DELAYED_ROUND_SAMPLE_COUNT = 3;
+
+  /** A growing queue shows in the last samples of a round, one round before it shows in all. */
+  private static final int DELAYED_SAMPLES_TO_HOLD = 4;
 
   /** A lower rate is not what slows a WAL or an event loop, so neither reduces it further. */
   private static final double MIN_HOST_LOAD_BYTES_PER_SECOND = 2e6;
 
   // Large jitter raises even the smallest sample of a round, so the allowed delay grows with it.
-  private static final double JITTER_FACTOR = 1.1;
-  private static final long IGNORED_JITTER_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final double JITTER_FACTOR = 1.3;
+  private static final long IGNORED_JITTER_NANOS = TimeUnit.MICROSECONDS.toNanos(1500);
   private static final long MAX_JITTER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   /** Below 1, so that the window limits the rate: only the window reacts within a round trip. */
   private static final double SPACING_FACTOR = 0.9;
 
-  private static final double SLOW_START_FACTOR = 1.3;
+  // The growth per round. A full link is near after a decrease, so it stays small for some rounds.
+  private static final double MIN_GROWTH = 0.004;
+  private static final double MAX_GROWTH = 0.2;
+  private static final int SLOW_GROWTH_ROUND_COUNT = 6;
+  private static final int GROWTH_DOUBLING_ROUND_COUNT = 3;
 
-  /** So many consecutive rounds without a queue mean that the link has much capacity left. */
-  private static final int SLOW_START_EMPTY_ROUND_COUNT = 8;
+  /** The share of the unused allowed delay that a round fills at least. */
+  private static final double HEADROOM_GAIN = 0.25;
 
-  private static final double MIN_FACTOR = 0.5;
+  /** The value of {@link #growthRoundCount} at which the growth reaches its maximum. */
+  private static final int MAX_GROWTH_ROUND_COUNT = 23;
+
+  /** Takes a decrease below the link's capacity, so that bursts of live traffic drain quickly. */
+  private static final double BACKOFF_FACTOR = 0.99;
+
+  private static final double MIN_FACTOR = 0.7;
   private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long IDLE_RESTART_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -61,7 +74,6 @@ final class TransferWindow {
   private final JitterEstimator jitter = new JitterEstimator();
   private final HostDelayDetector host = new HostDelayDetector();
   private double windowBytes;
-  private boolean isInSlowStart = true;
   private boolean isProbing;
   private long rttNanos;
   private long spacingRttNanos;
@@ -70,7 +82,13 @@ final class TransferWindow {
   private double unqueuedFraction = 1;
 
   private long lastSampleNanos;
-  private int emptyRoundCount;
+  private long previousLinkRttNanos;
+
+  /** The rounds in which the window grew. Each decrease halves it. */
+  private int growthRoundCount;
+
+  /** The factor of the last increase, or 1 once it is undone. */
+  private double lastIncreaseFactor = 1;
 
   /** The latest consecutive samples that exceeded the allowed delay. */
   private int delayedSampleCount;
@@ -119,7 +137,7 @@ final class TransferWindow {
         : (long) (SPACING_FACTOR * spacingRttNanos * sliceBytes / getLimitBytes());
   }
 
-  /** Returns the delay above the base RTT at which the window is constant. */
+  /** Returns the delay above the base RTT that counts as a queue. */
   private long getAllowedDelayNanos() {
     long jitterDelayNanos =
         (long) (JITTER_FACTOR * (jitter.getJitterNanos() - IGNORED_JITTER_NANOS));
@@ -142,15 +160,27 @@ final class TransferWindow {
    *     until it expires, because other receivers may have filled the queue already.
    */
   void restartIfIdle(long nowNanos, long heartbeatRttNanos) {
-    if (targetNanos != 0 && (rttNanos == 0 || nowNanos - lastSampleNanos > IDLE_RESTART_NANOS)) {
+    if (targetNanos != 0 && isIdle(nowNanos)) {
       if (heartbeatRttNanos > 0) {
         baseRtt.addSample(nowNanos, heartbeatRttNanos);
         rttNanos = heartbeatRttNanos;
         spacingRttNanos = heartbeatRttNanos;
       }
       lastSampleNanos = nowNanos;
+      restartGrowth(nowNanos);
+    }
+  }
+
+  boolean isIdle(long nowNanos) {
+    return rttNanos == 0 || nowNanos - lastSampleNanos > IDLE_RESTART_NANOS;
+  }
+
+  /** Returns to the initial window and to the fastest growth. */
+  void restartGrowth(long nowNanos) {
+    if (targetNanos != 0) {
       windowBytes = Math.min(windowBytes, INITIAL_BYTES);
-      isInSlowStart = true;
+      growthRoundCount = MAX_GROWTH_ROUND_COUNT;
+      previousLinkRttNanos = 0;
       startRound(nowNanos);
     }
   }
@@ -179,10 +209,7 @@ final class TransferWindow {
       jitter.addSample(sampleNanos);
     }
     if (!departure.isProbe()) {
-      boolean isFirstSeries = !jitter.hasEstimate();
       jitter.finishSeries();
-      // Without an estimate, jitter may have ended slow start.
-      isInSlowStart |= isFirstSeries && getAllowedDelayNanos() > targetNanos;
     }
     // The minimum of a round ignores short stalls and bursts, and keeps the standing queue.
     roundMinRttNanos = Math.min(roundMinRttNanos, sampleNanos);
@@ -190,7 +217,7 @@ final class TransferWindow {
     isRoundDiskCongested |= isDiskCongested;
     hasRoundProbeSample |= departure.isProbe();
     boolean isConclusive =
-        (++roundSampleCount >= MIN_SAMPLES_TO_SHRINK && jitter.hasEstimate())
+        (++roundSampleCount >= MIN_DELAYED_ROUND_SAMPLE_COUNT && jitter.hasEstimate())
             || roundMinRttNanos - baseNanos < getAllowedDelayNanos();
     if (isConclusive && nowNanos - roundStartNanos >= Math.max(roundMinRttNanos, MIN_ROUND_NANOS)) {
       rttNanos = roundMinRttNanos;
@@ -215,40 +242,56 @@ final class TransferWindow {
   private void adjustWindow(long baseNanos) {
     double minHostLoadBytes = MIN_HOST_LOAD_BYTES_PER_SECOND * rttNanos / 1e9;
     long linkRttNanos = windowBytes < minHostLoadBytes ? host.getLinkRttNanos(rttNanos) : rttNanos;
-    double factor = (double) (baseNanos + getAllowedDelayNanos()) / linkRttNanos;
-    // A growing queue shows in the last samples of a round, one round before it shows in all.
-    if (isInSlowStart && (factor <= 1 || delayedSampleCount >= MIN_SAMPLES_TO_SHRINK)) {
-      // The last increase came after the link was full.
-      isInSlowStart = false;
-      windowBytes /= SLOW_START_FACTOR;
+    // A stall of an event loop can delay one whole round, but rarely two.
+    long standingRttNanos = Math.min(linkRttNanos, previousLinkRttNanos);
+    previousLinkRttNanos = linkRttNanos;
+    long allowedRttNanos = baseNanos + getAllowedDelayNanos();
+    if (isRoundDiskCongested && windowBytes > minHostLoadBytes) {
+      windowBytes = Math.max(minHostLoadBytes, windowBytes * MIN_FACTOR);
+    } else if (standingRttNanos > allowedRttNanos) {
+      decreaseWindow((double) allowedRttNanos / standingRttNanos);
+    } else if (linkRttNanos > allowedRttNanos
+        || (delayedSampleCount >= DELAYED_SAMPLES_TO_HOLD && linkRttNanos == rttNanos)) {
+      undoLastIncrease();
+    } else if (!hasRoundProbeSample) {
+      increaseWindow((double) allowedRttNanos / linkRttNanos);
     }
-    if (hasRoundProbeSample && factor > 1) {
-      // The low delay that a probe causes must not grow the window.
-      return;
+    if (!hasRoundProbeSample) {
+      // This term favors small windows, which makes the shares of competing receivers converge.
+      // Their jitter estimates differ, so it grows with the jitter.
+      double jitterWeight = Math.max(1, (double) jitter.getJitterNanos() / targetNanos / 2);
+      windowBytes +=
+          Math.sqrt(Math.min(windowBytes, (double) roundMaxInFlightBytes)) * jitterWeight;
     }
-    boolean isQueueEmpty = linkRttNanos - baseNanos < targetNanos / 2;
-    emptyRoundCount = isQueueEmpty && !isRoundDiskCongested ? emptyRoundCount + 1 : 0;
-    isInSlowStart |= emptyRoundCount == SLOW_START_EMPTY_ROUND_COUNT;
-    double nextBytes = scaleWindow(isInSlowStart ? SLOW_START_FACTOR : factor);
-    if (isRoundDiskCongested) {
-      nextBytes = Math.min(nextBytes, Math.max(minHostLoadBytes, scaleWindow(MIN_FACTOR)));
-      isInSlowStart &= windowBytes < 2 * minHostLoadBytes;
-    }
-    windowBytes = Math.clamp(nextBytes, MIN_BYTES, MAX_BYTES);
+    windowBytes = Math.clamp(windowBytes, MIN_BYTES, MAX_BYTES);
   }
 
-  private double scaleWindow(double factor) {
-    // The samples describe what was in flight a round trip ago. Scaling that amount, and not the
-    // current window, avoids applying one correction twice or growing a window that is not used.
-    double usedBytes = Math.min(windowBytes, (double) roundMaxInFlightBytes + getSliceBytes());
-    double scaledBytes =
-        factor >= 1
-            ? Math.max(windowBytes, usedBytes * Math.min(factor, SLOW_START_FACTOR))
-            : windowBytes * Math.sqrt(Math.max(factor, MIN_FACTOR));
-    // This term favors small windows, which makes the shares of competing receivers converge.
-    // Their jitter estimates differ, so it grows with the jitter.
-    double jitterWeight = Math.max(1, (double) jitter.getJitterNanos() / targetNanos / 2);
-    return scaledBytes + Math.sqrt(usedBytes) * jitterWeight;
+  private void decreaseWindow(double rttRatio) {
+    // The next round still shows the same queue, so each corrects half of it.
+    windowBytes *= Math.max(MIN_FACTOR, Math.sqrt(rttRatio)) * BACKOFF_FACTOR;
+    growthRoundCount /= 2;
+  }
+
+  /** The last increase before a queue shows came after the link was full. */
+  private void undoLastIncrease() {
+    windowBytes /= lastIncreaseFactor;
+    lastIncreaseFactor = 1;
+  }
+
+  private void increaseWindow(double rttRatio) {
+    growthRoundCount = Math.min(growthRoundCount + 1, MAX_GROWTH_ROUND_COUNT);
+    double doublingCount =
+        (double) Math.max(0, growthRoundCount - SLOW_GROWTH_ROUND_COUNT)
+            / GROWTH_DOUBLING_ROUND_COUNT;
+    double growth =
+        Math.min(
+            MAX_GROWTH,
+            Math.max(
+                MIN_GROWTH * StrictMath.pow(2, doublingCount), HEADROOM_GAIN * (rttRatio - 1)));
+    // The samples describe what was in flight one increase ago. An unused window does not grow.
+    double usedBytes = (double) roundMaxInFlightBytes + getSliceBytes();
+    lastIncreaseFactor = Math.clamp(usedBytes * (1 + 2 * growth) / windowBytes, 1, 1 + growth);
+    windowBytes *= lastIncreaseFactor;
   }
 
   private void startRound(long nowNanos) {

@@ -27,6 +27,29 @@ class PacingTest {
   }
 
   @Test
+  void ninetyReceiversOnASmallLinkKeepItsQueueShort() {
+    var simulation = new SharedLinkSimulation(1, 90, 100 * 125_000, 40, BackfillConfig.DEFAULT);
+    Measurement idle = simulation.measureFor(1_000);
+    simulation.startBackfill(1_000);
+    simulation.measureFor(4_000);
+
+    assertTargetsMet(idle, simulation.measureFor(8_000));
+  }
+
+  @Test
+  void theLossOfASourceLeavesTheLinkToHeldWrites() {
+    var simulation =
+        new SharedLinkSimulation(1, 1, LINK_BYTES_PER_SECOND / 4, 40, BackfillConfig.DEFAULT);
+    simulation.startBackfill(0);
+    simulation.measureFor(4_000);
+    simulation.reportSourceLoss();
+
+    assertThat(simulation.measureFor(500).spareFraction()).isLessThan(0.2);
+    simulation.measureFor(2_000);
+    assertThat(simulation.measureFor(2_000).spareFraction()).isGreaterThan(0.85);
+  }
+
+  @Test
   void jitterAboveTheTargetDelayDoesNotStopBackfill() {
     var simulation =
         new SharedLinkSimulation(1, 3, LINK_BYTES_PER_SECOND, 40, BackfillConfig.DEFAULT);

@@ -82,6 +82,11 @@ final class SharedLinkSimulation {
     scheduler.scheduleMillis(pauseMillis + 1, () -> pauseReceiversRepeatedly(pauseMillis));
   }
 
+  /** Tells the first receiver that its source has failed, but keeps that source running. */
+  void reportSourceLoss() {
+    clients.getFirst().onSourceLost(0);
+  }
+
   void setDiskCongested(boolean isDiskCongested) {
     this.isDiskCongested = isDiskCongested;
   }
