@@ -168,6 +168,32 @@ class ProduceTest {
   }
 
   @Test
+  void timestampThatWouldStopRetentionIsRefusedUnlessTheTopicAllowsIt() throws Exception {
+    long nowMillis = System.currentTimeMillis();
+    MemoryRecords inMicroseconds = createTimestampedBatch(nowMillis, nowMillis * 1000, nowMillis);
+    PartitionProduceResponse refusal = client.produceBatch("t", 0, inMicroseconds);
+    assertFailure(refusal, Errors.INVALID_TIMESTAMP);
+    assertThat(refusal.errorMessage()).contains("message.timestamp.after.max.ms (86400000)");
+
+    long timeZoneErrorMillis = 14 * 3_600_000;
+    MemoryRecords inLocalTime = createTimestampedBatch(nowMillis + timeZoneErrorMillis);
+    assertThat(client.produceBatch("t", 0, inLocalTime).baseOffset()).isZero();
+
+    broker.createTopic("unlimited", Map.of("message.timestamp.after.max.ms", "" + Long.MAX_VALUE));
+    assertThat(client.produceBatch("unlimited", 0, inMicroseconds).errorCode()).isZero();
+    broker.createTopic("stamped", Map.of("message.timestamp.type", "LogAppendTime"));
+    assertThat(client.produceBatch("stamped", 0, inMicroseconds).errorCode()).isZero();
+  }
+
+  private static MemoryRecords createTimestampedBatch(long... timestamps) {
+    return MemoryRecords.withRecords(
+        Compression.NONE,
+        Arrays.stream(timestamps)
+            .mapToObj(timestamp -> new SimpleRecord(timestamp, new byte[1]))
+            .toArray(SimpleRecord[]::new));
+  }
+
+  @Test
   void logAppendTimeReplacesTheClientsTimestamp() throws Exception {
     broker.createTopic("stamped", Map.of("message.timestamp.type", "LogAppendTime"));
     long timestamp = client.produceBatch("stamped", 0, createBatch(1)).logAppendTimeMs();

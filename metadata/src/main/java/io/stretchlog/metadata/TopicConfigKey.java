@@ -14,6 +14,11 @@ public enum TopicConfigKey {
   SEGMENT_BYTES("segment.bytes", 128 << 20, 1 << 20, 1 << 30),
   MAX_MESSAGE_BYTES("max.message.bytes", 1_048_588, 0, 16 << 20),
   MESSAGE_TIMESTAMP_TYPE("message.timestamp.type", "CreateTime", "LogAppendTime"),
+  /**
+   * A record from the future stops retention by time until then. The default is a day instead of
+   * Kafka's hour, so that a broker whose clock is off by a time zone still accepts writes.
+   */
+  MESSAGE_TIMESTAMP_AFTER_MAX_MS("message.timestamp.after.max.ms", 86_400_000, 0, Long.MAX_VALUE),
   CLEANUP_POLICY("cleanup.policy", "delete", "compact", "compact,delete", "delete,compact"),
   DELETE_RETENTION_MS("delete.retention.ms", 86_400_000, 0, Long.MAX_VALUE),
   MIN_COMPACTION_LAG_MS("min.compaction.lag.ms", 0, 0, Long.MAX_VALUE),

@@ -51,11 +51,10 @@ final class BatchValidator {
    * Returns the batch's bytes, ready to append.
    *
    * @param records as {@code RequestParser} returns them: alone in their backing array
-   * @param logAppendTime the timestamp to give all records, or {@link RecordBatch#NO_TIMESTAMP}
    * @throws ApiException with the protocol's error for the batch
    */
   byte[] validateBatch(
-      @Nullable BaseRecords records, short version, TopicRoute topic, long logAppendTime) {
+      @Nullable BaseRecords records, short version, TopicRoute topic, long nowMillis) {
     if (!(records instanceof MemoryRecords memoryRecords)) {
       throw new InvalidRecordException("The partition has no records");
     }
@@ -74,10 +73,11 @@ final class BatchValidator {
       }
       long maxTimestamp = checkRecords(batch, bytes, topic.isCompacted());
       batch.setPartitionLeaderEpoch(RecordBatch.NO_PARTITION_LEADER_EPOCH);
-      if (logAppendTime == RecordBatch.NO_TIMESTAMP) {
-        batch.setMaxTimestamp(TimestampType.CREATE_TIME, maxTimestamp);
+      if (topic.usesLogAppendTime()) {
+        batch.setMaxTimestamp(TimestampType.LOG_APPEND_TIME, nowMillis);
       } else {
-        batch.setMaxTimestamp(TimestampType.LOG_APPEND_TIME, logAppendTime);
+        checkTimestampLead(maxTimestamp, nowMillis, topic.getMaxTimestampLeadMillis());
+        batch.setMaxTimestamp(TimestampType.CREATE_TIME, maxTimestamp);
       }
       return bytes;
     } catch (ApiException e) {
@@ -115,6 +115,14 @@ final class BatchValidator {
               + batch.producerEpoch());
     }
     return batch;
+  }
+
+  private static void checkTimestampLead(long timestamp, long nowMillis, long maxLeadMillis) {
+    if (timestamp - nowMillis > maxLeadMillis) {
+      throw new InvalidTimestampException(
+          "Timestamp %d is over message.timestamp.after.max.ms (%d) ahead of the broker's time %d"
+              .formatted(timestamp, maxLeadMillis, nowMillis));
+    }
   }
 
   /** Returns the largest timestamp. */

@@ -197,13 +197,12 @@ public final class ProduceHandler {
         PartitionProduceData partition,
         PartitionProduceResponse result,
         boolean isGateway) {
-      long logAppendTime =
-          route.usesLogAppendTime() ? loop.currentTimeMillis() : RecordBatch.NO_TIMESTAMP;
+      long nowMillis = loop.currentTimeMillis();
+      long logAppendTime = route.usesLogAppendTime() ? nowMillis : RecordBatch.NO_TIMESTAMP;
       byte[] bytes;
       try {
         bytes =
-            validator.validateBatch(
-                partition.records(), request.getVersion(), route, logAppendTime);
+            validator.validateBatch(partition.records(), request.getVersion(), route, nowMillis);
       } catch (ApiException e) {
         failBatch(result.setErrorMessage(e.getMessage()), Errors.forException(e));
         return;

@@ -19,6 +19,7 @@ public final class TopicRoute {
   private final int[] localReplicaNodeIds;
   private final int maxMessageBytes;
   private final boolean usesLogAppendTime;
+  private final long maxTimestampLeadMillis;
   private final boolean isCompacted;
 
   TopicRoute(Topic topic, MetadataImage image, String localRegion) {
@@ -35,6 +36,7 @@ public final class TopicRoute {
     this.maxMessageBytes = Math.toIntExact(config.getLong(TopicConfigKey.MAX_MESSAGE_BYTES));
     this.usesLogAppendTime =
         config.getString(TopicConfigKey.MESSAGE_TIMESTAMP_TYPE).equals("LogAppendTime");
+    this.maxTimestampLeadMillis = config.getLong(TopicConfigKey.MESSAGE_TIMESTAMP_AFTER_MAX_MS);
     this.isCompacted = config.getString(TopicConfigKey.CLEANUP_POLICY).contains("compact");
   }
 
@@ -67,6 +69,11 @@ public final class TopicRoute {
 
   public boolean usesLogAppendTime() {
     return usesLogAppendTime;
+  }
+
+  /** Returns how far a record's timestamp may be ahead of the broker's clock. */
+  public long getMaxTimestampLeadMillis() {
+    return maxTimestampLeadMillis;
   }
 
   public boolean isCompacted() {
