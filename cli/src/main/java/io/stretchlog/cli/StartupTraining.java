@@ -4,6 +4,7 @@ import io.stretchlog.broker.BrokerServer;
 import io.stretchlog.controller.ControllerServer;
 import io.stretchlog.local.LocalCluster;
 import io.stretchlog.local.LocalOptions;
+import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ConfigFile;
 import io.stretchlog.metadata.config.RegionConfig;
@@ -13,13 +14,20 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
- * Runs a small cluster and a few commands in one JVM. {@code bin/stretchlog} archives the classes
- * that this loads, which shortens the start of every server and command. See journal/scale.md.
+ * Runs a small cluster, a few commands and Kafka clients in one JVM. {@code bin/stretchlog}
+ * archives the classes that this loads, which shortens the start of every server and command. See
+ * journal/scale.md.
  */
 public final class StartupTraining {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -56,9 +64,36 @@ public final class StartupTraining {
         List.of("permit list", "topic create training", "broker list", "status")) {
       runCommand(command, configFile);
     }
+    runClients(config.regions().values().iterator().next().brokers().getFirst());
     // The JVM can crash if other threads run while it writes the archive.
     for (AutoCloseable server : servers) {
       server.close();
+    }
+  }
+
+  /** A restarted broker would otherwise load these classes while its first clients wait. */
+  private static void runClients(BrokerConfig broker) throws Exception {
+    String address = broker.getClientAddress().toString();
+    try (var producer =
+            new KafkaProducer<>(
+                Map.of("bootstrap.servers", address),
+                new StringSerializer(),
+                new StringSerializer());
+        var consumer =
+            new KafkaConsumer<>(
+                Map.of(
+                    "bootstrap.servers",
+                    address,
+                    "group.id",
+                    "training",
+                    "auto.offset.reset",
+                    "earliest"),
+                new StringDeserializer(),
+                new StringDeserializer())) {
+      producer.send(new ProducerRecord<>("training", "key", "value")).get();
+      consumer.subscribe(List.of("training"));
+      consumer.poll(TIMEOUT);
+      consumer.commitSync();
     }
   }
 
