@@ -541,9 +541,11 @@ class GateTest {
     assertBlocked(laterId, "asked first, with permit " + permitIds.get(1));
   }
 
-  @Test
-  void restartedBrokerFillsItsGapsAndThenTakesItsClientsInStepsUnderItsPermit() {
+  @ParameterizedTest
+  @ValueSource(longs = {1_500_000, 30_000_000})
+  void restartedBrokerFillsItsGapsAndThenTakesItsClientsInStepsUnderItsPermit(long maxIoNanos) {
     startCluster(2);
+    cluster.maxIoNanos = nodeId -> nodeId == 4 ? maxIoNanos : 1_500_000;
     long permitId = admin.requestPermit(1);
     awaitState(permitId, State.GRANTED);
     assertThat(admin.confirmPermit(permitId).error()).isEqualTo(ControllerError.NONE);

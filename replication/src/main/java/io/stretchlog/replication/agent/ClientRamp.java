@@ -42,6 +42,16 @@ final class ClientRamp {
   /** The replicated entries per second from which the ramp takes its longest time. */
   private static final long FULL_RAMP_ENTRY_RATE = 8_000;
 
+  /** A broker can carry further clients if, of these flags, it has only the first. */
+  private static final int GATEWAY_FLAGS =
+      PeerFlags.SERVING_CLIENTS
+          | PeerFlags.DRAINING
+          | PeerFlags.DISK_FULL
+          | PeerFlags.CUT_OFF
+          | PeerFlags.DISK_SLOW
+          | PeerFlags.REGION_STARTING
+          | PeerFlags.WITHHELD_SHARES;
+
   private final EventLoop loop;
   private final Transport transport;
   private final Groups groups;
@@ -128,8 +138,7 @@ final class ClientRamp {
   private long countServingBrokers() {
     return listRegionBrokers().stream()
         .filter(broker ->
-            (transport.getPeerFlags(broker.nodeId()) & ~PeerFlags.BACKFILLING)
-                == PeerFlags.SERVING_CLIENTS)
+            (transport.getPeerFlags(broker.nodeId()) & GATEWAY_FLAGS) == PeerFlags.SERVING_CLIENTS)
         .count();
   }
 
