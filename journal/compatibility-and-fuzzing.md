@@ -18,7 +18,7 @@ Debian's librdkafka 2.0 predates leader epochs, topic ids and the consumer proto
 
 Seven differences were fixed: ListOffsets answered undefined queries and duplicate partitions, DescribeConfigs had wrong types, and four responses had another error code or lacked a field. The first run showed about 35 more that were the test's fault: its records had timestamps in 1970, and our retention deleted them between two requests. Kafka 4.4 never answers a Produce whose records are null, so that request is not in the script.
 
-One difference was first only documented: a timestamp in the far future was accepted, as in Kafka 3. One producer that sends microseconds would so have stopped its partition's retention for good. `message.timestamp.after.max.ms` now refuses it. Kafka 4's default of an hour would turn a broker clock that is off by a time zone into failed sends, so the default is a day.
+One difference was first only documented: a timestamp in the far future was accepted, as in Kafka 3. One producer that sends microseconds would so have stopped its partition's retention for good. `message.timestamp.after.max.ms` now refuses it. Kafka 4's default of an hour would turn a broker clock that is off by a time zone into failed sends, so the default is a day. The same leak had a second form: a partition whose batches have no timestamp never expired. Kafka uses the file's modification time, which a backfilled or moved replica does not keep, so the gateway now gives such a batch its own time.
 
 ## What fuzzing found
 

@@ -28,6 +28,13 @@ and partition for as long as the data is kept. Shared files win where a broker h
 are *all* written, at three times the target rate: there the serial syncs push back. The targets ask for
 each of those, but not for both at once.
 
+## When a segment ends
+
+At first only by size. A partition with 1 KB a minute and a week of retention would so have kept expired
+records on disk for three months, and 5,000 such replicas 640 GB in place of 50. Kafka also rolls by
+time. Here a segment ends when the log start moves into it, which needs no clock and no setting, and covers
+retention by size and DeleteRecords too.
+
 ## Replay
 
 Each read allocated a 1.06 MiB heap window, copied the direct buffer into it, and copied each batch out of

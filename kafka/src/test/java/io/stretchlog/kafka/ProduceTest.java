@@ -185,6 +185,16 @@ class ProduceTest {
     assertThat(client.produceBatch("stamped", 0, inMicroseconds).errorCode()).isZero();
   }
 
+  @Test
+  void batchWithoutTimestampsGetsTheBrokersTimeSoThatItExpires() throws Exception {
+    long startMillis = System.currentTimeMillis();
+    broker.createTopic("untimed", Map.of());
+    client.produceBatch("untimed", 0, createTimestampedBatch(RecordBatch.NO_TIMESTAMP));
+    var record = broker.consumeRecords("untimed", 1, Map.of()).getFirst();
+    assertThat(record.timestampType()).isEqualTo(TimestampType.LOG_APPEND_TIME);
+    assertThat(record.timestamp()).isBetween(startMillis, System.currentTimeMillis());
+  }
+
   private static MemoryRecords createTimestampedBatch(long... timestamps) {
     return MemoryRecords.withRecords(
         Compression.NONE,

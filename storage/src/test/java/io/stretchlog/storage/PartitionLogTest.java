@@ -180,6 +180,24 @@ class PartitionLogTest {
   }
 
   @Test
+  void slowLogFreesDeletedDataLongBeforeASegmentIsFull() throws IOException {
+    log.setSegmentBytes(1000 * STORED_BYTES);
+    append(0, 20);
+    for (int offset = 20; offset < 200; offset += 5) {
+      append(offset, offset + 5);
+      log.deleteBefore(offset - 15);
+    }
+    restart();
+
+    long fileBytes = 0;
+    for (String path : node.disk.getPaths("segments/")) {
+      fileBytes += node.disk.getSize(path);
+    }
+    assertThat(fileBytes).isBetween(20L * STORED_BYTES, 50L * STORED_BYTES);
+    assertContent(180, 200);
+  }
+
+  @Test
   void startsEmptyAfterDeletion() throws IOException {
     append(0, 100);
     log.deleteBefore(50);

@@ -73,7 +73,8 @@ final class BatchValidator {
       }
       long maxTimestamp = checkRecords(batch, bytes, topic.isCompacted());
       batch.setPartitionLeaderEpoch(RecordBatch.NO_PARTITION_LEADER_EPOCH);
-      if (topic.usesLogAppendTime()) {
+      // Without any timestamp, a batch would never expire.
+      if (topic.usesLogAppendTime() || maxTimestamp == RecordBatch.NO_TIMESTAMP) {
         batch.setMaxTimestamp(TimestampType.LOG_APPEND_TIME, nowMillis);
       } else {
         checkTimestampLead(maxTimestamp, nowMillis, topic.getMaxTimestampLeadMillis());
