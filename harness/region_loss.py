@@ -30,7 +30,12 @@ def parse_options() -> argparse.Namespace:
         help="the fault, its region, and idempotence",
     )
     parser.add_argument("--report-dir", type=Path, required=True, help="for reports and logs")
-    parser.add_argument("--jobs", type=int, default=1, help="clusters that run side by side")
+    parser.add_argument(
+        "--interval-s",
+        type=float,
+        default=300,
+        help="between starts; at 200, a read-back overlaps only the next run's warm-up",
+    )
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     return parser.parse_args()
 
@@ -94,8 +99,7 @@ def run_case(index: int, case: str, options: argparse.Namespace) -> bool:
     report_file = options.report_dir / f"{index}-{case}.json"
     log_file = report_file.with_suffix(".log")
     report_file.unlink(missing_ok=True)
-    # Keeps the faults of concurrent runs apart.
-    time.sleep(FAULT_SECOND * index if index < options.jobs else 0)
+    time.sleep(index * options.interval_s)
     with log_file.open("w") as log:
         command = build_command(case, report_file, options.set)
         subprocess.run(command, stdout=log, stderr=subprocess.STDOUT, check=False)
@@ -110,7 +114,7 @@ def run_case(index: int, case: str, options: argparse.Namespace) -> bool:
 def main() -> int:
     options = parse_options()
     options.report_dir.mkdir(parents=True, exist_ok=True)
-    with ThreadPoolExecutor(options.jobs) as executor:
+    with ThreadPoolExecutor(len(options.cases)) as executor:
         runs = [
             executor.submit(run_case, index, case, options)
             for index, case in enumerate(options.cases)

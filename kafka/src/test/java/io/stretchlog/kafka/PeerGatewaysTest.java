@@ -25,7 +25,7 @@ class PeerGatewaysTest {
   private final Map<Integer, String> regions =
       new TreeMap<>(Map.of(1, "a", 2, "a", 3, "a", 4, "b"));
   private final Set<Integer> pendingNodeIds = new HashSet<>(Set.of(2, 3, 4));
-  private final Map<Integer, Transport> transports = new TreeMap<>();
+  private final Map<Integer, SimulatedNode> nodes = new TreeMap<>();
   private int completionCount;
 
   @BeforeEach
@@ -34,15 +34,15 @@ class PeerGatewaysTest {
     regions.forEach((nodeId, region) -> {
       SimulatedNode node = network.startNode(nodeId, region, nodeId);
       Transport transport = node.getTransport();
-      transports.put(nodeId, transport);
+      nodes.put(nodeId, node);
       regions.forEach((peerId, peerRegion) ->
           transport.declarePeer(SimulatedNetwork.getAddress(peerId, peerRegion)));
       transport.setLocalFlags(PeerFlags.SERVING_CLIENTS, true);
       gateways.put(nodeId, new PeerGateways(node.getLoop(), transport));
       gateways.get(nodeId).setQueryHandler(_ -> pendingNodeIds.contains(nodeId));
     });
-    pendingNodeIds.forEach(
-        nodeId -> transports.get(1).setInterest(Service.CLIENT_ROUTING, nodeId, PeerInterest.SLOW));
+    pendingNodeIds.forEach(nodeId ->
+        nodes.get(1).getTransport().setInterest(Service.CLIENT_ROUTING, nodeId, PeerInterest.SLOW));
     scheduler.runForMillis(5_000);
     gateways
         .get(1)
@@ -64,10 +64,11 @@ class PeerGatewaysTest {
   }
 
   @Test
-  void doesNotWaitForALostBroker() {
+  void waitsHalfASecondForASilentBroker() {
     pendingNodeIds.remove(2);
-    transports.get(3).addHealthCheck("disk", () -> false);
-    assertCompletionCountAfter(3_000, 1);
+    nodes.get(3).pause();
+    assertCompletionCountAfter(400, 0);
+    assertCompletionCountAfter(200, 1);
   }
 
   @Test

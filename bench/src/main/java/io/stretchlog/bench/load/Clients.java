@@ -70,6 +70,8 @@ public record Clients(Workload workload, String region, Supplier<String> bootstr
   private Map<String, Object> createConfiguration(Map<String, ?> settings) {
     Map<String, Object> configuration =
         new HashMap<>(workload.getOverrides(OverrideScope.CLIENT, region));
+    // JmxReporter has one lock per JVM, on which hundreds of consumers would queue in a rebalance.
+    configuration.putIfAbsent("metric.reporters", "");
     configuration.put("bootstrap.servers", bootstrapServers.get());
     configuration.putAll(settings);
     return configuration;

@@ -1,5 +1,6 @@
 package io.stretchlog.kafka.network;
 
+import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
 import io.stretchlog.kafka.api.ApiRegistry.Ordering;
 import io.stretchlog.kafka.api.ClientSoftware;
@@ -209,7 +210,7 @@ final class ClientConnection implements Connection {
       hasProduced = true;
       if (ClientSoftware.isJavaClient(this) && OvertakingGuard.lacksIdempotence(produce)) {
         overtakingGuard =
-            new OvertakingGuard(context.otherGateways(), clientAddress, this::advance);
+            new OvertakingGuard(context.otherGateways(), encodeClientAddress(), this::advance);
       }
     }
     return overtakingGuard == null || overtakingGuard.tryAdmitRequest(produce);
@@ -391,6 +392,10 @@ final class ClientConnection implements Connection {
 
   InetAddress getClientAddress() {
     return clientAddress;
+  }
+
+  ByteString encodeClientAddress() {
+    return ByteString.copyFrom(clientAddress.getAddress());
   }
 
   String getClientRegion() {

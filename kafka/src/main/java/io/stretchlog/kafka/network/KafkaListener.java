@@ -1,5 +1,6 @@
 package io.stretchlog.kafka.network;
 
+import com.google.protobuf.ByteString;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -17,8 +18,10 @@ import io.stretchlog.transport.netty.NettyChannels;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,6 +51,7 @@ public final class KafkaListener {
   private final ListenerContext context;
   private final ProduceWindow produceWindow;
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
+  private final Map<ByteString, Set<ClientConnection>> connectionsByAddress = new HashMap<>();
   private final AtomicInteger socketCount = new AtomicInteger();
   private final ArrayDeque<ClientConnection> unflushedConnections = new ArrayDeque<>();
   private final Runnable flushTask = this::flushConnections;
@@ -84,9 +88,7 @@ public final class KafkaListener {
   }
 
   private boolean hasPendingWrite(EarlierWriteQuery query) {
-    byte[] address = query.getClientAddress().toByteArray();
-    return connections.stream()
-        .filter(connection -> Arrays.equals(connection.getClientAddress().getAddress(), address))
+    return connectionsByAddress.getOrDefault(query.getClientAddress(), Set.of()).stream()
         .anyMatch(connection -> connection.hasPendingWrite(query));
   }
 
@@ -168,6 +170,9 @@ public final class KafkaListener {
 
   private void addConnection(ClientConnection connection) {
     connections.add(connection);
+    connectionsByAddress
+        .computeIfAbsent(connection.encodeClientAddress(), _ -> new HashSet<>())
+        .add(connection);
     if (isClosed) {
       connection.closeQuietly();
     }
@@ -175,6 +180,9 @@ public final class KafkaListener {
 
   void removeConnection(ClientConnection connection) {
     connections.remove(connection);
+    connectionsByAddress.computeIfPresent(
+        connection.encodeClientAddress(),
+        (_, others) -> others.remove(connection) && others.isEmpty() ? null : others);
   }
 
   void scheduleFlush(ClientConnection connection) {

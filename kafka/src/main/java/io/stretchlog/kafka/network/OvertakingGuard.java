@@ -3,7 +3,6 @@ package io.stretchlog.kafka.network;
 import com.google.protobuf.ByteString;
 import io.stretchlog.kafka.network.proto.EarlierWriteQuery;
 import io.stretchlog.replication.partition.BatchHeader;
-import java.net.InetAddress;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -25,12 +24,12 @@ final class OvertakingGuard {
   private static final int MAX_PARTITION_COUNT = 50_000;
 
   private final OtherGateways otherGateways;
-  private final InetAddress clientAddress;
+  private final ByteString clientAddress;
   private final Runnable onUnblocked;
   private final LongHashSet seenPartitionKeys = new LongHashSet();
   private boolean isBlocked;
 
-  OvertakingGuard(OtherGateways otherGateways, InetAddress clientAddress, Runnable onUnblocked) {
+  OvertakingGuard(OtherGateways otherGateways, ByteString clientAddress, Runnable onUnblocked) {
     this.otherGateways = otherGateways;
     this.clientAddress = clientAddress;
     this.onUnblocked = onUnblocked;
@@ -64,7 +63,7 @@ final class OvertakingGuard {
     isBlocked = true;
     otherGateways.awaitEarlierWrites(
         EarlierWriteQuery.newBuilder()
-            .setClientAddress(ByteString.copyFrom(clientAddress.getAddress()))
+            .setClientAddress(clientAddress)
             .setClientId(produce.header().clientId())
             .setCorrelationId(produce.header().correlationId())
             .addAllPartitionKeys(newKeys)

@@ -19,6 +19,9 @@ public final class PeerGateways implements OtherGateways {
   /** Longer than a gateway holds a write. Afterwards availability takes precedence over order. */
   private static final long TIMEOUT_MILLIS = 5_000;
 
+  /** A broker that is silent for this long counts as lost, even before its session ends. */
+  private static final long ANSWER_TIMEOUT_MILLIS = 500;
+
   private static final long POLL_MILLIS = 10;
 
   /** Lets the loop read the client sockets that became readable together with the query. */
@@ -81,9 +84,7 @@ public final class PeerGateways implements OtherGateways {
     }
 
     void queryBroker(int nodeId) {
-      long remainingMillis =
-          TIMEOUT_MILLIS - TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNanos);
-      if (remainingMillis <= 0) {
+      if (loop.nanoTime() - startNanos >= TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS)) {
         finishPart();
         return;
       }
@@ -91,7 +92,7 @@ public final class PeerGateways implements OtherGateways {
           nodeId,
           Channel.LIVE,
           query,
-          remainingMillis,
+          ANSWER_TIMEOUT_MILLIS,
           new RpcCallback<>() {
             @Override
             public void onResponse(EarlierWriteAnswer answer) {
