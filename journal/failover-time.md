@@ -52,7 +52,7 @@ For 10 minutes of `dense`, nftables dropped 229,247 of 22,876,100 packets betwee
 1,460. No session ended, no leader changed, no send failed, and the longest wait was 347 ms. The build was
 just before `c0a5067`, with compiler threads at nice 10. Our script ended the read-back early.
 
-## Final series
+## Series on separate machines
 
 Unmodified `dense` on `c0a5067`, three runs per row, each row with idempotence on and off. Separate machines: 3 cores per broker, 8 per client machine, peer TLS. No survivor's send failed.
 
@@ -72,5 +72,5 @@ Unmodified `dense` on `c0a5067`, three runs per row, each row with idempotence o
 - Our script's time limit ended the two unfinished read-backs.
 
 In the failed kill, one broker served 7.8 s after the first. The reordering looks like a change of gateway,
-which the 10 s wait should have prevented; the cause is open. An earlier kill failed by one message that
+which the 10 s wait should have prevented; `retries-without-idempotence.md` follows it up. An earlier kill failed by one message that
 was sent just after the fault's recorded end; the script now records when the process has exited. One earlier cut was stopped before its report.

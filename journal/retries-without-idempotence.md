@@ -40,33 +40,68 @@ timestamps, the history equals one in which the failed batch was not stored.
 - **Waiting 5 s for them.** On separate machines one broker served 8 s after the first: 35,216.
 - **Forgetting a missing predecessor after 8 s.** `dense` on saturated client machines still had 106
   reordered messages after a cut. Backoffs have jitter, and other partitions fill the pipeline while one
-  batch still waits, so lining up five batches can take five rounds. The limit is now 8 rounds, and a
-  client that sends copies is fenced for 2.2 s. We changed both at once.
+  batch still waits, so lining up five batches can take five rounds. The next attempt, 8 rounds and
+  a fence of 2.2 s for a client that sends copies, failed too: see below.
 
 - **Timing out held requests 100 ms apart**, so that each response lets one more request in. Batches
   missed a fourth round 38 and 48 times with it, and 39 and 34 times without. Not kept.
 
+## The second series of failures
+
+Of 18 `dense` runs on separate machines, one cut reordered 3 messages and one kill 36,866. Their data was
+gone, so we reproduced each kind on nine local brokers and five cores, with 15 stock producers. One run each.
+
+| Scenario | Reordered before | After |
+| --- | --- | --- |
+| A 25 s cut at 3,000 messages/s; the client process is stopped for 0.2 to 0.6 s at a time | 167, and 4 duplicates | 0 |
+| A killed region returns with a backlog, and one broker's WAL writes take 400 ms for 6 s | 2,975 | 0 |
+| A rolling restart at 4,000 messages/s | 181 | 0 |
+
+The second fits the failed kill: 36,866 is half of one broker's share of the backlog, and that broker had
+started 7.8 s late, so its machine was slow. It is the likely cause, not a proven one. The limit of 8
+rounds was not reproduced; a unit test shows the throttling that replaces luck there.
+
+Wrong guesses, each of which passed on the old servers: brokers that start 5 s apart, a broker that is
+paused for 1 s during the backlog, and clients that return with a map from the middle of the kill (the
+4.x client discards its metadata when all brokers are down). Two clusters on the five cores made a kill
+last 10 s, which excused up to 1,201 reorderings; those runs say nothing.
+
+| Cause | Fix |
+| --- | --- |
+| A fence ended 200 ms after the error, which a starved client had not read yet. | The Java client has at most five requests in flight, so the fifth after a failure proves that it has read it. |
+| Backoffs have jitter, so five retries lined up only by luck. Each missed round was about seven times rarer, and the limit was 8. | A missed round throttles the client for its longest backoff. Then every failed batch is due, and its next five requests carry them all. |
+| A batch behind a head that fails at once may not be resent for the whole outage, and was forgotten after 30 s. Found by reading. | 120 s, the client's delivery timeout |
+| `NOT_LEADER_OR_FOLLOWER` reversed the batches in flight, for a gateway that had never seen them. | This client never gets that error. `ProducerHandover` empties its pipeline and closes the connection. |
+| A metadata refresh moves a partition while batches are in flight at the old gateway. Found by reading. | `OvertakingGuard` asks the region's other brokers before a connection's first write to a partition. |
+
+The fixes were measured together. Options for the last two rows that were not built:
+
+| Option | Why not |
+| --- | --- |
+| Keep the failed batches' bytes, and append them when any retry arrives | Up to 5 MB per connection, and it writes a batch that the client was told was not written. |
+| Hold a Metadata response until the connection's writes are stored | The writes can be on another connection. |
+| A fixed delay at the new gateway | The old one's queue can be seconds long in a backlog. |
+| Wait for all of the client's earlier requests, not only those with the partition | A new producer's requests would wait for each other, one commit at a time. |
+| Wait inside the Produce window | Two gateways' windows could fill with requests that wait for each other. |
+
+## Acknowledgements while isolated
+
+Two of the 18 runs counted 2 and 74 messages as sent and acknowledged in a cut, with the cut and the
+sends timed on different machines. We made 30 cuts of 0.4 s on one clock at 4,500 messages/s, with
+millisecond buckets. The last message that was acknowledged before the heal had been sent 35 to 81 ms
+*before* the cut. 64 acknowledgements arrived after a cut, at most 11 ms after it, for such messages. So a
+client clock that is ahead by about 50 ms gives the symptom, and 74 messages are 15 ms of a region's traffic.
+The offset of those machines was not measured. The checker's send buckets were 100 ms, which could hide a
+real violation right after a cut; they are now 10 ms.
+
 ## What remains
 
-Two limits of the fence can still be hit by an isolated region's own producers. The checker excuses neither.
+A killed gateway takes its memory along; `docs/clients.md` has the argument that no server can repair the
+resent batches. The checker excuses exactly the messages that were outstanding then, and prints their
+number. It would also excuse one copy that a *server* made of such a message; the `retries=0` producer of
+the promise check and the simulator's `NO_DUPLICATES` cover that.
 
-- **The limit of 8 rounds.** In one final `dense` run, one batch of 3 messages was acknowledged 16 s after
-  the heal, behind its successors, which fits this limit. In a traced run the number of batches fell about
-  sevenfold with each missed round, and one reached 7. A higher limit delays a partition for longer when the
-  client has really dropped a batch.
-- **The first 200 ms.** Until a connection has sent a copy, the gateway cannot tell it from `retries=0`, and
-  accepts a new batch 200 ms after the error. On a machine with a load average of 105 on 32 cores, three
-  runs of a 30 s cut at 2,500 messages/s had 161, 60 and 112 reordered messages and 0, 0 and 4 duplicates. The one
-  with a trace showed 74 fences that ended this way. The same run on a quieter machine had none. The
-  next step is to keep the fence of a Java client until five more requests have arrived, which proves that
-  it has read the error.
-
-A killed gateway takes its memory along. The client resends what was outstanding, in any order, and no
-server can tell it from new messages. The checker excuses exactly these and prints their number; the
-figures are in `failover-time.md`. It would also excuse one copy that a *server* made of such a message;
-the `retries=0` producer of the promise check and the simulator's `NO_DUPLICATES` cover that.
-
-Any other change of gateway, such as a drain or a broker that starts over 10 s late, can still reorder a
-producer without idempotence, and the checker fails such a run. One of five final kills failed
-like that although its brokers started within 10 s. Clients that rebuild their batches get no
-deduplication.
+A gateway change while the producer has *failed* batches still reorders them. The promise check showed it:
+86 messages, when a broker finished its restart during a 5 s cut of its region. A fix must move the fence,
+and the unknown outcomes that only the old gateway can resolve, to the new gateway. We did not build that.
+Clients that rebuild their batches get no deduplication.
