@@ -30,10 +30,11 @@ each of those, but not for both at once.
 
 ## When a segment ends
 
-At first only by size. A partition with 1 KB a minute and a week of retention would so have kept expired
-records on disk for three months, and 5,000 such replicas 640 GB in place of 50. Kafka also rolls by
-time. Here a segment ends when the log start moves into it, which needs no clock and no setting, and covers
-retention by size and DeleteRecords too.
+By size, and when the log start moves into it (`LogState.deleteBefore`). With size alone, a partition with 1 KB a
+minute and a week of retention would keep expired records on disk for three months. Kafka rolls by time for
+this; the log start needs no clock and no setting, and covers retention by size and DeleteRecords too.
+
+`e9daf0d` added the same rule a second time, in the belief that it was missing. Its test also passed without it.
 
 ## Replay
 

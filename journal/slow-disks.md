@@ -28,6 +28,10 @@ heartbeat's flags.
   for 10 s, and its librdkafka producers for 10.2 s. Asking always above a fixed latency would add the copy
   just when an overload slows all disks, so the gateway instead keeps asking until it has recovered.
 
+Putting the level into the flags had two side effects. `ClientRamp` compared all flags with a constant, so a
+broker with any measurable latency did not count as serving. And each change of a level notified the listeners,
+which rebuild the routing view and revisit every fetch session; the transport now leaves that change out.
+
 ## A second kind, found by a wrong test
 
 The first test of equally slow disks failed, because a simulated WAL frame holds only 16 KiB and the load

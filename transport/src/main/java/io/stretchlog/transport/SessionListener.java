@@ -11,7 +11,10 @@ public interface SessionListener {
   /** The session ended. Any suffix of the messages sent on each channel may have been lost. */
   default void onSessionDown(NodeInfo peer) {}
 
-  /** The peer's {@link PeerFlags} changed. Initial flags: {@link Transport#getPeerFlags}. */
+  /**
+   * The peer's {@link PeerFlags} changed, other than {@link PeerFlags#WRITE_LATENCY}, which changes
+   * often. Initial flags: {@link Transport#getPeerFlags}.
+   */
   default void onFlagsChanged(NodeInfo peer, int flags) {}
 
   /** {@link Transport#isWritable} changed from false to true. */

@@ -115,6 +115,16 @@ class SessionTest {
     assertThat(mesh.recorders[0].flagChanges).endsWith(PeerFlags.DRAINING);
   }
 
+  @Test
+  void latencyLevelArrivesWithoutNotifyingListeners() {
+    SimulatedMesh mesh = new SimulatedMesh(1, 2);
+    mesh.getTransport(1)
+        .replaceLocalFlags(PeerFlags.WRITE_LATENCY, PeerFlags.encodeLatencyLevel(7));
+    mesh.scheduler.runForMillis(25);
+    assertThat(PeerFlags.decodeLatencyLevel(mesh.getTransport(0).getPeerFlags(1))).isEqualTo(7);
+    assertThat(mesh.recorders[0].flagChanges).isEmpty();
+  }
+
   @ParameterizedTest
   @EnumSource(Channel.class)
   void fullChannelReportsWhenItHasDrained(Channel channel) {

@@ -116,16 +116,12 @@ final class SegmentedLog implements PartitionLog {
     context.writeBuffer.append(segment.getFile(), batch);
   }
 
-  /**
-   * Returns a dirty segment that can grow from the uncovered {@code offset}. One that retention has
-   * reached stops growing, because only a whole file can be deleted.
-   */
+  /** Returns a dirty segment that can grow from the uncovered {@code offset}. */
   private Segment getSegmentEndingAt(long offset) {
     Segment segment = map.findFloor(offset);
     if (segment != null
         && segment.getToOffset() == offset
         && !segment.isSealed()
-        && segment.getFromOffset() >= map.getStartOffset()
         && segment.getEndPosition() < state.getSegmentBytes(context.config)) {
       state.markDirty(segment);
       return segment;

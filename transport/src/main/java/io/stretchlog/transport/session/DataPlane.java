@@ -4,6 +4,7 @@ import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.MessageHandler;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.Payload;
+import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SessionListener;
 import io.stretchlog.transport.TransportStats;
@@ -147,8 +148,9 @@ final class DataPlane {
   void setPeerFlags(SessionState state, int flags) {
     DataSession session = findCurrent(state);
     if (session != null) {
+      int changedFlags = session.peerFlags ^ flags;
       session.peerFlags = flags;
-      if (session.isVisible()) {
+      if (session.isVisible() && (changedFlags & ~PeerFlags.WRITE_LATENCY) != 0) {
         listeners.forEach(listener -> listener.onFlagsChanged(state.peer, flags));
       }
     }
