@@ -61,6 +61,11 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--record-metrics", action="store_true", help="of Stretchlog's brokers; use --keep-logs"
     )
+    parser.add_argument(
+        "--compare-replicas",
+        action="store_true",
+        help="fail unless all regions serve identical bytes after the run; for Stretchlog",
+    )
     return parser.parse_args()
 
 

@@ -12,6 +12,7 @@ from faults import FaultInjector
 from layout import REGIONS, Layout
 from load import Load
 from network import REGION_PAIRS, Network, get_address
+from replica_digests import digest_replicas
 from sampler import measure_usage, sleep_until
 from servers import Servers
 from system import Deployment
@@ -77,14 +78,19 @@ class Experiment:
                 self._start_metric_recorders()
             run_record = self._measure_window(self._start_shards())
             self._wait_for_shards()
+            has_equal_replicas = not self._options.compare_replicas or self._compare_replicas()
         finally:
             self._injector.stop_rolling_restarts()
             self._network.stop()
         (self._output_directory / "run.json").write_text(json.dumps(run_record))
-        return (
-            subprocess.call(self._load.build_report_command(self._output_directory, report_file))
-            == 0
-        )
+        report_command = self._load.build_report_command(self._output_directory, report_file)
+        return subprocess.call(report_command) == 0 and has_equal_replicas
+
+    def _compare_replicas(self) -> bool:
+        digests = digest_replicas(self._servers.layout, self._network)
+        for region, digest in digests.items():
+            print_progress(f"replicas in {region}: {digest}")
+        return len(set(digests.values())) == 1
 
     def _create_topics(self) -> None:
         self._load.wait_for_brokers(self._network.wrap_command(REGIONS[0], []))

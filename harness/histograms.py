@@ -1,26 +1,17 @@
 """Merges the load generator's HdrHistograms, with the Java library that wrote them."""
 
-import os
 import subprocess
 from collections.abc import Iterable
-from pathlib import Path
 
-from workload import HARNESS_DIRECTORY
-
-JAR_PATTERNS = ("lib/HdrHistogram-*.jar", ".build/lib-*/HdrHistogram-*.jar")
+from java_tools import build_java_command
 
 
 class HistogramMerger:
-    """Runs MergeHistograms.java on the JDK in JAVA_HOME; it exits with this process."""
+    """Runs MergeHistograms.java, which exits with this process."""
 
     def __init__(self) -> None:
-        root = HARNESS_DIRECTORY.parent
-        jars = [jar for pattern in JAR_PATTERNS for jar in root.glob(pattern)]
-        if not jars:
-            raise FileNotFoundError(f"{root} has none of {JAR_PATTERNS}: run bin/stretchlog once")
-        java = Path(os.environ["JAVA_HOME"], "bin/java") if "JAVA_HOME" in os.environ else "java"
         self._process = subprocess.Popen(
-            [str(java), "-cp", str(jars[0]), str(HARNESS_DIRECTORY / "MergeHistograms.java")],
+            build_java_command("MergeHistograms.java"),
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             text=True,
