@@ -48,7 +48,6 @@ final class PeerLinks implements SessionListener {
 
   private static final class Link {
     final NodeInfo peer;
-    final long startNanos;
     final ArrayDeque<PeerMessage> outbox = new ArrayDeque<>();
     long outboxBytes;
     boolean isListed;
@@ -57,8 +56,7 @@ final class PeerLinks implements SessionListener {
     boolean isReadySent;
     boolean isPeerReady;
 
-    Link(NodeInfo peer, long startNanos) {
-      this.startNanos = startNanos;
+    Link(NodeInfo peer) {
       this.peer = peer;
     }
 
@@ -216,7 +214,7 @@ final class PeerLinks implements SessionListener {
       hasHadRemoteSession = true;
       loop.scheduleMillis(diskCheckTimeoutMillis, this::trustDisk);
     }
-    links.put(peer.nodeId(), new Link(peer, loop.nanoTime()));
+    links.put(peer.nodeId(), new Link(peer));
     advanceHandshakes();
   }
 
@@ -258,8 +256,7 @@ final class PeerLinks implements SessionListener {
     } else if (link.isConnected()) {
       history.recordPeer(
           peer, batch.getBootId(), batch.getWalPosition(), hasRaftMessage(decoded.messages()));
-      queueingDelays.recordPeerDelay(
-          peer.nodeId(), batch.getQueueingDelayMillis(), loop.nanoTime() - link.startNanos);
+      queueingDelays.recordPeerDelay(peer.nodeId(), batch.getQueueingDelayMillis());
       for (PeerMessage message : decoded.messages()) {
         listener.onMessage(peer, message);
       }
@@ -315,7 +312,7 @@ final class PeerLinks implements SessionListener {
   private void sendBatch(Link link, PeerBatch.Builder batch, List<PeerMessage> messages) {
     if (!isStopped) {
       if (link.isConnected()) {
-        batch.setQueueingDelayMillis(queueingDelays.getLocalDelayMillis());
+        batch.setQueueingDelayMillis(queueingDelays.getReportedDelayMillis(loop.nanoTime()));
         batch.setBootId(history.getBootId());
         batch.setWalPosition(history.recordSentPosition(link.peer.nodeId()));
       }

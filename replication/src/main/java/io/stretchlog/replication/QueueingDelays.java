@@ -13,8 +13,8 @@ public final class QueueingDelays {
   /** Covers the elections and the resends that follow the loss of a peer. */
   private static final long FAILOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-  /** A peer that has just connected waits for its snapshots and its JIT compiler, not in queues. */
-  private static final long CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /** For this long after a snapshot, writes may wait for other snapshots and the JIT compiler. */
+  private static final long CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final LongSupplier maxRoundTripNanos;
   private final IntPredicate hasSlowDisk;
@@ -22,6 +22,8 @@ public final class QueueingDelays {
   private int maxPeerMillis;
   private boolean hasLostPeer;
   private long peerLossNanos;
+  private boolean hasInstalledSnapshot;
+  private long snapshotNanos;
 
   /**
    * Creates an instance without delays.
@@ -48,16 +50,18 @@ public final class QueueingDelays {
     return TimeUnit.MILLISECONDS.toNanos(delayMillis);
   }
 
-  /** Returns the delay to send to peers. */
-  public int getLocalDelayMillis() {
-    return localMillis;
+  /** Returns the delay to send to peers: 0 during a catch-up, which they cannot shorten. */
+  public int getReportedDelayMillis(long nowNanos) {
+    return hasInstalledSnapshot && nowNanos - snapshotNanos < CATCH_UP_NANOS ? 0 : localMillis;
   }
 
-  /** Records the delay that a peer has sent {@code sessionAgeNanos} after its session started. */
-  public void recordPeerDelay(int nodeId, int delayMillis, long sessionAgeNanos) {
-    if (delayMillis > maxPeerMillis
-        && sessionAgeNanos >= CATCH_UP_NANOS
-        && !hasSlowDisk.test(nodeId)) {
+  public void recordSnapshotInstall(long nowNanos) {
+    hasInstalledSnapshot = true;
+    snapshotNanos = nowNanos;
+  }
+
+  public void recordPeerDelay(int nodeId, int delayMillis) {
+    if (delayMillis > maxPeerMillis && !hasSlowDisk.test(nodeId)) {
       maxPeerMillis = delayMillis;
     }
   }

@@ -67,10 +67,10 @@ class WindowSizerTest {
     }
 
     void sendMessage(Gateway receiver, int bytes, Runnable onArrival) {
-      int delayMillis = delays.getLocalDelayMillis();
+      int delayMillis = delays.getReportedDelayMillis(loop.nanoTime());
       Runnable delivery =
           () -> {
-            receiver.delays.recordPeerDelay(index, delayMillis, Long.MAX_VALUE);
+            receiver.delays.recordPeerDelay(index, delayMillis);
             onArrival.run();
           };
       links.get(receiver.index).sendBytes(bytes, delivery);
@@ -167,10 +167,13 @@ class WindowSizerTest {
   }
 
   @Test
-  void theDelayOfAPeerThatHasJustConnectedIsIgnored() {
-    gatewayA.delays.recordPeerDelay(gatewayB.index, 900, TimeUnit.SECONDS.toNanos(1));
-    gatewayA.delays.recordPeerDelay(gatewayC.index, 70, TimeUnit.SECONDS.toNanos(6));
-    assertThat(gatewayA.delays.pollMaxDelayNanos()).isEqualTo(TimeUnit.MILLISECONDS.toNanos(70));
+  void aGatewayThatCatchesUpReportsNoDelay() {
+    gatewayA.delays.setLocalLatency(TimeUnit.MILLISECONDS.toNanos(940));
+    gatewayA.delays.recordSnapshotInstall(loop.nanoTime());
+    scheduler.runForMillis(1_000);
+    assertThat(gatewayA.delays.getReportedDelayMillis(loop.nanoTime())).isZero();
+    scheduler.runForMillis(2_000);
+    assertThat(gatewayA.delays.getReportedDelayMillis(loop.nanoTime())).isEqualTo(900);
   }
 
   @Test
@@ -179,12 +182,12 @@ class WindowSizerTest {
     scheduler.runForMillis(150);
     gatewayA.sizer.recordResponse(REQUEST_BYTES, TimeUnit.MILLISECONDS.toNanos(640), true);
     scheduler.runForMillis(150);
-    assertThat(gatewayA.delays.getLocalDelayMillis()).isZero();
+    assertThat(gatewayA.delays.getReportedDelayMillis(loop.nanoTime())).isZero();
 
     scheduler.runForMillis(1_000);
     gatewayA.sizer.recordResponse(REQUEST_BYTES, TimeUnit.MILLISECONDS.toNanos(640), true);
     scheduler.runForMillis(100);
-    assertThat(gatewayA.delays.getLocalDelayMillis()).isEqualTo(600);
+    assertThat(gatewayA.delays.getReportedDelayMillis(loop.nanoTime())).isEqualTo(600);
   }
 
   @Test
@@ -198,10 +201,10 @@ class WindowSizerTest {
   void anIdleGatewayReportsNoDelayAndReturnsToTheInitialWindow() {
     limitLinks(gatewayA, gatewayC, 60);
     measureRates();
-    assertThat(gatewayA.delays.getLocalDelayMillis()).isPositive();
+    assertThat(gatewayA.delays.getReportedDelayMillis(loop.nanoTime())).isPositive();
     gatewayA.hasDemand = false;
     scheduler.runForMillis(10_000);
-    assertThat(gatewayA.delays.getLocalDelayMillis()).isZero();
+    assertThat(gatewayA.delays.getReportedDelayMillis(loop.nanoTime())).isZero();
     assertThat(gatewayA.sizer.getLimitBytes()).isEqualTo(LIMITS.produceWindowBytes());
   }
 }
