@@ -30,7 +30,6 @@ final class TransferWindow {
   private static final double MIN_HOST_LOAD_BYTES_PER_SECOND = 2e6;
 
   // Large jitter raises even the smallest sample of a round, so the allowed delay grows with it.
-  private static final double JITTER_FACTOR = 1.3;
   private static final long IGNORED_JITTER_NANOS = TimeUnit.MICROSECONDS.toNanos(1500);
   private static final long MAX_JITTER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
@@ -56,9 +55,8 @@ final class TransferWindow {
   private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long IDLE_RESTART_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  // A machine's own delays change with its load, so the base RTT follows the last few probes. If
+  // A machine's own delays change with its load, so the base RTT follows the last probe. If
   // clock skew keeps the probes from draining the queue, a long-term minimum bounds its drift.
-  private static final long BASE_RTT_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long PATH_RTT_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long MAX_BASE_DRIFT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -69,13 +67,17 @@ final class TransferWindow {
   private static final double PROBE_FACTOR = 0.8;
 
   private final long targetNanos;
-  private final WindowedMinimum baseRtt = new WindowedMinimum(BASE_RTT_PERIOD_NANOS);
   private final WindowedMinimum pathRtt = new WindowedMinimum(PATH_RTT_PERIOD_NANOS);
   private final JitterEstimator jitter = new JitterEstimator();
   private final HostDelayDetector host = new HostDelayDetector();
   private double windowBytes;
   private boolean isProbing;
   private long rttNanos;
+
+  /** The smallest RTT since the start of the last finished probe. */
+  private long recentMinRttNanos = Long.MAX_VALUE;
+
+  private long probeMinRttNanos = Long.MAX_VALUE;
   private long spacingRttNanos;
 
   /** The base RTT over the RTT outside probes: the part of the window that is not in a queue. */
@@ -139,8 +141,7 @@ final class TransferWindow {
 
   /** Returns the delay above the base RTT that counts as a queue. */
   private long getAllowedDelayNanos() {
-    long jitterDelayNanos =
-        (long) (JITTER_FACTOR * (jitter.getJitterNanos() - IGNORED_JITTER_NANOS));
+    long jitterDelayNanos = jitter.getJitterNanos() - IGNORED_JITTER_NANOS;
     return Math.max(targetNanos, Math.min(jitterDelayNanos, MAX_JITTER_DELAY_NANOS));
   }
 
@@ -157,12 +158,12 @@ final class TransferWindow {
    * Restarts from the initial window if the source has been idle, since the load may differ now.
    *
    * @param heartbeatRttNanos the session's smallest heartbeat RTT, or 0. It serves as the base RTT
-   *     until it expires, because other receivers may have filled the queue already.
+   *     until the next probe, because other receivers may have filled the queue already.
    */
   void restartIfIdle(long nowNanos, long heartbeatRttNanos) {
     if (targetNanos != 0 && isIdle(nowNanos)) {
       if (heartbeatRttNanos > 0) {
-        baseRtt.addSample(nowNanos, heartbeatRttNanos);
+        recentMinRttNanos = heartbeatRttNanos;
         rttNanos = heartbeatRttNanos;
         spacingRttNanos = heartbeatRttNanos;
       }
@@ -197,10 +198,7 @@ final class TransferWindow {
       return;
     }
     long sampleNanos = Math.max(1, nowNanos - departure.sentNanos());
-    long baseNanos =
-        Math.min(
-            baseRtt.addSample(nowNanos, sampleNanos),
-            pathRtt.addSample(nowNanos, sampleNanos) + MAX_BASE_DRIFT_NANOS);
+    long baseNanos = updateBaseRtt(nowNanos, sampleNanos, departure.isProbe());
     lastSampleNanos = nowNanos;
     boolean isDelayed = sampleNanos - baseNanos > getAllowedDelayNanos() + jitter.getJitterNanos();
     delayedSampleCount = isDelayed ? delayedSampleCount + 1 : 0;
@@ -230,6 +228,18 @@ final class TransferWindow {
       adjustWindow(baseNanos);
       startRound(nowNanos);
     }
+  }
+
+  private long updateBaseRtt(long nowNanos, long sampleNanos, boolean isProbe) {
+    if (isProbe) {
+      probeMinRttNanos = Math.min(probeMinRttNanos, sampleNanos);
+    } else if (probeMinRttNanos != Long.MAX_VALUE) {
+      recentMinRttNanos = probeMinRttNanos;
+      probeMinRttNanos = Long.MAX_VALUE;
+    }
+    recentMinRttNanos = Math.min(recentMinRttNanos, sampleNanos);
+    return Math.min(
+        recentMinRttNanos, pathRtt.addSample(nowNanos, sampleNanos) + MAX_BASE_DRIFT_NANOS);
   }
 
   private double getLimitBytes() {
