@@ -92,12 +92,14 @@ final class LogWriter {
     addPendingWrite(host.persistEntries(entries));
   }
 
-  /** Replaces the log, which equals the snapshot's history up to {@code provenIndex}. */
+  /**
+   * Replaces the log, which is applied and equals the snapshot's history up to {@code provenIndex}.
+   */
   void replaceLog(long provenIndex, SnapshotMetadata metadata, byte[] state) {
     writeHardState();
     log.reset(metadata);
     invalidateAfter(provenIndex);
-    addPendingWrite(host.persistSnapshot(metadata, state));
+    addPendingWrite(host.persistSnapshot(provenIndex, metadata, state));
   }
 
   /** Prevents the ABA race: an earlier write must not vouch for entries that replaced its own. */

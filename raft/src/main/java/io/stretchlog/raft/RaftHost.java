@@ -25,9 +25,9 @@ public interface RaftHost {
 
   /**
    * Writes the snapshot just passed to {@link #installSnapshot}; it replaces the whole log. The
-   * write may count as durable only when the effects of all applied entries are durable too.
+   * effects of the entries up to {@code appliedIndex} must stay recoverable.
    */
-  long persistSnapshot(SnapshotMetadata metadata, byte[] state);
+  long persistSnapshot(long appliedIndex, SnapshotMetadata metadata, byte[] state);
 
   /** Applies a committed entry of any type, in index order. */
   void apply(Entry entry);
@@ -36,8 +36,8 @@ public interface RaftHost {
   byte[] createSnapshot();
 
   /**
-   * Returns whether {@link #persistSnapshot} could make the effects of the applied entries durable
-   * now. If not, the snapshot is dropped, and the leader sends another after its timeout.
+   * Returns whether the host can store a snapshot now. If not, the snapshot is dropped, and the
+   * leader sends another after its timeout.
    */
   default boolean prepareSnapshotInstall(byte[] state) {
     return true;

@@ -181,7 +181,7 @@ final class SimulatedReplica implements RaftHost {
   }
 
   @Override
-  public long persistSnapshot(SnapshotMetadata metadata, byte[] state) {
+  public long persistSnapshot(long appliedIndex, SnapshotMetadata metadata, byte[] state) {
     return storeSnapshot(metadata, ByteBuffer.wrap(state).getLong(), List.of());
   }
 

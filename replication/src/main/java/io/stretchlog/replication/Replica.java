@@ -423,9 +423,10 @@ final class Replica implements RaftHost {
   }
 
   @Override
-  public long persistSnapshot(SnapshotMetadata metadata, byte[] state) {
+  public long persistSnapshot(long appliedIndex, SnapshotMetadata metadata, byte[] state) {
     byte[] snapshot = ReplicatedStateHolder.encodeStoredSnapshot(metadata, state);
-    return trackWrite(context.wal().saveSnapshot(groupId, metadata.index(), snapshot));
+    return trackWrite(
+        context.wal().saveSnapshot(groupId, appliedIndex, metadata.index(), snapshot));
   }
 
   @Override

@@ -3,7 +3,9 @@ package io.stretchlog.replication;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import io.stretchlog.raft.Entry;
 import io.stretchlog.raft.HardState;
+import io.stretchlog.raft.ProposalId;
 import io.stretchlog.raft.RaftNode;
 import io.stretchlog.raft.RecoveredState;
 import io.stretchlog.raft.SnapshotMetadata;
@@ -12,6 +14,7 @@ import io.stretchlog.replication.proto.ReplicatedState;
 import io.stretchlog.replication.proto.StoredSnapshot;
 import io.stretchlog.storage.GroupState;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /** A group's state machine and origin table, and their conversion to and from snapshots. */
 final class ReplicatedStateHolder {
@@ -51,18 +54,40 @@ final class ReplicatedStateHolder {
 
   /** Loads the stored snapshot, if there is one, and returns Raft's part of {@code stored}. */
   RecoveredState recover(GroupState stored) {
-    SnapshotMetadata metadata = null;
-    if (stored.snapshot().length > 0) {
-      StoredSnapshot snapshot = parse(StoredSnapshot.parser(), stored.snapshot());
-      metadata = StateCodec.decodeSnapshotMetadata(snapshot.getRaftMetadata().toByteArray());
-      stateMachine.restoreSnapshot(
-          metadata.index(), restoreOrigins(snapshot.getState().toByteArray()));
+    for (GroupState superseded : stored.supersededStates()) {
+      restoreSnapshot(superseded);
+      superseded.entries().forEach(this::replayEntry);
     }
     return new RecoveredState(
         new HardState(stored.term(), stored.vote()),
-        metadata,
+        restoreSnapshot(stored),
         stored.entries(),
         stored.commitHint());
+  }
+
+  private @Nullable SnapshotMetadata restoreSnapshot(GroupState stored) {
+    if (stored.snapshot().length == 0) {
+      return null;
+    }
+    StoredSnapshot snapshot = parse(StoredSnapshot.parser(), stored.snapshot());
+    SnapshotMetadata metadata =
+        StateCodec.decodeSnapshotMetadata(snapshot.getRaftMetadata().toByteArray());
+    stateMachine.restoreSnapshot(
+        metadata.index(), restoreOrigins(snapshot.getState().toByteArray()));
+    return metadata;
+  }
+
+  /** Applies an entry that precedes Raft's log, so that no proposer waits for its result. */
+  private void replayEntry(Entry entry) {
+    if (entry.type() != Entry.Type.COMMAND) {
+      return;
+    }
+    ProposalId id = entry.proposalId();
+    if (id == null) {
+      stateMachine.apply(entry.index(), entry.payload());
+    } else if (origins.check(id) == OriginTable.Verdict.APPLY) {
+      origins.recordResult(id, stateMachine.apply(entry.index(), entry.payload()));
+    }
   }
 
   GroupState capture(RaftNode raft) {

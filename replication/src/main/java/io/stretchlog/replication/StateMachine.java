@@ -24,8 +24,10 @@ public interface StateMachine {
   byte[] takeSnapshot();
 
   /**
-   * Loads the snapshot of this replica's own last checkpoint. Called at most once, before any other
-   * method; a new replica has no checkpoint.
+   * Loads the snapshot of this replica's own last checkpoint. Called before any other method; a new
+   * replica has no checkpoint. If a snapshot was installed while the group's partition log had
+   * unsynced batches, recovery applies their commands again and then calls this method for that
+   * snapshot too.
    */
   void restoreSnapshot(long index, byte[] snapshot);
 
@@ -36,9 +38,8 @@ public interface StateMachine {
   void installSnapshot(long appliedIndex, long snapshotIndex, byte[] snapshot);
 
   /**
-   * Precedes {@link #installSnapshot} while the disk is full. The WAL may hold the only local copy
-   * of applied commands, and an installed snapshot supersedes it. Returns false to defer the
-   * snapshot until their effects are durable elsewhere on the disk.
+   * Precedes {@link #installSnapshot} while the disk is full. Returns false to defer the snapshot,
+   * which would use up WAL space that no checkpoint can release yet.
    */
   default boolean prepareSnapshotOnFullDisk(byte[] snapshot) {
     return true;

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param entries consecutive entries from {@code snapshotIndex + 1}
  * @param commitHint an index known to be committed; after recovery it is between {@code
  *     snapshotIndex} and the last index
+ * @param supersededStates earlier states that snapshots have replaced, oldest first. Their entries
+ *     are committed and must be applied again, because the segments may lack their batches.
  */
 public record GroupState(
     long term,
@@ -21,4 +23,16 @@ public record GroupState(
     long snapshotIndex,
     byte[] snapshot,
     List<Entry> entries,
-    long commitHint) {}
+    long commitHint,
+    List<GroupState> supersededStates) {
+  /** Creates a state without superseded ones, as every capture is. */
+  public GroupState(
+      long term,
+      @Nullable ReplicaId vote,
+      long snapshotIndex,
+      byte[] snapshot,
+      List<Entry> entries,
+      long commitHint) {
+    this(term, vote, snapshotIndex, snapshot, entries, commitHint, List.of());
+  }
+}

@@ -249,7 +249,6 @@ public final class Storage {
 
   private void handleFullDisk() {
     LOG.warn("Data directory {} is full; writes wait for free space", io.disk());
-    wal.resumeWrites();
     stopIfClosing();
   }
 

@@ -18,10 +18,11 @@ public interface WriteAheadLog {
   long saveHardState(long groupId, long term, @Nullable ReplicaId vote);
 
   /**
-   * Replaces the group's snapshot and discards all its entries. Batches already appended to the
-   * {@link PartitionLog} with the same id become durable before this record does.
+   * Replaces the group's snapshot and discards all its entries. If the {@link PartitionLog} with
+   * the same id has unsynced batches, recovery still returns the entries up to {@code
+   * appliedIndex}: see {@link GroupState#supersededStates}.
    */
-  long saveSnapshot(long groupId, long index, byte[] snapshot);
+  long saveSnapshot(long groupId, long appliedIndex, long index, byte[] snapshot);
 
   /** Records that the entries up to {@code commitIndex}, as appended so far, are committed. */
   long saveCommitHint(long groupId, long commitIndex);

@@ -103,14 +103,27 @@ final class CrashWorkload {
           .isEqualTo(List.of(entry.index(), entry.term(), entry.type(), entry.proposalId()));
       assertThat(Arrays.equals(actual.payload(), entry.payload())).isTrue();
     }
-    group.appliedIndex = state.snapshotIndex();
     group.isOpen = random.nextInt(4) > 0;
     if (group.isOpen) {
-      applyUpTo(groupId, group, state.commitHint());
+      openGroup(groupId, group, state);
     } else {
       group.appliedIndex = state.commitHint();
       node.openGroups.put(groupId, state);
     }
+  }
+
+  private void openGroup(long groupId, Group group, GroupState state) {
+    listSupersededEntries(state)
+        .forEach(entry -> node.openLog(groupId).append(toOffset(entry.index()), entry.payload()));
+    group.isOpen = true;
+    group.appliedIndex = state.snapshotIndex();
+    applyUpTo(groupId, group, state.commitHint());
+  }
+
+  private static List<Entry> listSupersededEntries(GroupState state) {
+    return state.supersededStates().stream()
+        .flatMap(superseded -> superseded.entries().stream())
+        .toList();
   }
 
   /** Checks that every applied batch is readable and that nothing readable is wrong. */
@@ -118,11 +131,18 @@ final class CrashWorkload {
     groups.forEach((groupId, group) -> {
       PartitionLog log = node.openLog(groupId);
       TreeSet<Long> foundIndexes = readAndVerifyBatches(groupId);
+      List<Long> unappliedIndexes =
+          group.isOpen
+              ? List.of()
+              : listSupersededEntries(node.openGroups.get(groupId)).stream()
+                  .map(Entry::index)
+                  .toList();
       long lastIndex =
           group.isOpen ? group.appliedIndex : node.openGroups.get(groupId).snapshotIndex();
       for (long index = 1; index <= lastIndex && !group.isLogDeleted; index++) {
         if (toOffset(index) >= group.deletedBeforeOffset
-            && !group.optionalIndexes.contains(index)) {
+            && !group.optionalIndexes.contains(index)
+            && !unappliedIndexes.contains(index)) {
           boolean isDropped = group.isCompacted && isDroppedByFilter(toOffset(index));
           assertThat(isDropped ? log.isCovered(toOffset(index)) : foundIndexes.contains(index))
               .as("group %d has index %d", groupId, index)
@@ -175,10 +195,7 @@ final class CrashWorkload {
   private void runOperation(long groupId, Group group) {
     if (!group.isOpen) {
       if (random.nextInt(30) == 0) {
-        long commitHint = group.appliedIndex;
-        group.appliedIndex = node.openGroups.get(groupId).snapshotIndex();
-        group.isOpen = true;
-        applyUpTo(groupId, group, commitHint);
+        openGroup(groupId, group, node.openGroups.get(groupId));
       }
       return;
     }
@@ -259,12 +276,13 @@ final class CrashWorkload {
   }
 
   private void installSnapshot(long groupId, Group group) {
+    long appliedIndex = group.appliedIndex;
     long index = group.getVersion().getLastIndex() + 1 + random.nextInt(15);
     while (group.appliedIndex < index) {
       group.optionalIndexes.add(++group.appliedIndex);
     }
     group.history.put(
-        node.wal.saveSnapshot(groupId, index, encode(index)),
+        node.wal.saveSnapshot(groupId, appliedIndex, index, encode(index)),
         new Version(group.getVersion().term(), index, List.of(), false));
   }
 

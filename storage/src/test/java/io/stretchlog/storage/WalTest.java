@@ -122,50 +122,38 @@ class WalTest {
   }
 
   @Test
-  void makesAppliedBatchesDurableBeforeSnapshotThatSupersedesThem() throws IOException {
+  void recoversAppliedEntriesThatSnapshotsSupersededBeforeTheirSync() throws IOException {
     byte[] batch = TestBatches.create(1, 1, 100, 1);
     node.wal.appendEntry(1, createEntry(1, batch));
+    node.wal.appendEntry(1, createEntry(2, batch));
     node.openLog(1).append(0, batch);
-    long position = node.wal.saveSnapshot(1, 50, new byte[] {1});
-    node.wal.flush();
-    while (node.durablePosition < position) {
-      assertThat(node.runTask()).isTrue();
-    }
+    node.wal.saveSnapshot(1, 1, 50, new byte[] {1});
+    node.wal.appendEntry(1, createEntry(51, batch));
+    node.openLog(1).append(50, batch);
+    node.wal.saveSnapshot(1, 51, 90, new byte[] {2});
+    node.flush();
+    assertThat(node.storage.getStats().segmentWrittenBytes()).isZero();
 
-    assertThat(node.restartAfterPowerLoss().groups().get(1L).snapshotIndex()).isEqualTo(50);
-    assertThat(node.readCovered(node.openLog(1), 0)).hasSize(1);
-  }
-
-  @Test
-  void advancesPastOldestSnapshotWhileLaterOnesWaitForSegments() throws IOException {
-    int groupCount = 600;
-    long firstPosition = node.wal.getLastPosition() + 1;
-    for (int groupId = 1; groupId <= groupCount; groupId++) {
-      node.openLog(groupId).append(0, TestBatches.create(1, 1, 10, groupId));
-      node.wal.saveSnapshot(groupId, 50, new byte[] {1});
-    }
-    long lastPosition = node.wal.getLastPosition();
-    node.wal.flush();
-    while (node.durablePosition < firstPosition) {
-      assertThat(node.runTask()).isTrue();
-    }
-    // With the newest log synced first, the WAL would write nothing until all logs are durable.
-    assertThat(node.storage.getStats().segmentWrittenBytes())
-        .isLessThan(groupCount * (long) TestBatches.create(1, 1, 10, 1).length);
-    while (node.durablePosition < lastPosition) {
-      assertThat(node.runTask()).isTrue();
-    }
-
-    assertThat(node.restartAfterPowerLoss().groups()).hasSize(groupCount);
-    for (int groupId = 1; groupId <= groupCount; groupId++) {
-      assertThat(node.readCovered(node.openLog(groupId), 0)).hasSize(1);
+    // The second recovery reads the checkpoint of the group, which has not been opened.
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      GroupState state = node.restartAfterPowerLoss().groups().get(1L);
+      assertThat(state.snapshotIndex()).isEqualTo(90);
+      assertThat(state.supersededStates())
+          .extracting(GroupState::snapshotIndex)
+          .containsExactly(0L, 50L);
+      assertThat(state.supersededStates())
+          .flatExtracting(GroupState::entries)
+          .extracting(Entry::index)
+          .containsExactly(1L, 51L);
+      node.openGroups.clear();
+      node.awaitCompletion(node.storage::checkpoint);
     }
   }
 
   @Test
   void storesRecordLargerThanWalFile() throws IOException {
     byte[] snapshot = TestBatches.create(1, 1, 3 * node.config.walFileBytes(), 1);
-    node.wal.saveSnapshot(1, 5, snapshot);
+    node.wal.saveSnapshot(1, 0, 5, snapshot);
     node.wal.flush();
     while (node.durablePosition == 0) {
       assertThat(node.runTask()).isTrue();
@@ -183,10 +171,9 @@ class WalTest {
     }
     assertThat(log.syncBatches()).isFalse();
     node.openLog(3).deleteBefore(50);
-    node.wal.saveSnapshot(3, 50, new byte[] {1});
+    node.wal.saveSnapshot(3, 0, 50, new byte[] {1});
+    node.wal.saveSnapshot(1, 40, 50, new byte[] {1});
     long votePosition = node.wal.saveHardState(2, 9, null);
-    // This snapshot would supersede the only durable copy of the batches.
-    long snapshotPosition = node.wal.saveSnapshot(1, 50, new byte[] {1});
     node.flush();
     assertThat(node.wal.isFull()).isTrue();
     assertThat(node.durablePosition).isEqualTo(votePosition);
@@ -198,7 +185,6 @@ class WalTest {
     assertThat(node.wal.isFull()).isFalse();
     assertThat(node.wal.isBackpressured()).isFalse();
     assertThat(node.readCovered(log, 0)).hasSize(40);
-    assertThat(node.durablePosition).isEqualTo(snapshotPosition);
     assertThat(node.failures).isEmpty();
   }
 

@@ -139,8 +139,6 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
       lastGapFreeOffset = state.getEndOffset();
     }
     loadSnapshot(parseMessage(PartitionSnapshot.parser(), snapshot));
-    // Entries that were inherited in the WAL may have been applied since the last check.
-    hasInheritedLog = true;
     discardInheritedLogIfUnsafe();
     listeners.notifyListeners(groupId);
   }
@@ -154,6 +152,8 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   }
 
   private void loadSnapshot(PartitionSnapshot snapshot) {
+    // Entries that were inherited in the WAL may have been applied since the last check.
+    hasInheritedLog = true;
     state = new PartitionState(snapshot);
     log.deleteBefore(state.getLogStartOffset());
     handleNewGaps();

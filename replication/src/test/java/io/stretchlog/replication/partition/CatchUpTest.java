@@ -41,6 +41,34 @@ class CatchUpTest {
   }
 
   @Test
+  void snapshotWaitsForNoSegmentSyncAndKeepsTheBatchesThatItSupersedes() {
+    PartitionCluster fixture = new PartitionCluster(1, 1);
+    fixture.cluster.storageConfig = StorageConfig.DEFAULT;
+    fixture.start().cluster.setBackgroundIoDelay(3, TIMEOUT_MILLIS);
+    fixture.appendBatches(3, 20);
+    List<DecodedRecord> expected = fixture.consumeRange(1, 1, 0, 60);
+    fixture.cluster.network.isolateRegion("c");
+    fixture.appendBatches(1, 6_000);
+    fixture.cluster.network.heal();
+    fixture.awaitTail(3, 1);
+    assertThat(fixture.cluster.getNode(3).host().getStats().getInstalledSnapshotCount()).isOne();
+
+    fixture.cluster.network.isolateRegion("b");
+    long startMillis = fixture.scheduler.getNowMillis();
+    fixture.appendBatches(1, 1);
+    assertThat(fixture.scheduler.getNowMillis() - startMillis).isLessThan(1_000);
+
+    fixture.cluster.network.isolateRegion("c");
+    fixture.cluster.powerOff(3);
+    fixture.cluster.setBackgroundIoDelay(3, 0);
+    fixture.cluster.start(3);
+    assertThat(fixture.consumeRange(3, 1, 0, 60)).isEqualTo(expected);
+
+    fixture.cluster.network.heal();
+    fixture.assertReplicasEqual(1, 2, 3);
+  }
+
+  @Test
   void drainedBrokerReturnsFromAShortRestartWithoutGaps() {
     PartitionCluster fixture = new PartitionCluster(1, 4);
     fixture.cluster.storageConfig = StorageConfig.DEFAULT;

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Runs production recovery on the durable content of the brokers' disks, as after a power failure
@@ -93,7 +94,8 @@ final class DurabilityAudit {
     for (ModelLog log : hostedLogs) {
       GroupState state = storage.getRecovery().groups().get(log.groupId);
       if (state != null) {
-        state.entries().stream()
+        Stream.concat(state.supersededStates().stream(), Stream.of(state))
+            .flatMap(recovered -> recovered.entries().stream())
             .map(entry -> registry.findBatch(entry.payload()))
             .filter(Objects::nonNull)
             .forEach(consumer);

@@ -46,11 +46,6 @@ public interface Disk {
   /** Makes the content of all {@code paths} durable. Missing files are skipped. */
   void syncFiles(Collection<String> paths) throws IOException;
 
-  /** As {@link #syncFiles}, but finishes sooner at the cost of other writers to the device. */
-  default void syncFilesInParallel(Collection<String> paths) throws IOException {
-    syncFiles(paths);
-  }
-
   long getFreeBytes() throws IOException;
 
   /** Excludes other users of the directory until the result is closed; fails if there is one. */

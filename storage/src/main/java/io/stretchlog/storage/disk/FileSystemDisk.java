@@ -14,24 +14,16 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.ThreadFactory;
 import java.util.stream.Stream;
 
 /** A {@link Disk} on a directory of the local file system. */
 public final class FileSystemDisk implements Disk {
   /** POSIX locks belong to the process: closing a second channel would release the first's lock. */
   private static final Set<Path> LOCKED_ROOTS = ConcurrentHashMap.newKeySet();
-
-  /** Concurrent syncs share journal commits and cache flushes of the device. */
-  private static final int SYNC_THREAD_COUNT = 16;
 
   private final Path root;
   private final FileStore fileStore;
@@ -127,27 +119,6 @@ public final class FileSystemDisk implements Disk {
         syncPath(root.resolve(path), false);
       } catch (NoSuchFileException deleted) {
         continue;
-      }
-    }
-  }
-
-  @Override
-  public void syncFilesInParallel(Collection<String> paths) throws IOException {
-    List<Future<?>> results = new ArrayList<>();
-    ThreadFactory threads = Thread.ofPlatform().daemon().name("storage-sync-", 0).factory();
-    try (ExecutorService pool = Executors.newFixedThreadPool(SYNC_THREAD_COUNT, threads)) {
-      for (String path : paths) {
-        results.add(
-            pool.submit(() -> {
-              syncFiles(List.of(path));
-              return path;
-            }));
-      }
-    }
-    for (Future<?> result : results) {
-      if (result.state() != Future.State.SUCCESS) {
-        Throwable cause = result.state() == Future.State.FAILED ? result.exceptionNow() : null;
-        throw new IOException("Cannot sync " + paths.size() + " files in " + root, cause);
       }
     }
   }

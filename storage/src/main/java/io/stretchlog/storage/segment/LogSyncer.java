@@ -7,27 +7,18 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedSet;
 
 /**
- * Makes logs durable in slices, each with one checkpoint transaction. Small slices keep the wait
- * for an urgent request short, and limit what competes with the WAL for the device. Loop-owned.
+ * Makes logs durable in slices, each with one checkpoint transaction. Small slices limit what
+ * competes with the WAL for the device. Loop-owned.
  */
 final class LogSyncer {
   private static final int MAX_SLICE_LOG_COUNT = 64;
-  private static final int MAX_URGENT_SLICE_LOG_COUNT = 256;
   private static final int MAX_SLICE_BYTES = 16 << 20;
 
   private final IoContext io;
   private final CheckpointFile checkpointFile;
   private final LinkedHashMap<LogState, List<Runnable>> requests = new LinkedHashMap<>();
-
-  /**
-   * The keys of {@code requests} that hold the WAL, oldest first: the WAL advances only as far as
-   * its oldest held record.
-   */
-  private final LinkedHashSet<LogState> urgentLogs = new LinkedHashSet<>();
 
   /** Files of deleted data that wait for their transaction. */
   private final LinkedHashSet<String> expendablePaths = new LinkedHashSet<>();
@@ -52,12 +43,6 @@ final class LogSyncer {
   void requestSync(LogState log) {
     requests.computeIfAbsent(log, key -> new ArrayList<>());
     scheduleSlice();
-  }
-
-  /** As {@link #sync}, ahead of all requests that are not urgent. */
-  void syncFirst(LogState log, Runnable onDurable) {
-    urgentLogs.add(log);
-    sync(log, onDurable);
   }
 
   void deleteBefore(LogState log, long offset) {
@@ -115,15 +100,11 @@ final class LogSyncer {
     SyncPlan plan = nextPlan;
     nextPlan = new SyncPlan();
     List<Map.Entry<LogState, List<Runnable>>> slice = new ArrayList<>();
-    plan.isUrgent = !urgentLogs.isEmpty();
-    SequencedSet<LogState> logs = plan.isUrgent ? urgentLogs : requests.sequencedKeySet();
-    int maxLogCount = plan.isUrgent ? MAX_URGENT_SLICE_LOG_COUNT : MAX_SLICE_LOG_COUNT;
-    while (!logs.isEmpty()
-        && plan.dirtyPaths.size() < maxLogCount
+    while (!requests.isEmpty()
+        && plan.dirtyPaths.size() < MAX_SLICE_LOG_COUNT
         && plan.dirtyBytes < MAX_SLICE_BYTES) {
-      LogState log = logs.getFirst();
-      urgentLogs.remove(log);
-      slice.add(Map.entry(log, Objects.requireNonNull(requests.remove(log))));
+      slice.add(requests.pollFirstEntry());
+      LogState log = slice.getLast().getKey();
       log.drainChanges(plan);
       log.setSyncing(true);
     }

@@ -129,7 +129,7 @@ public final class Segments implements SegmentStore {
   }
 
   /** Returns whether every change to the log, if it exists, is durable. */
-  public boolean isDurable(long logId) {
+  private boolean isDurable(long logId) {
     SegmentedLog log = logs.get(logId);
     return log == null || log.getState().isDurable();
   }
@@ -138,11 +138,6 @@ public final class Segments implements SegmentStore {
   public boolean hasUnsyncedBatches(long logId) {
     SegmentedLog log = logs.get(logId);
     return log != null && log.getState().hasUnsyncedBatches();
-  }
-
-  /** Makes the log durable ahead of other waiting logs. */
-  public void syncFirst(long logId, Runnable onDurable) {
-    context.syncer.syncFirst(getOrCreateLog(logId).getState(), onDurable);
   }
 
   /** Makes those of the logs durable that exist. {@code onDurable} may run inside the call. */

@@ -15,16 +15,9 @@ final class SyncPlan {
   boolean hasNewFiles;
   long dirtyBytes;
 
-  /** Whether the WAL waits for this plan, which therefore need not leave the device to it. */
-  boolean isUrgent;
-
   /** The index may name only durable data, and a file may go only once the index has let go. */
   void execute(Disk disk, CheckpointFile checkpointFile) throws IOException {
-    if (isUrgent) {
-      disk.syncFilesInParallel(dirtyPaths);
-    } else {
-      disk.syncFiles(dirtyPaths);
-    }
+    disk.syncFiles(dirtyPaths);
     if (hasNewFiles) {
       disk.syncDirectory(SegmentFile.DIRECTORY);
     }

@@ -14,6 +14,7 @@ import java.util.List;
 final class GroupReplay {
   private final long checkpointPosition;
   private final List<Entry> entries = new ArrayList<>();
+  private final List<GroupState> supersededStates = new ArrayList<>();
   private HardStateRecord hardState;
   private SnapshotRecord snapshot;
   private long commitHint;
@@ -25,6 +26,9 @@ final class GroupReplay {
     snapshot = checkpoint.getSnapshot();
     checkpoint.getEntriesList().forEach(this::appendEntry);
     raiseCommitHint(checkpoint.getCommitHint());
+    for (GroupRecord superseded : checkpoint.getSupersededStatesList()) {
+      supersededStates.add(new GroupReplay(superseded).toGroupState());
+    }
   }
 
   /** Returns the position up to which the checkpoint already includes the group's records. */
@@ -46,12 +50,23 @@ final class GroupReplay {
       case HARD_STATE -> hardState = record.getHardState();
       case COMMIT_HINT -> raiseCommitHint(record.getCommitHint());
       case SNAPSHOT -> {
+        retainAppliedEntries(record.getSnapshot().getUnsyncedAppliedIndex());
         snapshot = record.getSnapshot();
         entries.clear();
         commitHint = 0;
         hasMissingEntries = false;
       }
       default -> throw new IllegalStateException("Unexpected WAL record " + record.getBodyCase());
+    }
+  }
+
+  private void retainAppliedEntries(long appliedIndex) {
+    if (appliedIndex == 0) {
+      supersededStates.clear();
+    } else {
+      entries.removeIf(entry -> entry.index() > appliedIndex);
+      raiseCommitHint(appliedIndex);
+      supersededStates.add(createState(List.of()));
     }
   }
 
@@ -76,12 +91,17 @@ final class GroupReplay {
   }
 
   GroupState toGroupState() {
+    return createState(List.copyOf(supersededStates));
+  }
+
+  private GroupState createState(List<GroupState> earlierStates) {
     return new GroupState(
         hardState.getTerm(),
         RecordCodec.decodeVote(hardState),
         snapshot.getIndex(),
         snapshot.getData().toByteArray(),
         List.copyOf(entries),
-        Math.clamp(commitHint, snapshot.getIndex(), getLastIndex()));
+        Math.clamp(commitHint, snapshot.getIndex(), getLastIndex()),
+        earlierStates);
   }
 }

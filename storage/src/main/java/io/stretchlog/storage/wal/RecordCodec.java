@@ -74,17 +74,20 @@ final class RecordCodec {
         vote.getNodeId(), vote.getDiskId(), vote.getRegion(), vote.getGeneration());
   }
 
-  static SnapshotRecord encodeSnapshot(long index, byte[] snapshot) {
+  static SnapshotRecord.Builder encodeSnapshot(long index, byte[] snapshot) {
     return SnapshotRecord.newBuilder()
         .setIndex(index)
-        .setData(UnsafeByteOperations.unsafeWrap(snapshot))
-        .build();
+        .setData(UnsafeByteOperations.unsafeWrap(snapshot));
   }
 
   static Mutation encodeGroup(long groupId, GroupState state, long walPosition) {
+    return CheckpointKey.GROUP.put(
+        groupId, encodeState(groupId, state).setWalPosition(walPosition).build().toByteString());
+  }
+
+  private static GroupRecord.Builder encodeState(long groupId, GroupState state) {
     GroupRecord.Builder record =
         GroupRecord.newBuilder()
-            .setWalPosition(walPosition)
             .setHardState(encodeHardState(state.term(), state.vote()))
             .setSnapshot(encodeSnapshot(state.snapshotIndex(), state.snapshot()))
             .setCommitHint(state.commitHint());
@@ -98,7 +101,10 @@ final class RecordCodec {
       record.addEntries(encodeEntry(entry));
       expectedIndex++;
     }
-    return CheckpointKey.GROUP.put(groupId, record.build().toByteString());
+    state
+        .supersededStates()
+        .forEach(superseded -> record.addSupersededStates(encodeState(groupId, superseded)));
+    return record;
   }
 
   static Mutation encodeReplayStart(long position, long stamp) {

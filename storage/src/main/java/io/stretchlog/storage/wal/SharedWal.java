@@ -17,7 +17,6 @@ import io.stretchlog.storage.segment.Segments;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +39,6 @@ public final class SharedWal implements WriteAheadLog {
   private final long maxPendingBytes;
   private final ArrayDeque<WalRecord> queuedRecords = new ArrayDeque<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-
-  /** Snapshot records that wait for the segment data of the entries that they supersede. */
-  private final TreeSet<Long> heldPositions = new TreeSet<>();
-
-  /** Those of them that supersede unsynced batches, which may be a partition's second copy. */
-  private final TreeSet<Long> strictlyHeldPositions = new TreeSet<>();
 
   private @Nullable WalListener listener;
   private long lastPosition;
@@ -109,25 +102,14 @@ public final class SharedWal implements WriteAheadLog {
   }
 
   @Override
-  public long saveSnapshot(long groupId, long index, byte[] snapshot) {
-    long position =
-        enqueueForGroup(
-            groupId,
-            WalRecord.newBuilder().setSnapshot(RecordCodec.encodeSnapshot(index, snapshot)));
-    if (!segments.isDurable(groupId)) {
-      heldPositions.add(position);
-      if (segments.hasUnsyncedBatches(groupId)) {
-        strictlyHeldPositions.add(position);
-      }
-      segments.syncFirst(
-          groupId,
-          () -> {
-            heldPositions.remove(position);
-            strictlyHeldPositions.remove(position);
-            resumeWrites();
-          });
-    }
-    return position;
+  public long saveSnapshot(long groupId, long appliedIndex, long index, byte[] snapshot) {
+    long unsyncedAppliedIndex = segments.hasUnsyncedBatches(groupId) ? appliedIndex : 0;
+    return enqueueForGroup(
+        groupId,
+        WalRecord.newBuilder()
+            .setSnapshot(
+                RecordCodec.encodeSnapshot(index, snapshot)
+                    .setUnsyncedAppliedIndex(unsyncedAppliedIndex)));
   }
 
   @Override
@@ -179,26 +161,16 @@ public final class SharedWal implements WriteAheadLog {
     }
   }
 
-  /** Starts a write if one was requested and nothing prevents it. */
-  public void resumeWrites() {
-    if (isWriting || flushPosition <= durablePosition) {
-      return;
-    }
-    // On a full disk the segments cannot be synced. Votes wait for that only to save batches.
-    TreeSet<Long> held = io.background().isBlocked() ? strictlyHeldPositions : heldPositions;
-    long limitPosition = held.isEmpty() ? lastPosition : held.first() - 1;
-    if (limitPosition > durablePosition) {
-      writeFrame(limitPosition);
-    } else if (writeStartNanos == NOT_WRITING) {
-      writeStartNanos = nanoClock.getAsLong();
+  private void resumeWrites() {
+    if (!isWriting && flushPosition > durablePosition) {
+      writeFrame();
     }
   }
 
-  private void writeFrame(long limitPosition) {
+  private void writeFrame() {
     WalFrame.Builder frame = WalFrame.newBuilder().setFirstPosition(durablePosition + 1);
     long recordBytes = 0;
-    while (durablePosition + frame.getRecordsCount() < limitPosition
-        && recordBytes < maxFrameBytes) {
+    while (!queuedRecords.isEmpty() && recordBytes < maxFrameBytes) {
       WalRecord record = queuedRecords.remove();
       frame.addRecords(record);
       recordBytes += record.getSerializedSize();
