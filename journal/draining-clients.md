@@ -15,3 +15,7 @@ One rolling restart of nine brokers at 500 messages/s, on a machine that other w
 The long waits probably come from the restarted broker taking its clients back, not from the drain, but the run's logs were not kept to confirm it. In isolation, a new JVM's first produce through kcat took 337 to 490 ms against about 30 ms for the second, and loaded about 650 classes, most on the event loop.
 
 Loading Kafka's protocol classes at startup removed 400 of those classes but gave only 223 to 507 ms, within the noise, so it was dropped. The rest is Netty, lambdas and our own handlers. A class data archive trained on a serving broker has not been tried.
+
+## Consumers
+
+A consumer waits 0.5 to 1 s at a gateway change. By reading, not measured: the Java consumer has one Fetch in flight per broker, so its Metadata request, and then its first Fetch of the moved partitions, can each wait behind a long poll of 500 ms. Ending a long poll when another request arrives, and shortening long polls for some seconds after a change, would remove both. Neither was built, because the second adds Fetch requests just when a broker is missing.

@@ -74,3 +74,19 @@ Unmodified `dense` on `c0a5067`, three runs per row, each row with idempotence o
 In the failed kill, one broker served 7.8 s after the first. The reordering looks like a change of gateway,
 which the 10 s wait should have prevented; `retries-without-idempotence.md` follows it up. An earlier kill failed by one message that
 was sent just after the fault's recorded end; the script now records when the process has exited. One earlier cut was stopped before its report.
+
+## The matrix on one machine
+
+A run takes four minutes, so we first tried two clusters side by side on 32 cores (`fee26c9`, idempotence
+off). Both passed the checker with all 2.7 million messages read back, but the machine was 80% busy and the
+waits missed their targets:
+
+| Fault | Wait in the outage | At the return | First delivery | Generator's longest lag |
+| --- | --- | --- | --- | --- |
+| `b` killed | 1,196 ms | 1,991 ms | 26.4 s | 1,616 ms |
+| `a` cut off | 1,163 ms | 541 ms | 24.0 s | 464 ms |
+
+The late deliveries were not the servers'. In four thread dumps of a rebalance, 220 to 290 of the 450
+consumers were blocked on the static lock of Kafka's `JmxReporter`, which registers an MBean again for
+every metric of every partition. Without that reporter, the longest delay of a cut on five saturated cores
+fell from 53.9 to 11.6 s, one run each. This may also explain the deliveries that were 26 to 51 s late.
