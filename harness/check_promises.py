@@ -19,7 +19,9 @@ from workload import HARNESS_DIRECTORY
 
 RTT_MS = [20, 30, 40]
 SETUP_TIME_S = 75
-OUTSIDE_FAULTS = ["power-loss-machine", "power-loss-region", "power-loss-all", "packet-loss"]
+POWER_LOSSES = ["power-loss-machine", "power-loss-region", "power-loss-all", "power-loss-after-cut"]
+OUTSIDE_FAULTS = [*POWER_LOSSES, "packet-loss"]
+CUT_DURATION_S = 10
 OUTSIDE_FAULT_INTERVAL_S = 120
 PACKET_LOSS_DURATION_S = 45
 # By default, each server could use 40% of the machine's memory.
@@ -107,8 +109,18 @@ class PromiseCheck:
                 self._set_packet_loss(1)
                 time.sleep(PACKET_LOSS_DURATION_S)
                 self._set_packet_loss(0)
-            else:
-                self._approximate_power_loss(self._draw_machines(name))
+                continue
+            machines = self._draw_machines(name)
+            if name == "power-loss-after-cut":
+                self._cause_snapshots(machines[0].region)
+            self._approximate_power_loss(machines)
+
+    def _cause_snapshots(self, region: str) -> None:
+        """Returns while the region's replicas install the snapshots that follow a cut."""
+        self._network.isolate_region(region)
+        time.sleep(CUT_DURATION_S)
+        self._network.heal_links()
+        time.sleep(self._random.uniform(1, 3))
 
     def _set_packet_loss(self, percent: float) -> None:
         self._network.loss_percent = percent
@@ -117,7 +129,7 @@ class PromiseCheck:
     def _draw_machines(self, name: str) -> list[EmulatedMachine]:
         servers = [machine for machine in self._machines if machine.is_server]
         drawn = self._random.choice(servers)
-        if name == "power-loss-region":
+        if name in ("power-loss-region", "power-loss-after-cut"):
             return [machine for machine in servers if machine.region == drawn.region]
         return servers if name == "power-loss-all" else [drawn]
 

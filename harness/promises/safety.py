@@ -7,12 +7,17 @@ from collections.abc import Iterable
 
 from events import Events, Findings, Log, OffsetEvent, Send
 from history import GROUPS, RETENTION_MS
+from operations import DISABLING_FAULTS
+from topology import is_controller_id
 
 REGION_COUNT = 3
 # Bounds the difference between the client machines' clocks.
 CLOCK_MARGIN_MS = 100
 # The errors that docs/clients.md describes as "Nothing was written".
 DEFINITE_ERRORS = {"NotEnoughReplicasException", "NotLeaderOrFollowerException"}
+# A gateway holds a batch without a quorum for this long before it fails it.
+HOLD_TIME_MS = 2000
+GATEWAY_FAILURES = {*DISABLING_FAULTS, "wipe", "restore", "corrupt", "stall-disk"} - {"terminate"}
 
 
 class LowerBound:
@@ -180,10 +185,15 @@ class SafetyChecker:
 
     def _check_producer_order(self) -> None:
         for partition, ids in self._ids.items():
-            unseen_acks = {ack.record_id: ack for ack in self.acks.get(partition, [])}
+            acks = {ack.record_id: ack for ack in self.acks.get(partition, [])}
+            seen_ids: set[int] = set()
             last_ids: dict[int, int] = {}
             for _, record_id in sorted(ids.items()):
-                if ack := unseen_acks.pop(record_id, None):
+                ack = acks.get(record_id)
+                if ack and record_id in seen_ids:
+                    self._check_java_retry("duplicate", ack)
+                elif ack:
+                    seen_ids.add(record_id)
                     if record_id < last_ids.get(record_id >> 32, 0):
                         self._add_reordering(ack)
                     last_ids[record_id >> 32] = record_id
@@ -194,6 +204,24 @@ class SafetyChecker:
             self._findings.add_violation("reordered", ack)
         else:
             self._findings.counts[f"reordered_{mode}_{ack.source}"] += 1
+            self._check_java_retry("reordered", ack)
+
+    def _check_java_retry(self, anomaly: str, ack: Send) -> None:
+        """Without idempotence, only a failed gateway or a failed batch may cause an anomaly.
+
+        The history shows neither gateway changes nor retries, so a long wait counts as both.
+        """
+        if (ack.source, self._events.get_mode(ack.record_id)) != ("java", "retrying"):
+            return
+        if ack.end_ms - ack.scheduled_ms < HOLD_TIME_MS and not any(
+            fault.name in GATEWAY_FAILURES
+            and fault.region == ack.region
+            and not is_controller_id(fault.node_id)
+            and fault.start_ms - CLOCK_MARGIN_MS < ack.end_ms
+            and ack.scheduled_ms < fault.end_ms + CLOCK_MARGIN_MS
+            for fault in self._events.faults
+        ):
+            self._findings.add_violation(f"{anomaly}_without_gateway_failure", ack)
 
 
 def get_offset(ack: Send) -> int:

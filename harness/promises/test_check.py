@@ -69,6 +69,17 @@ class CheckTest(unittest.TestCase):
             with self.subTest(violation):
                 self.assertIn(violation, list_violations([], log_ids))
 
+    def test_only_a_failed_gateway_excuses_a_java_producers_duplicate(self) -> None:
+        for fault, expected in [
+            ("kill 1 6010 6020", []),
+            ("kill 1 1000 1010", ["duplicate_without_gateway_failure"]),
+            ("kill 1001 6010 6020", ["duplicate_without_gateway_failure"]),
+            ("gated-stop 1 6010 6020", ["duplicate_without_gateway_failure"]),
+        ]:
+            log_ids = (FIRST_ID, SECOND_ID, SECOND_ID)
+            violations = list_violations([f"fault {fault}"], log_ids, mode="retrying")
+            self.assertEqual(violations, expected)
+
     def test_finds_wrong_answers(self) -> None:
         for violation, lines in {
             "stale_latest_offset": ["latest keep-0 1 7000"],
