@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -40,6 +41,7 @@ public final class ConsumerReplayBenchmark {
   private static void replayPartitions(
       String bootstrapServers, List<TopicPartition> partitions, int consumerCount)
       throws InterruptedException, ExecutionException {
+    List<KafkaConsumer<byte[], byte[]>> consumers = new ArrayList<>();
     List<Callable<Long>> tasks = new ArrayList<>();
     for (int firstIndex = 0; firstIndex < consumerCount; firstIndex++) {
       List<TopicPartition> assignment = new ArrayList<>();
@@ -48,11 +50,8 @@ public final class ConsumerReplayBenchmark {
       }
       KafkaConsumer<byte[], byte[]> consumer = createConsumer(bootstrapServers);
       Map<TopicPartition, Long> endOffsets = consumer.endOffsets(assignment);
-      tasks.add(() -> {
-        try (consumer) {
-          return readPartitions(consumer, endOffsets);
-        }
-      });
+      consumers.add(consumer);
+      tasks.add(() -> readPartitions(consumer, endOffsets));
     }
     try (ExecutorService threads = Executors.newFixedThreadPool(consumerCount)) {
       long startNanos = System.nanoTime();
@@ -65,6 +64,7 @@ public final class ConsumerReplayBenchmark {
           "%d consumers replayed %d MB at %.1f MB/s%n",
           consumerCount, byteCount / 1_000_000, 1e-6 * byteCount / seconds);
     }
+    consumers.forEach(consumer -> consumer.close(CloseOptions.timeout(Duration.ZERO)));
   }
 
   private static KafkaConsumer<byte[], byte[]> createConsumer(String bootstrapServers) {

@@ -155,12 +155,12 @@ final class CursorSet {
   }
 
   /**
-   * Starts the reads of the next response if the last one came from disk, so that they overlap its
-   * transfer and the client's processing. Idle clients hold the results, so half of the response
-   * memory is left to requests.
+   * Starts the reads of the next response if the last one came from disk and left no read
+   * outstanding, so that they overlap its transfer and the client's processing. Idle clients hold
+   * the results, so half of the response memory is left to requests.
    */
   void readAhead() {
-    if (!advancedCursors.isEmpty() && context.budget().isHalfFree()) {
+    if (!advancedCursors.isEmpty() && !isReading() && context.budget().isHalfFree()) {
       refreshCursors();
     }
   }
