@@ -13,8 +13,8 @@ public final class QueueingDelays {
   /** Covers the elections and the resends that follow the loss of a peer. */
   private static final long FAILOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-  /** For this long after a snapshot, writes may wait for other snapshots and the JIT compiler. */
-  private static final long CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /** After a snapshot, a gateway is busy with other snapshots and its producers' backlog. */
+  private static final long CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final LongSupplier maxRoundTripNanos;
   private final IntPredicate hasSlowDisk;
@@ -50,7 +50,7 @@ public final class QueueingDelays {
     return TimeUnit.MILLISECONDS.toNanos(delayMillis);
   }
 
-  /** Returns the delay to send to peers: 0 during a catch-up, which they cannot shorten. */
+  /** Returns the delay to send to peers: 0 during a catch-up, which must not slow them down. */
   public int getReportedDelayMillis(long nowNanos) {
     return hasInstalledSnapshot && nowNanos - snapshotNanos < CATCH_UP_NANOS ? 0 : localMillis;
   }

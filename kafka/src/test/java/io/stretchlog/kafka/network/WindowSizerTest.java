@@ -170,7 +170,7 @@ class WindowSizerTest {
   void aGatewayThatCatchesUpReportsNoDelay() {
     gatewayA.delays.setLocalLatency(TimeUnit.MILLISECONDS.toNanos(940));
     gatewayA.delays.recordSnapshotInstall(loop.nanoTime());
-    scheduler.runForMillis(1_000);
+    scheduler.runForMillis(29_000);
     assertThat(gatewayA.delays.getReportedDelayMillis(loop.nanoTime())).isZero();
     scheduler.runForMillis(2_000);
     assertThat(gatewayA.delays.getReportedDelayMillis(loop.nanoTime())).isEqualTo(900);
