@@ -113,6 +113,33 @@ final class DiskScheduleTest {
   }
 
   @Test
+  void snapshotKeepsTheSecondCopyOfUnsyncedBatches() {
+    ScriptedCluster script = new ScriptedCluster(null);
+    Runnable restart = script.startFault(Kind.KILL, 3);
+    script.appendBatches(1, 100);
+    Runnable resumeThirdBackfill = script.startFault(Kind.STALL_BACKFILL, 3);
+    restart.run();
+    script.runForMillis(2_000);
+    assertThat(script.getNode(3).getProcess().hasGaps(script.log.groupId)).isTrue();
+    Runnable heal = script.startFault(Kind.ISOLATE_NODE, 2);
+    script.runForMillis(2_000);
+    script.appendBatches(1, 100);
+    Runnable resumeSecondBackfill = script.startFault(Kind.STALL_BACKFILL, 2);
+    heal.run();
+    script.runUntil(() -> script.getNode(2).getProcess().hasGaps(script.log.groupId));
+    script.runForMillis(50);
+    script.audit.auditDisks();
+
+    script.startFault(Kind.POWER_OFF, 2).run();
+    script.runForMillis(2_000);
+    writeCheckpoint(script, 2);
+    script.audit.auditDisks();
+    resumeSecondBackfill.run();
+    resumeThirdBackfill.run();
+    script.healAndVerify();
+  }
+
+  @Test
   void fullDiskKeepsTheSecondCopyOfBatchesThatItCannotMoveToSegments() {
     ScriptedCluster script = new ScriptedCluster(null);
     Runnable restart = script.startFault(Kind.KILL, 3);
