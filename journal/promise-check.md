@@ -191,10 +191,14 @@ the idempotent ones were slow. They also lagged by 5 to 8 s at times without any
 It was seed 32 with two brokers on two machines per region, 934 s into the schedule. The fix is in
 [slow-disks.md](slow-disks.md).
 
-Run 8's `permit_while_other_region_down` is also open. Broker 4 was paused for 8.4 s by a disk snapshot,
-and was granted as hung after 6 s, while broker 6 restarted. `DISABLING_FAULTS` lacks `snapshot`; adding
-it relaxes a rule, and nobody has reviewed that, so the rule is unchanged. The broker received its SIGTERM
-on resuming, rejoined its peers for 1.4 s and stopped. A supervisor kills a paused process instead.
+### 8. A hung broker resumed, rejoined its quorums and then stopped
+
+Broker 4 was paused for 8.4 s by a disk snapshot, and was granted as hung after 6 s, while broker 6
+restarted. It received its SIGTERM on resuming, rejoined its peers for 1.4 s and stopped. The report was
+an accident: the rule excused a paused broker, and did not know that a snapshot pauses. Teaching it only
+that would have hidden a real hole, because for those 1.4 s partitions counted on a broker that no gate
+had checked. `fc539e8` ends the exemption when the process resumes. The rule now knows snapshots, and
+excuses a hung broker only if it answers no probe before its exit. The fix's author reviewed the rule.
 
 ### Errors of the checker
 
@@ -211,3 +215,83 @@ The second reader reviewed each change of a rule.
 
 Under 1% loss, single lost probes exempted a second every few seconds, and so split every long wait. A
 second now counts as an outage only if a neighbouring one has no successful probe either.
+
+## The third series: one machine
+
+Separate machines were no longer available, and a check that needs them is rarely repeated.
+
+| Needed | Options | Choice |
+| --- | --- | --- |
+| Delay and loss | netem was not in the kernel | The harness's WAN emulator, with a router namespace for each region |
+| A power loss | SIGKILL keeps the page cache; device-mapper was not in the kernel | `EXT4_IOC_SHUTDOWN` without a log flush, on a loop device. The link goes down first, so that peers get no reset. It tears no write. |
+| Clock jumps | Time namespaces leave the wall clock alone | libfaketime, which reads its offset from a file. The machines lack `CAP_SYS_TIME`. |
+| Disks that only the schedule slows | Files on the host's disk shared its stalls with other programs: 0.6 s waits in all regions | Files in a tmpfs, from run 11 on |
+
+The schedule gained what had been listed as not covered: added, readdressed and decommissioned brokers,
+client certificates, four brokers per region, clocks an hour ahead, and librdkafka 2.13. It also aims at
+the latest changes, with minute-long slow disks, restarts of a hung broker, and a power loss one to three
+seconds after a cut heals, while snapshots are being installed.
+
+| Run | Commit | Cluster, seed | Cores | Fault time | Acknowledged | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9 | `9e6881e` | Plain, 41 | 4 | 5 min | 313,226 | 3 waits of up to 17.2 s, with a slow disk before its fix. An added broker had no certificate, which was the harness's error. |
+| 10 | `801d889` | Plain, 42, slow disks only | 4 | 16 min | 767,493 | No violation |
+| 11 | `f26c36a` | Supervised, 43 | 4 | 12 min | 609,661 | 76 waits of up to 21.0 s; a group stalled (failure 10) |
+| 12 | `2054aeb` | Plain, 44 | 4 | 12 min | 594,436 | 122 waits of up to 17.7 s |
+| 13 | `7d81716` | Plain, 45; a power loss after a cut about every 70 s | 4 | 13 min | 629,106 | 3,736 waits of up to 28.4 s; duplicates by librdkafka (failure 11) |
+
+Four cores were too few. They were fully busy, a broker took 26 s or more to start, and Java producers
+waited 0.5 to 2 s in regions without a fault. The long waits that were examined were all of the
+idempotent librdkafka producer. It has five requests in flight per broker, each for one partition, so at 0.5 s
+it sends 20 requests a second for 90 partitions. Its rate was not lowered, because it is the client that
+found failures 1 and 7. The last runs got more cores instead.
+
+### Slow disks after the fix
+
+Run 10 delayed every write for 60 s, once on one broker and once in a whole region. These are the longest
+waits in seconds; the host's own disk added stalls to some cases.
+
+| Delay per write | One broker: Java | librdkafka, other regions | librdkafka, own region | Region: Java | librdkafka, other regions | librdkafka, own region |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20 ms | 0.2 | 0.5 | 0.5 | 1.0 | 2.3 | 2.6 |
+| 50 ms | 0.7 | 1.4 | 1.5 | 1.3 | 4.4 | 5.4 |
+| 100 ms | 0.3 | 1.6 | 1.7 | 0.5 | 1.6 | 2.1 |
+| 200 ms | 1.6 | 7.7 | 8.3 | 1.0 | 4.3 | 5.9 |
+| 300 ms | 1.0 | 3.6 | 10.2 | 0.9 | 3.6 | 3.4 |
+| 450 ms | 1.4 | 2.2 | 3.1 | 1.5 | 2.3 | 2.6 |
+
+The 10.2 s came late in the fault. After each brief stall of its peers, the slow gateway waited for its own
+disk again for 10 s. `f236ba1` fixed that.
+
+### 9. The order promise without idempotence was too wide
+
+After `f26c36a`, a Java producer without idempotence was meant to keep its order unless its gateway died. A
+rule that said so found 86 reordered records and one duplicate in run 11. The ones that were traced had
+three causes: a broker began to serve while another held the client's failed batches, both brokers stopped
+during a cut, or `client_cidrs` had moved the client to another region. These became stated exceptions in
+`docs/clients.md`. The history shows neither retries nor gateway changes, so the rule now exempts every
+send that waited 2 s, the time after which a batch fails. It therefore checks drains, moves and slow disks,
+but not cuts, which `harness/region_loss.py` checks.
+
+### 10. A group waited three minutes for one member (a limit)
+
+With `client_cidrs`, region b's librdkafka consumer had joined through another region while b's brokers
+were down. It was sent back when one of them started, and b was cut off before its first heartbeat there.
+The coordinator knew it as a member of the other region, and so did not evict it. Its 45 s session timeout
+then started again at each change of coordinator, as in Kafka, and the next faults kept changing it. Its
+partitions went unread for 177 s, and the whole group stalled for the last 125 s.
+
+The first guess was a forgotten eviction, but departures are replicated. The explanation rests on the
+client's log and on the times of the other evictions; the coordinator's records were not kept. Evicting by
+the client's own region would remove exactly the members that have found a working broker elsewhere, so
+this stays a documented limit of bootstrap lists that span regions.
+
+### 11. An idempotent librdkafka producer stored 2,496 records more than once (the client's)
+
+Run 13 had no healthy majority for half of its time, and one producer's backlog reached its
+`message.timeout.ms` of five minutes. Its messages timed out during 17 s. Every
+extra copy in the topic that was traced was stored in those seconds or the next. On a timeout librdkafka starts a new epoch and renumbers
+the batches of *all* partitions, also those whose outcome it does not know, so no broker can recognize them. A
+[maintainer describes this](https://github.com/confluentinc/librdkafka/issues/4953#issuecomment-2887059722) for Apache Kafka too. The Java producers had
+3,109 timeouts in the same run and no duplicate. The documents had promised too much and now name this limit. The rule
+is unchanged, so such a run still fails.
