@@ -41,6 +41,7 @@ These were compared by reasoning; only the chosen ones were built.
 - A restarted broker took clients as soon as its groups were open. Sends then waited up to 1,148 ms, because the start-up disk comparison was still running. It now waits until its replicas know their leaders.
 - Status showed 57 of 15,048 healthy partitions as leaderless while leaders were being returned: the old leader had stopped reporting them and the new one had not reported yet. A leader now reports its hand-overs once.
 - A copy that returns after a single-copy recovery may hold committed entries that the survivor lacks, and a crash could reopen it under its new identity. Brokers record durably which recovery they have purged for. This one was found by reasoning.
+- A hung broker that resumed without controllers waited for the gate only if it had been without any session. In seed 215967 it had new sessions before it noticed the end of the old ones, and stopped under an exempt permit. `AbsenceDetector` now reports the end of the last session that is older than 5 s. A clock check for the pause was the alternative, but a suspended virtual machine's clock may stand still. Four other seeds of those 15,000 were the checker's error: the broker was decommissioned and in no group.
 
 ## Numbers
 

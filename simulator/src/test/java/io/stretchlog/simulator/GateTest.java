@@ -353,6 +353,22 @@ class GateTest {
   }
 
   @Test
+  void hungBrokerWhoseSessionsAreReplacedOneByOneKeepsServing() {
+    startCluster(1);
+    admin.confirmPermit(grantAsHung(2));
+    SimulatedCluster.CONTROLLER_IDS.forEach(cluster::kill);
+    // Broker 2 notices the end of its session with broker 3 only after it has a new one with 1.
+    cluster.network.isolateRegion("c");
+    cluster.scheduler.runForMillis(1_000);
+
+    cluster.terminate(2, () -> {});
+    cluster.getProcess(2).node().resume();
+
+    cluster.scheduler.runForMillis(BLOCKED_MILLIS);
+    assertThat(cluster.isRunning(2)).isTrue();
+  }
+
+  @Test
   void brokerThatHungWithoutAPermitStopsWithoutControllers() {
     startCluster(1);
     cluster.getProcess(2).node().pause();

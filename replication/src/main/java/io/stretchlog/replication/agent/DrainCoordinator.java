@@ -11,7 +11,6 @@ import io.stretchlog.replication.Groups;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.PeerFlags;
-import io.stretchlog.transport.SessionListener;
 import io.stretchlog.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,15 +65,9 @@ final class DrainCoordinator {
     this.controllers = controllers;
     this.clientDrainNanos = TimeUnit.MILLISECONDS.toNanos(clientDrainMillis);
     this.shutdownTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(shutdownTimeoutMillis);
-    transport.addSessionListener(
-        new SessionListener() {
-          @Override
-          public void onSessionDown(NodeInfo peer) {
-            if (transport.getPeers().isEmpty()) {
-              requiredVersion = UNKNOWN_VERSION;
-            }
-          }
-        });
+    AbsenceDetector detector = new AbsenceDetector(loop, () -> requiredVersion = UNKNOWN_VERSION);
+    transport.getPeers().forEach(detector::onSessionUp);
+    transport.addSessionListener(detector);
   }
 
   void addListener(Runnable listener) {

@@ -66,7 +66,7 @@ final class GateChecker {
     }
   }
 
-  /** Must be called when a process ends by itself after SIGTERM. */
+  /** Must be called when a process ends by itself after SIGTERM. One without replicas may. */
   void checkGracefulStop(ClusterNode node, long permitId) {
     Permit permit = cluster.getImage().findPermit(permitId);
     if (exemptedPermitIds.contains(permitId)) {
@@ -74,6 +74,7 @@ final class GateChecker {
     }
     Invariant.GATE.check(
         !permit.isExempt()
+            || cluster.getImage().streamGroups().noneMatch(group -> group.hasMemberOn(node.id))
             || node.getProcess().node().getTransport().getPeers().stream()
                 .allMatch(peer -> peer.region().equals(node.region)),
         "%s has resumed and rejoined other regions, but stops under %s",
