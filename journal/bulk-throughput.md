@@ -86,3 +86,26 @@ What limits it:
   twofold with the CPUs mostly idle. We recorded no disk statistics there. That variation also weakens the
   case against the congestion flag.
 - **The Produce window** needs a minute to grow, so it can limit runs as short as these.
+
+## It is the disk
+
+The harness now records the block device's counters. One idle 32-core machine per series, 300,000 offered,
+8 s of warm-up and 10 s measured, alternately:
+
+| Series | System | Thousands of messages/s | Disk writes, MB/s | Disk busy |
+| --- | --- | --- | --- | --- |
+| 1 | 9e6881e | 242, 243, 240 | 1,579, 1,584, 1,569 | 68 to 77% |
+| 1 | eed34d3, with the [adaptive window](produce-admission.md) | 243, 234, 242 | 1,591, 1,533, 1,586 | 89 to 92% |
+| 2 | 14e0798 | 249, 242, 272 | 1,628, 1,584, 1,781 | 88 to 93% |
+| 2 | Kafka with fsync | 157, 174, 191 | 539, 595, 648 | 96% |
+
+`dd` with direct I/O wrote 1.4 GB/s to a new file and 1.8 GB/s over an old one on the first machine. Every run
+wrote 6.5 to 6.6 KB per message, so the ceiling is the disk's rate divided by that. Kafka writes half as much,
+and keeps the disk busy with its syncs instead. The ratio of the medians is 1.43.
+
+**Wrong guess:** that the window limited short runs. Replacing it changed nothing. The twofold variation
+did not recur, even for the old window, so it was probably the hosts' disks; the earlier runs have no disk
+statistics to prove it.
+
+Twice Kafka's rate on a shared disk needs large batches to be written once. Their WAL record would point into
+a segment, which would then hold uncommitted entries and need truncation. That changes recovery, and is not built.

@@ -214,3 +214,27 @@ no method has more than 2%. Estimated from the profile, and not built:
 | Submit WAL writes through io_uring | 3% | The rest of the thread's time would move to kernel workers. |
 | Delay the farther follower's acknowledgements | 1.5% | The follower does not know that it is the farther one. |
 | Hand-written Produce and Fetch codecs | 1 to 2% | They would duplicate the library for each version. |
+
+## A third profile, with no change
+
+Stock clients and three brokers with `tenth`'s load each, on five saturated cores, so batches were larger than
+usual. Shares of one broker's samples:
+
+| Part | Share |
+| --- | --- |
+| Raft flush, with applying entries | 14% |
+| WAL thread, of which 11 points are the kernel | 15% |
+| Sends to peers and clients | 12% |
+| Segment thread | 10% |
+| Receiving and handling client requests | 9% |
+| Receiving and handling peer messages | 9% |
+| JIT compiler, 50 s after the start | 8% |
+
+No Java method has 2%. A third of Kafka's cores needs 23% less, and each remaining idea is worth about 3%:
+one write per segment flush instead of three, and holding peer sends until the WAL write ends. The second
+removes less than `defer_completions`, which gained nothing measurable. Neither was built.
+
+Three times that load, on an idle 32-core machine, took 3.3 cores against about 2.4 in the series above. So
+most of the cost is per request, poll and wake-up, not per message. That run (eed34d3, one only) had a p99 of
+69 ms to the acknowledgement and 87 ms to delivery. The 448 ms and 23 s of the separate machines did not
+recur, and their cause is unknown.

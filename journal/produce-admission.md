@@ -51,6 +51,45 @@ window, `ss` showed the queue that was suspected above: 19 MB unsent on one of c
 
 It ended the starvation, but on one machine the rate stayed at about what the smallest window allows. We
 did not find out what kept setting the flag there. The unfairness under an overloaded link therefore
-remains, bounded by the minimum rate.
+remained, bounded by the minimum rate.
+
+## A window that follows the peers' delay
+
+`harness/compare.py --link-mbit 0 200 0` reproduces the unfairness on one machine. Region `b` commits without
+the link between `a` and `c`, so it never sees the queue that its third copies cause there. A flag says too
+little: it has no equilibrium. Now every replication message carries its sender's queueing delay, and each
+gateway runs FAST TCP's rule on the largest one: rate times delay tends to 2 MiB. Equal delays give equal
+rates. The window that grew over a minute is gone.
+
+`bulk`, 120,000/s offered, on five cores of a busy machine; thousands of messages/s in a + b + c:
+
+| Window | Shares |
+| --- | --- |
+| 2 to 8 MiB, by time | 11 + 58 + 10, with 11 elections; 12 + 48 + 12; 12 + 51 + 12; 11 + 56 + 11 |
+| By delay, at least 2 MiB | 13 + 48 + 12 |
+| **By delay, at least 128 KiB** | 20 + 23 + 20; 19 + 23 + 20; 20 + 22 + 19; 17 + 23 + 19; 20 + 21 + 20 |
+| Requests of up to 4 MiB: by time, and by delay | 9 + 48 + 10; 14 + 38 + 16 |
+
+**Wrong guess:** that the window should keep its old floor, so that a sick peer cannot throttle healthy
+regions. At 40 ms that floor is 50 MB/s, twice the link. The token bucket is the only floor now, and the
+delay of a peer with a slower disk is ignored. A lossy link or a starved peer can still hold a healthy
+gateway to 12.6 MB/s. The last row is unfair because an empty window admits a request of any size; pacing
+such requests is not built.
+
+The same link at 21,000/s, with `b` cut off for 20 s. Longest wait in `a` and `c` at the return:
+
+| | By time | By delay |
+| --- | --- | --- |
+| First series (eed34d3) | 3.4, 3.0, 2.7 s | 6.0, 0.80, 0.60 s |
+| Second series (14e0798, which ignores elections and a peer's first 5 s) | 3.8, 3.6, 4.4 s | 0.78, 0.68, 0.53 s |
+
+We did not find the cause of the 6.0 s. That run also stalled for 0.9 s during the cut, and other jobs wrote
+the most to the disk then. The returning region's own longest wait rose from 24 or 25 s to 27 to 29 s.
+
+On an idle machine without link limits, `bulk` took 242, 243 and 240 thousand messages/s before, and 243, 234
+and 242 after. Its shares went from 93 + 77 + 71 to 81 + 79 + 81.
+
+**A request above the burst.** The token bucket held at most 1.26 MB, so it never admitted a larger request,
+which then waited for the window alone. A full bucket now admits it and goes into debt.
 
 The results at full size are in [full-size runs](full-size-runs.md).

@@ -64,3 +64,32 @@ reached 746 to 990 MB/s, and turning poll pacing off changed nothing. We guessed
 would overlap reading with sending; they were slower. A session reads, sends, and waits for the next
 request in turn, so read-ahead is the next step. The core loop spends 0.5 s per GB on copies and sends,
 which would then cap a broker at 1.9 GB/s.
+
+## Read-ahead
+
+After a response from disk, a cursor now moves to the next offset and reads it at once. The next request
+confirms or undoes the move, and records that the log start has passed meanwhile are dropped. Responses above
+1 MiB also use one pooled buffer per partition: allocating them from the system was 14% of the loop's samples.
+
+Five cores and a busy disk that `dd` read at 0.7 to 1.2 GB/s, alternately with 9e6881e, in MB/s:
+
+| Variant | One consumer, one partition: before; after | Eight consumers, 36 partitions: before; after | Loop seconds per 5 GB: before; after |
+| --- | --- | --- | --- |
+| Read-ahead alone | 199, 174, 248; 300, 311, 283 | 789, 881, 897; 620, 777, 734 | 3.4, 3.0, 3.2; 4.1, 3.7, 3.7 |
+| With pooled buffers | 234, 214, 228; 362, 384, 380 | 753, 917, 823; 663, 839, 736 | 3.4, 3.1, 3.2; 3.8, 3.3, 3.4 |
+| **And only with no read outstanding** | 232, 257, 220; 365, 410, 434 | 868, 916, 899; 846, 692, 850 | 3.1, 3.1, 3.0; 3.0, 3.5, 3.1 |
+
+One partition gains about 75%. Eight consumers lost 6% at the median, for a reason that we did not find.
+On an idle 32-core machine, four consumers read 1,203, 1,230 and 1,171 MB/s before, and 1,116, 1,227 and 1,178
+with the second variant. Those six figures include 0.5 s for closing the consumers, which the benchmark no
+longer times.
+
+**Wrong guess:** that a session waits for the disk. With many partitions it answers after the first read,
+and the others continue, which already is read-ahead. A system call trace of one consumer showed a cycle of
+29 ms per 16 MiB: 2.5 ms of encoding, 18 ms of transfer into the client's 64 KiB socket buffer, and 8.5 ms
+in which the client processes records and has no request outstanding.
+
+The final version, on an idle machine that `dd` read at 2.2 to 2.7 GB/s, gave 566 MB/s to one consumer, 1,458 to
+1,549 to four and 1,629 to 1,702 to eight. **That is 73%, so the target of 80% is missed.** The loop's 0.55 s
+per GB (from a profile on the busy machine) is probably the next limit. `kafka.network_threads` would move
+the copies and sends off it, and was not tried.
