@@ -116,3 +116,44 @@ A forwarded read used one source, got half of its window, was repeated for every
 - Under jitter, the first 5 s use only 16 to 70% of the spare capacity, and the slowest of 30 receivers can get 1 to 4% of the mean rate until the others finish.
 - Separate machines showed stalls of about 200 ms every 10 to 20 s, also without backfill. One run's GC log had no long pause. The cause is unknown.
 - The wait at a second region's return is not caused by backfill, which fell to 1 to 3 MB/s in the worst case. The returning producers' backlog fills the capped links as live traffic.
+
+## Third design: stay just under the capacity
+
+A trace of every round on the emulator (500 Mbit/s) showed why the second design met both targets only
+sometimes. It held each round's *smallest* sample at the base plus the allowed delay, so the queue never
+emptied. The loaded machine's jitter raised the allowance to 3 to 9 ms, and the window oscillated by another
+4 ms. The link was 99% full, and the p99 was 9 to 20 ms up.
+
+The window now shrinks only when the queue stands for two rounds, to 1% below the link's rate. It then grows
+by 0.4% per round, and after six rounds the growth doubles every three, up to 20%. That replaces slow start.
+
+Variants took turns of 8 s in one endless backfill, three turns each. Without backfill, the p99 was 62 to
+73 ms in the first run and 54 to 56 ms in the second, on a quieter host.
+
+| Run | Variant | Spare used | p99 in c |
+| --- | --- | --- | --- |
+| 1 | Second design | 80 to 87% | 70 to 80 ms |
+| 1 | The same without a jitter allowance, target 1.5 ms | 67 to 74% | 75 to 84 ms |
+| 1 | Back off by 4% after *one* delayed round | 8 to 67% | 62 to 105 ms |
+| 2 | Back off by 2% after two; 0.5 ms of jitter ignored | 76 to 92% | 61 to 67 ms |
+| 2 | **The same; 1.5 ms of jitter ignored** | 88 to 91% | 60 to 61 ms |
+| 2 | After three rounds, no allowance, target 1.5 ms | 87 to 90% | 61 to 64 ms |
+| 2 | After two, no allowance, spacing 0.97 | 47 to 90% | 60 to 76 ms |
+
+One delayed round is usually an event loop that stalled, so reacting to it starves the backfill.
+
+| Further change | Result, simulated unless marked |
+| --- | --- |
+| Slices of at least 1 KiB instead of 2 | 90 connections on 100 Mbit/s: +17 → +8 ms. Their windows of 3 KiB gave too few samples. |
+| Half the jitter as the allowance | 1% of spare at 10 ms of jitter. The whole of it stays. |
+| Undo the last increase at the first sign of a queue | The first 4 s with 30 connections on 100 Mbit/s: +17 → +11 ms |
+| A decrease halves the count of growth rounds instead of resetting it | With a larger jitter factor: 15% → 44% of spare in the first 4 s at 10 ms of jitter |
+| The base RTT is that of the last probe, not of 3 to 6 s | Emulator, after a second cut: 16 → 26 to 35 MB/s, one run each. We inferred the cause, a minimum from the idle failover, and did not trace it. |
+| All windows restart when a source fails | They had grown into the link while writes waited for elections. Not measured alone. |
+
+Not built: the kernel's smoothed RTT as the signal. It would exclude the event loops' delays, but arrives
+a round trip later, and sees nothing behind a relay or a proxy.
+
+**A host that is short of CPU still slows backfill**, because its stalls last several rounds. In a 10 GB run
+at 500 Mbit/s on seven saturated cores, with a build running beside it, backfill got about 60% of the spare
+capacity, and the p99 in c was 72 to 138 ms. We did not run the second design under that load.
