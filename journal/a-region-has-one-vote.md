@@ -43,6 +43,23 @@ These were compared by reasoning; only the chosen ones were built.
 - A copy that returns after a single-copy recovery may hold committed entries that the survivor lacks, and a crash could reopen it under its new identity. Brokers record durably which recovery they have purged for. This one was found by reasoning.
 - A hung broker that resumed without controllers waited for the gate only if it had been without any session. In seed 215967 it had new sessions before it noticed the end of the old ones, and stopped under an exempt permit. `AbsenceDetector` now reports the end of the last session that is older than 5 s. A clock check for the pause was the alternative, but a suspended virtual machine's clock may stand still. Four other seeds of those 15,000 were the checker's error: the broker was decommissioned and in no group.
 
+## A hung node that resumes
+
+The promise check on real machines found a hole in the exemption. A broker was paused, got its permit at once while
+another region's broker was restarting, resumed, rejoined its quorums, and stopped 1.4 s later on the pending SIGTERM.
+The exemption was decided once, although its reason, that stopping the node changes nothing, can end.
+
+| Option | Verdict |
+| --- | --- |
+| Only send SIGKILL to an exempt process | Built for our supervisor. Not enough: Kubernetes and systemd send SIGTERM and wait. |
+| Let the process check its own copy of the metadata | A paused process has not seen its permit, so it would stop as one without. |
+| Record the exemption in the permit; on SIGTERM the process always asks the controller leader | Chosen. Without an answer it stops after 3 s, unless it has been absent since it last reached a leader. |
+
+Two resumed nodes in different regions would wait for each other, so the one that is being stopped, and otherwise the
+older permit, goes first. The first planted bug, `exemption-after-resume`, survived 120 seeds: the model supervisors
+never asked for a paused node. They now do, and 2 of 120 seeds catch it. The scripted tests cover the timings.
+A scheduler that kills the process after its own timeout still bypasses the gate, like any crash.
+
 ## Numbers
 
 | Run | Result |

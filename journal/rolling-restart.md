@@ -53,16 +53,67 @@ All use `harness/restarts.py` on 32 cores. "Before" is `d39d9ad`.
 | Three supervisors, `small` | `076ec6b` | 46%, 52% | 12 in 75 and 80 s | 421 and 615 ms; 824 and 812 ms | 15, 51 ms |
 
 Each drain makes 25 brokers dial the two remote replicas, with five connections per session. A whole
-restart opens about 10,800 sessions. Sessions that nobody needs stay open until one end restarts.
-A bounded set of substitutes per broker would cut both, but gives each more clients; it was not built.
+restart opened about 10,800 sessions, which stayed open until one end restarted.
 
 We first blamed the 6.3 s on the huge topics. The small ones gave 5.9 s, so peer TLS is what matters here.
-With it, 258 to 446 sessions were relayed, and sessions ended for missing heartbeats: 64 log lines in the
-better run and 1,973 in the worse. In the worse one, all regions stopped writing for over a minute and
-the controllers had no leader; it recovered unaided and lost nothing. Our guess is a feedback loop in
-which handshakes delay heartbeats and each lost session costs five more handshakes. It was not profiled,
-and the single WAN emulator is another suspect. Fewer substitutes, closing unneeded sessions and TLS
-resumption are the things to try.
+In the worse run all regions stopped writing for over a minute and the controllers had no leader; it
+recovered unaided and lost nothing. Our guess was that handshakes delayed heartbeats.
+
+## Sessions that overload a restart
+
+That guess was mostly wrong. In a profile of 36 brokers on 7 cores (async-profiler, 513 s of CPU in the
+first 35 processes that exited), the heartbeat thread took 168 s, as much as the core loop. TLS handshakes took
+about 33 s on all threads, of which certificate verification was 14 s. **Heartbeats were the load.**
+
+60 brokers on 7 cores reproduced the stall, with waits of 40 s in two regions and 24 s in the third:
+
+1. Sessions used for one drain kept fast heartbeats for 60 to 120 s, so a restart accumulated them.
+2. The WAN emulator fell behind. It has one thread per link and, as one process among 70, no larger share of
+   the CPUs. 350 sessions ended within 5 s as "region silent".
+3. All were redialed, because the interest in them had not expired. Their handshakes queued on the same link,
+   were abandoned after 3 s, and started over. In a second such run, 227 of 237 timeouts were between regions.
+
+| Change | Reason |
+| --- | --- |
+| An on-demand session is fast only while it is used; the interest ends after 10 s | Steps 1 and 3 |
+| A session ends when neither node has an interest | They stayed until one end restarted |
+| `StandbySessions` keeps its slow sessions until the broker has its clients back | Otherwise they would now close when they are needed |
+| Only senders of Raft messages are former peers | A start dialed, and waited for, every gateway that had ever forwarded to it: up to 60 instead of 2 |
+| A connected attempt may take 15 s; another races it after 3 s | Step 3 |
+| An unavailable node closes connections before TLS | A starting JVM did a handshake for each refusal, twice a second per peer |
+| Certificates are verified on a thread of their own | They ran on the heartbeat thread and the core loop |
+| The class data archive is trained with a producer and a consumer | The ramp's first step of 0.5 s took 1.0 to 1.1 s, presumably loading classes |
+
+Not built: fewer substitutes per broker would give each more clients at full load. TLS resumption or a cache of
+verified certificates could save at most the 6% of CPU that handshakes take. Counting data as a use of a session did not work,
+because WAL positions are announced on every session.
+
+The logs also showed only 14 ramps after about 36 restarts. `ClientRamp` compared all heartbeat flags of the other
+brokers, and the new disk latency level had made them look unfit. It now masks the flags that it means.
+
+90 brokers on an idle 32-core machine, with peer TLS, 150 s per run, alternating. The changes were measured together,
+along with other work between the two commits; only the profile and the counts say what each one gave.
+
+| Commit | Nodes restarted | Longest ack wait | Server cores | Log lines: relayed sessions, handshake timeouts |
+| --- | --- | --- | --- | --- |
+| `794e0a4` | 84, 85 and 88 of 93 when the time ended | 2,146, 1,900, 1,535 ms | 20.2 to 20.7 | 270 to 370, 198 to 411 |
+| `edaa994` | 93 in 135, 128 and 131 s | **1,244**, 817, 863 ms | 17.9 to 18.4 | 8 to 20, 0 |
+
+The number of sessions opened did not change (about 10,300 with the cluster's start). The two waits over 1 s in the worst run were
+in the region that was restarting, in the first 21 s. The 93 `permit acquire` JVMs start then; we did not confirm that as the cause.
+
+**The starved case is better but not cured.** 60 brokers on 7 cores, 3,000 partitions, 150 messages/s, one run each:
+
+| Version | Nodes restarted | Longest ack wait in a, b, c |
+| --- | --- | --- |
+| `9e6881e` | 21 | 40, 24, 40 s |
+| Without the longer handshake, the archive and the ramp's fix | 26 | 19, 7, 17 s |
+| `14e0798`, with all | 9 had drained when we ended the run | 13, 8, 11 s |
+
+Nothing was lost and no send failed. The last run proves little, because its `permit acquire` commands got almost no CPU
+for 75 s. These brokers use 5 of the 7 cores, and the emulator still falls behind, which the nodes cannot
+tell from a silent link. Not tried: giving the emulator cores of its own, and lengthening the timeouts of a node that
+sees its own ticks run late. The second would slow down a failover under load.
 
 ## Other checks on real processes
 
@@ -73,6 +124,8 @@ Six brokers at 600 messages/s, on a machine that other work kept 69 to 91% busy.
 | 30 minutes of churn with permits, 7,500 partitions | `0bd2ba1` | 51 disruptions per region. `PASS` on 1,114,677 messages, no failed send, longest wait 2.0 s. |
 | The same, 150 partitions, c ignores permits | `60da524` | 87, 88 and 193 disruptions. `PASS` on 1,091,132 messages, no failed send, longest wait 10.4 s. The churn began and ended 100 s after the load. |
 | That again, aligned with the load | `2b75d00` | 87, 87 and 190 disruptions. `PASS` on 1,114,895 messages, no failed send, longest wait 9.2 s. |
+| With permits again, 400 messages/s, sharing 7 cores with the next run | `edaa994` | 24, 23 and 23 disruptions. `PASS` on 742,959 messages, no failed send, longest wait 2.9 s. |
+| c ignores permits, likewise | `edaa994` | 70, 71 and 179 disruptions. `PASS` on 744,174 messages, no failed send, longest wait 12.5 s. |
 | SIGKILL of each region during a decommission, with the moves `COPYING`, and with 49 `SWAPPING` | `60da524` | `PASS` on 299,806 messages. No survivor waited over 1 s. All moves ended, without drift. |
 | `broker restart` and a move, with a region cut off, its brokers paused, or two controllers down | The same run | Nothing stopped or moved; each named its cause. A wiped controller then rejoined. |
 | `rolling-restart` with a 30 s cut; three idle brokers | `0bd2ba1` | Paused at 2 of 6 nodes, named the region, and finished unaided |

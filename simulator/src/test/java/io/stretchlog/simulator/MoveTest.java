@@ -143,13 +143,45 @@ class MoveTest {
         .doesNotContain(before.groupId());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"region cut off", "follower stalled", "follower paused"})
+  void nothingMovesWhileAnotherRegionIsNotInSync(String fault) {
+    startCluster();
+    Partition before = getPartition();
+    int followerId = before.findReplicaInRegion("c").nodeId();
+    switch (fault) {
+      case "region cut off" -> cluster.network.isolateRegion("c");
+      case "follower stalled" -> cluster.getDisk(followerId).setStalled(true);
+      default -> cluster.getProcess(followerId).node().pause();
+    }
+    cluster.scheduler.runForMillis(2_000);
+    admin.startMove("orders", 0, getSibling(before.findReplicaInRegion("b").nodeId()));
+
+    assertMembersStay(before);
+    assertThat(admin.listMoves())
+        .singleElement()
+        .satisfies(move ->
+            assertThat(move.blockers().getFirst().describe())
+                .contains("broker " + followerId + " (region c) did not answer"));
+  }
+
   @Test
-  void nothingMovesWhileARegionIsCutOff() {
+  void nothingMovesWithoutTheControllerQuorum() {
     startCluster();
     Partition before = getPartition();
     cluster.network.isolateRegion("c");
     cluster.scheduler.runForMillis(2_000);
     admin.startMove("orders", 0, getSibling(before.findReplicaInRegion("b").nodeId()));
+    List.of(1002, 1003).forEach(cluster::kill);
+    cluster.network.heal();
+
+    assertMembersStay(before);
+    assertThat(admin.getStatus().isStale()).isTrue();
+    cluster.start(1002);
+    cluster.waitUntil("the move ends", () -> getPartition().move() == null, 30_000);
+  }
+
+  private void assertMembersStay(Partition before) {
     cluster.scheduler.runForMillis(15_000);
     GroupStatus status =
         cluster
@@ -158,11 +190,6 @@ class MoveTest {
             .getStatus(before.groupId());
     assertThat(status.learners()).isEmpty();
     assertThat(status.voters()).containsExactlyInAnyOrderElementsOf(before.replicas());
-    assertThat(admin.listMoves())
-        .singleElement()
-        .satisfies(move ->
-            assertThat(move.blockers().getFirst().describe())
-                .contains("(region c) did not answer"));
   }
 
   @Test
