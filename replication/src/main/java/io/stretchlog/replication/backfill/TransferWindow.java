@@ -31,7 +31,9 @@ final class TransferWindow {
 
   // Large jitter raises even the smallest sample of a round, so the allowed delay grows with it.
   private static final long IGNORED_JITTER_NANOS = TimeUnit.MICROSECONDS.toNanos(1500);
-  private static final long MAX_JITTER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /** A larger allowance can overflow the link's queue, whose losses then pass for more jitter. */
+  private static final long MAX_JITTER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
   /** Below 1, so that the window limits the rate: only the window reacts within a round trip. */
   private static final double SPACING_FACTOR = 0.9;
