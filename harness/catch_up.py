@@ -7,6 +7,7 @@ The load must continue after the backfill, because that period is the latency ba
 import argparse
 import bisect
 import gzip
+import itertools
 import json
 import math
 from collections import defaultdict
@@ -14,6 +15,16 @@ from pathlib import Path
 
 from histograms import HistogramMerger
 from layout import REGIONS
+
+
+def accumulate_counters(scrapes: list[dict[str, float]]) -> None:
+    """Makes one broker's counters continue across its restarts."""
+    offsets: dict[str, float] = {}
+    for previous, values in itertools.pairwise(scrapes):
+        if values["process_start_time_seconds"] != previous["process_start_time_seconds"]:
+            offsets = {name: value for name, value in previous.items() if name.endswith("_total")}
+        for name, offset in offsets.items():
+            values[name] = values.get(name, 0) + offset
 
 
 class Recording:
@@ -37,6 +48,9 @@ class Recording:
                 self._scrapes[scrape["region"]][scrape["address"]].append(
                     (scrape["epoch_s"] - start_epoch_s, scrape["values"])
                 )
+        for scrapes_by_address in self._scrapes.values():
+            for scrapes in scrapes_by_address.values():
+                accumulate_counters([values for _, values in scrapes])
 
     def get_total(self, region: str, name: str, time_s: float) -> float:
         """Returns a metric's sum over the region's brokers, interpolated between scrapes."""
