@@ -52,6 +52,11 @@ For 10 minutes of `dense`, nftables dropped 229,247 of 22,876,100 packets betwee
 1,460. No session ended, no leader changed, no send failed, and the longest wait was 347 ms. The build was
 just before `c0a5067`, with compiler threads at nice 10. Our script ended the read-back early.
 
+Two later runs of 10 minutes through `harness/wan.c` (the kernel had no netem), at 1,200 messages/s on five
+cores, were read back completely: 38,139 of 3,756,042 and 38,341 of 3,773,780 packets dropped, no ended
+session and no election. The harness's first counter read timed out on the busy cores, so the counts come
+from `--record-metrics`. The second run's last leader changes were 5 s after the topics were created, before the load.
+
 ## Series on separate machines
 
 Unmodified `dense` on `c0a5067`, three runs per row, each row with idempotence on and off. Separate machines: 3 cores per broker, 8 per client machine, peer TLS. No survivor's send failed.

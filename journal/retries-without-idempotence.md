@@ -57,6 +57,8 @@ gone, so we reproduced each kind on nine local brokers and five cores, with 15 s
 | A killed region returns with a backlog, and one broker's WAL writes take 400 ms for 6 s | 2,975 | 0 |
 | A rolling restart at 4,000 messages/s | 181 | 0 |
 
+On `2f7023e` each scenario passed three more times, with three seeds.
+
 The second fits the failed kill: 36,866 is half of one broker's share of the backlog, and that broker had
 started 7.8 s late, so its machine was slow. It is the likely cause, not a proven one. The limit of 8
 rounds was not reproduced; a unit test shows the throttling that replaces luck there.
