@@ -295,3 +295,16 @@ the batches of *all* partitions, also those whose outcome it does not know, so n
 [maintainer describes this](https://github.com/confluentinc/librdkafka/issues/4953#issuecomment-2887059722) for Apache Kafka too. The Java producers had
 3,109 timeouts in the same run and no duplicate. The documents had promised too much and now name this limit. The rule
 is unchanged, so such a run still fails.
+
+### 12. A retriable error and a sequence error together stopped a librdkafka producer
+
+In run 15, just after a region returned, a batch failed with `NOT_ENOUGH_REPLICAS_AFTER_APPEND` and was not
+stored. Its successor reached the log, and got `OUT_OF_ORDER_SEQUENCE_NUMBER` 81 ms later. librdkafka 2.0.2
+reported a fatal "sequence desynchronization", because in Kafka the first error means that the leader has
+the batch. Nothing was lost or stored twice, but the producer sent nothing for the rest of the run.
+
+The gateway should have refused the successor, but its guard ends 200 ms after the response. The likely
+cause is a client that read that response late; this was not proven. A longer guard would only make it
+rarer, and reporting `NOT_ENOUGH_REPLICAS` for an unknown outcome would be false. `SequenceErrorFilter`
+instead reports the successors' sequence errors as `NOT_ENOUGH_REPLICAS`, which is true, and needs no
+timing. Test: `ProduceTest.sequenceErrorsOfTheFiveSuccessorsOfAFailedBatchAreRetriable`.

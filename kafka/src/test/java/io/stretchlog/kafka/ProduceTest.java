@@ -240,6 +240,43 @@ class ProduceTest {
         .until(() -> client.produceBatch("t", 0, createBatch(1)).errorCode() == 0);
   }
 
+  /** Sends batches that all reach replication, completes them, and returns the client's errors. */
+  private List<Errors> completeBatches(PartitionError... results) {
+    broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
+    for (int index = 0; index < results.length; index++) {
+      client.sendBatch("t", 0, createBatch(1));
+    }
+    broker.waitUntil(() -> broker.partitions.heldAppends.size() == results.length);
+    List<Errors> errors = new ArrayList<>();
+    for (PartitionError result : results) {
+      broker.runOnLoop(
+          () -> broker.partitions.heldAppends.removeFirst().callback().onComplete(result, 0));
+      errors.add(Errors.forCode(client.receiveProduceResult().errorCode()));
+    }
+    return errors;
+  }
+
+  @Test
+  void sequenceErrorsOfTheFiveSuccessorsOfAFailedBatchAreRetriable() {
+    PartitionError[] results = new PartitionError[7];
+    Arrays.fill(results, PartitionError.OUT_OF_ORDER_SEQUENCE);
+    results[0] = PartitionError.OUTCOME_UNKNOWN;
+    results[2] = PartitionError.UNKNOWN_PRODUCER_ID;
+    List<Errors> errors = completeBatches(results);
+    assertThat(errors.subList(1, 6)).containsOnly(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(errors.getLast()).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  @Test
+  void sequenceErrorAfterAStoredBatchIsReported() {
+    assertThat(
+            completeBatches(
+                PartitionError.OUTCOME_UNKNOWN,
+                PartitionError.NONE,
+                PartitionError.OUT_OF_ORDER_SEQUENCE))
+        .endsWith(Errors.NONE, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
   /** Five batches fail with an unknown outcome, and the first two were stored. */
   @Test
   void javaProducerWithoutIdempotenceNeitherDuplicatesNorReordersAcrossAnOutage() throws Exception {

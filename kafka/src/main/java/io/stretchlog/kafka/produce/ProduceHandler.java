@@ -130,6 +130,7 @@ public final class ProduceHandler {
     private final ProduceRequest body;
     private final long startNanos = loop.nanoTime();
     private final FailureFences fences;
+    private final SequenceErrorFilter sequenceErrors;
     private final long requestIndex;
     private final ProduceResponseData response = new ProduceResponseData();
     private @Nullable List<Runnable> sentTasks;
@@ -146,6 +147,9 @@ public final class ProduceHandler {
       Connection connection = request.getConnection();
       this.fences =
           connection.getAttachment(FailureFences.class, () -> new FailureFences(loop, connection));
+      this.sequenceErrors =
+          connection.getAttachment(
+              SequenceErrorFilter.class, () -> new SequenceErrorFilter(connection));
       this.requestIndex = fences.startRequest();
     }
 
@@ -303,7 +307,8 @@ public final class ProduceHandler {
       }
 
       @Override
-      public void onComplete(PartitionError error, long baseOffset) {
+      public void onComplete(PartitionError appendError, long baseOffset) {
+        PartitionError error = sequenceErrors.filterError(groupId, appendError);
         if (error == PartitionError.NONE) {
           acknowledge(baseOffset, logAppendTime);
           return;
