@@ -155,5 +155,28 @@ Not built: the kernel's smoothed RTT as the signal. It would exclude the event l
 a round trip later, and sees nothing behind a relay or a proxy.
 
 **A host that is short of CPU still slows backfill**, because its stalls last several rounds. In a 10 GB run
-at 500 Mbit/s on seven saturated cores, with a build running beside it, backfill got about 60% of the spare
-capacity, and the p99 in c was 72 to 138 ms. We did not run the second design under that load.
+at 500 Mbit/s on seven saturated cores, with a build running beside it, backfill got 57% of the spare
+capacity, and the p99 in c was 72 to 138 ms in each 6 s after the first 18. We did not run the second design under that load.
+
+### Many brokers, with real TCP
+
+The first such runs overflowed the link's queue, which the simulator never did. The brokers were short of CPU
+when their sessions started, so each window measured 20 to 60 ms of jitter, and was allowed that much queue.
+The queue then never drained: base RTTs read 50 to 70 ms instead of 31 and 41, and retransmissions looked like
+more jitter. One run each; the last four have 25 connections on 35 Mbit/s and five cores.
+
+| Variant | Drops into c | p99 in c | Ended sessions | Spare used |
+| --- | --- | --- | --- | --- |
+| 100 connections, 100 Mbit/s, 30 brokers on seven cores | Not read | 11.6 s | 149 | Not computed |
+| 36 connections, 50 Mbit/s | 10,590 | 64 → 696 ms | 4 | 78% |
+| Up to 40 ms allowed for jitter | 4,426 | 88 → 406 ms | 0 | 74% |
+| And small windows pause fully in their first probes | 10,144 | 84 → 3,752 ms | 36 | 71% |
+| The pauses, and at most 8 ms | 333 | 73 → 149 ms | 0 | 65% |
+| **At most 8 ms, no pauses** | 20 | 86 → 141 ms | 0 | 67% |
+
+Wrong guess: that the base RTT was the root cause. The pauses left too few samples to lower the jitter estimate.
+The limit of 8 ms gives up paths with more than about 10 ms of jitter each way. Untried: treating a
+retransmission as congestion.
+
+The second design had the same 40 ms. Simulated with 90 connections and 3 s of heavy jitter at the start, it
+needed 16 s to drain the queue, and the third 8 s. The limit came after most runs in the documentation.
