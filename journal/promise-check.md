@@ -308,3 +308,12 @@ cause is a client that read that response late; this was not proven. A longer gu
 rarer, and reporting `NOT_ENOUGH_REPLICAS` for an unknown outcome would be false. `SequenceErrorFilter`
 instead reports the successors' sequence errors as `NOT_ENOUGH_REPLICAS`, which is true, and needs no
 timing. Test: `ProduceTest.sequenceErrorsOfTheFiveSuccessorsOfAFailedBatchAreRetriable`.
+
+### 13. Waiting for a batch that another gateway had stored took 24 s
+
+In run 15, region b lost power while all of a's disks stalled, so a's clients changed gateways several times.
+Afterwards the Java producer without idempotence was refused for another 20 s, and the other producers
+were not. That fits a fence that waits for a failed batch which the client has meanwhile sent elsewhere:
+`801d889` had raised that wait to 16 rounds, and its throttling makes a round 1.5 s. The cause was inferred
+from the client's log. The limit is 8 rounds again, because the 15 s come before the order of a producer
+without idempotence. Test: `FailureFencesTest.aRetryIsRefusedUntilItsMissingPredecessorExpires`.

@@ -50,8 +50,11 @@ final class RetryFence {
   /** The longest pause of a Java client between sending a request and reading its response. */
   private static final long MAX_CLIENT_PAUSE_MILLIS = 10_000;
 
-  /** A Java client misses a second round only if its retries exceed {@code max.request.size}. */
-  private static final int MAX_MISSED_ROUND_COUNT = 16;
+  /**
+   * A Java client misses a second round if its retries exceed {@code max.request.size}, or if
+   * another gateway has stored the batch. A round takes 1.5 s, and writes must resume within 15 s.
+   */
+  private static final int MAX_MISSED_ROUND_COUNT = 8;
 
   /** The Java client's default {@code delivery.timeout.ms}. */
   private static final long RETRY_TIMEOUT_MILLIS = 120_000;

@@ -143,7 +143,7 @@ class FailureFencesTest implements Connection {
   @Test
   void aRetryIsRefusedUntilItsMissingPredecessorExpires() {
     submitBatch("second", 2);
-    for (int round = 0; round < 16; round++) {
+    for (int round = 0; round < 8; round++) {
       TestBatch retry = submitBatch("second", 2);
       scheduler.runForMillis(1_010);
       assertThat(retry.state).isEqualTo("refused");
