@@ -63,6 +63,8 @@ A second seed did the same to a controller: its peers were killed 8 ms after its
 | 50,000 to 109,999 | Four successive commits; the last 30,000 seeds after fix 9 | 3: bug 9, and the blind spot twice |
 | 100,594 seeds, on separate machines | `0876892` | 2, both `NO_AMNESIA`: 1020057 and 1062037 |
 | 2,000,000 to 2,099,999 | `a7f2381`, with the wider restore schedules | 0 |
+| 210,000 to 227,999 | `7d81716`, with a check of resumed brokers | 5, all `GATE`: [one bug and four false alarms](a-region-has-one-vote.md#what-failed) |
+| 230,000 to 269,999 | `9b17b2b` | 0 |
 
 The first two rows ran at 25 to 44 seeds a second on ten threads of an overloaded machine.
 
