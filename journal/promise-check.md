@@ -239,12 +239,15 @@ seconds after a cut heals, while snapshots are being installed.
 | 11 | `f26c36a` | Supervised, 43 | 4 | 12 min | 609,661 | 76 waits of up to 21.0 s; a group stalled (failure 10) |
 | 12 | `2054aeb` | Plain, 44 | 4 | 12 min | 594,436 | 122 waits of up to 17.7 s |
 | 13 | `7d81716` | Plain, 45; a power loss after a cut about every 70 s | 4 | 13 min | 629,106 | 3,736 waits of up to 28.4 s; duplicates by librdkafka (failure 11) |
+| 14 | `9b17b2b` | Plain, 52 | 6 | 31 min | 1,492,812 | No violation by the servers. One region's read-back crashed on a retriable error after 54 of 90 partitions, while a broker was being decommissioned. |
+| 15 | `9b17b2b` | Supervised, 51 | 8 | 31 min | 1,316,907 | Failures 12 and 13; four reordered records of Java producers with failed batches |
 
 Four cores were too few. They were fully busy, a broker took 26 s or more to start, and Java producers
 waited 0.5 to 2 s in regions without a fault. The long waits that were examined were all of the
 idempotent librdkafka producer. It has five requests in flight per broker, each for one partition, so at 0.5 s
 it sends 20 requests a second for 90 partitions. Its rate was not lowered, because it is the client that
-found failures 1 and 7. The last runs got more cores instead.
+found failures 1 and 7. The last runs got more cores instead, and it then never waited 15 s
+in a healthy region in run 14, nor in the reports of run 15 that were examined.
 
 ### Slow disks after the fix
 

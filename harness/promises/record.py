@@ -143,6 +143,20 @@ class Clients:
                     "commit", GROUP, name, entry.offset, start_ms, get_time_ms()
                 )
 
+    def _query_offsets(
+        self, consumer: Consumer, partition: TopicPartition, deadline: float
+    ) -> tuple[int, int]:
+        """Retries until `deadline`, because the partition's replica can still be moving."""
+        while True:
+            try:
+                start, end = consumer.get_watermark_offsets(partition, 30)
+                return start, end
+            except KafkaException as error:
+                if time.monotonic() > deadline:
+                    raise
+                self._record_error(error.args[0])
+                time.sleep(0.5)
+
     def read_log(self) -> None:
         """Writes a partition's range only once it has been read to its end."""
         consumer = self._create_consumer({"enable.partition.eof": True, "check.crcs": True})
@@ -163,7 +177,7 @@ class Clients:
                 elif message.error().code() != KafkaError._PARTITION_EOF:
                     self._record_error(message.error())
                 elif name in remaining:
-                    start, end = consumer.get_watermark_offsets(remaining[name], 30)
+                    start, end = self._query_offsets(consumer, remaining[name], deadline)
                     if message.offset() >= end:
                         self._history.write_event("range", name, start, end, get_time_ms())
                         del remaining[name]
