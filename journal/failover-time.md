@@ -95,3 +95,11 @@ The late deliveries were not the servers'. In four thread dumps of a rebalance, 
 consumers were blocked on the static lock of Kafka's `JmxReporter`, which registers an MBean again for
 every metric of every partition. Without that reporter, the longest delay of a cut on five saturated cores
 fell from 53.9 to 11.6 s, one run each. This may also explain the deliveries that were 26 to 51 s late.
+
+Then 12 runs in turn on `2f7023e`, one for each fault, region and idempotence setting; 36 did not fit the
+time. `docs/performance.md` has the table. All passed the checker, with waits of 465 to 680 ms in the outage
+and first deliveries within 6.6 s. Seven waited 1.3 to 2.3 s at the return, each time in one 5 s interval in
+which the generator's own lag was 0.6 to 1.8 s. The three cuts with idempotence had the longest waits and
+used 9.5 to 10.1 client cores, against 7.8 to 8.1 without. So we suspect that the returning region's
+clients starve the others in their shared JVM. We did not profile it. The next step is the same series with
+each region's clients in their own process and on their own cores.
