@@ -163,7 +163,7 @@ capacity, and the p99 in c was 72 to 138 ms in each 6 s after the first 18. We d
 The first such runs overflowed the link's queue, which the simulator never did. The brokers were short of CPU
 when their sessions started, so each window measured 20 to 60 ms of jitter, and was allowed that much queue.
 The queue then never drained: base RTTs read 50 to 70 ms instead of 31 and 41, and retransmissions looked like
-more jitter. One run each; the last four have 25 connections on 35 Mbit/s and five cores.
+more jitter. One run each; rows three to six have 25 connections on 35 Mbit/s and five cores.
 
 | Variant | Drops into c | p99 in c | Ended sessions | Spare used |
 | --- | --- | --- | --- | --- |
@@ -173,6 +173,7 @@ more jitter. One run each; the last four have 25 connections on 35 Mbit/s and fi
 | And small windows pause fully in their first probes | 10,144 | 84 → 3,752 ms | 36 | 71% |
 | The pauses, and at most 8 ms | 333 | 73 → 149 ms | 0 | 65% |
 | **At most 8 ms, no pauses** | 20 | 86 → 141 ms | 0 | 67% |
+| The same, with 36 connections on nine cores | Not read | 55 → 81 ms | 0 | 72% |
 
 Wrong guess: that the base RTT was the root cause. The pauses left too few samples to lower the jitter estimate.
 The limit of 8 ms gives up paths with more than about 10 ms of jitter each way. Untried: treating a
