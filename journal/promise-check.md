@@ -241,13 +241,15 @@ seconds after a cut heals, while snapshots are being installed.
 | 13 | `7d81716` | Plain, 45; a power loss after a cut about every 70 s | 4 | 13 min | 629,106 | 3,736 waits of up to 28.4 s; duplicates by librdkafka (failure 11) |
 | 14 | `9b17b2b` | Plain, 52 | 6 | 31 min | 1,492,812 | No violation by the servers. One region's read-back crashed on a retriable error after 54 of 90 partitions, while a broker was being decommissioned. |
 | 15 | `9b17b2b` | Supervised, 51 | 8 | 31 min | 1,316,907 | Failures 12 and 13; four reordered records of Java producers with failed batches |
+| 16 | `486c15b` | Plain, 54 | 6 | 11.5 min | 579,510 | No violation |
+| 17 | `486c15b` | Supervised, 53 | 8 | 11.5 min | 566,264 | Failure 14; one reordered record after a region's restart |
 
 Four cores were too few. They were fully busy, a broker took 26 s or more to start, and Java producers
 waited 0.5 to 2 s in regions without a fault. The long waits that were examined were all of the
 idempotent librdkafka producer. It has five requests in flight per broker, each for one partition, so at 0.5 s
 it sends 20 requests a second for 90 partitions. Its rate was not lowered, because it is the client that
 found failures 1 and 7. The last runs got more cores instead, and it then never waited 15 s
-in a healthy region in run 14, nor in the reports of run 15 that were examined.
+in a healthy region.
 
 ### Slow disks after the fix
 
@@ -320,3 +322,15 @@ were not. That fits a fence that waits for a failed batch which the client has m
 `801d889` had raised that wait to 16 rounds, and its throttling makes a round 1.5 s. The cause was inferred
 from the client's log. The limit is 8 rounds again, because the 15 s come before the order of a producer
 without idempotence. Test: `FailureFencesTest.aRetryIsRefusedUntilItsMissingPredecessorExpires`.
+
+Failures 12 and 13 each needed a rare timing, so their absence from runs 16 and 17 proves little.
+
+### 14. An evicted Java consumer's `poll` threw (open)
+
+In run 17, region b lost power and its member of the consumer-protocol group was evicted. Six seconds later
+the client asked for committed offsets under its old member id. The coordinator library answered
+`UNKNOWN_MEMBER_ID`, as it does in Kafka, and `poll` threw `UnknownMemberIdException`. Kafka drops a member only
+after 45 s, so eviction after 3 s makes this more likely here. Nothing was lost or skipped.
+
+Not fixed. The next thing to try is to answer an evicted member's OffsetFetch as if it named no member: the
+request only reads, and the client's next heartbeat fences it anyway. Whether polling again recovers was not tested.
