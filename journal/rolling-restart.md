@@ -127,6 +127,8 @@ Six brokers at 600 messages/s, on a machine that other work kept 69 to 91% busy.
 | With permits again, 400 messages/s, sharing 7 cores with the next run | `edaa994` | 24, 23 and 23 disruptions. `PASS` on 742,959 messages, no failed send, longest wait 2.9 s. |
 | c ignores permits, likewise | `edaa994` | 70, 71 and 179 disruptions. `PASS` on 744,174 messages, no failed send, longest wait 12.5 s. |
 | Three supervisors, nine brokers, 1,000 messages/s, five shared cores, three runs | `ddf9f53` | No failed send; longest waits 981, **1,442** and 939 ms. The second restarted all 12 nodes; the others reached our 90 s timeout in region c. |
+| The same with `small`, on nine cores of a machine that was 80% busy | `2c43a06` | No failed send; longest wait 1,083 ms; region a had not finished after 100 s. |
+| The same on an idle 32-core machine, three runs | `b9050ce` | 12 nodes in 78, 75 and 76 s; `PASS`; longest waits 461, 520 and 783 ms. So the slow runs lacked CPU time. |
 | SIGKILL of each region during a decommission, with the moves `COPYING`, and with 49 `SWAPPING` | `60da524` | `PASS` on 299,806 messages. No survivor waited over 1 s. All moves ended, without drift. |
 | `broker restart` and a move, with a region cut off, its brokers paused, or two controllers down | The same run | Nothing stopped or moved; each named its cause. A wiped controller then rejoined. |
 | `rolling-restart` with a 30 s cut; three idle brokers | `0bd2ba1` | Paused at 2 of 6 nodes, named the region, and finished unaided |
