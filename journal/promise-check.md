@@ -332,5 +332,5 @@ the client asked for committed offsets under its old member id. The coordinator 
 `UNKNOWN_MEMBER_ID`, as it does in Kafka, and `poll` threw `UnknownMemberIdException`. Kafka drops a member only
 after 45 s, so eviction after 3 s makes this more likely here. Nothing was lost or skipped.
 
-Not fixed. The next thing to try is to answer an evicted member's OffsetFetch as if it named no member: the
-request only reads, and the client's next heartbeat fences it anyway. Whether polling again recovers was not tested.
+OffsetFetch is now answered as if it named no member: the request only reads, and the client's next heartbeat
+and commit are fenced anyway. Whether polling again recovers was not tested.

@@ -50,6 +50,8 @@ final class OffsetOperations {
   static void fetchOffsets(ShardRuntime runtime, ShardCall call, TopicCatalog catalog) {
     OffsetFetchRequestGroup request =
         call.decodeBody(new OffsetFetchRequestData()).groups().getFirst();
+    // A read needs no fencing, and UNKNOWN_MEMBER_ID would make an evicted consumer's poll throw.
+    request.setMemberId(null).setMemberEpoch(-1);
     OffsetFetchResponseGroup response;
     if (OffsetFetchRequest.requestAllOffsets(request)) {
       response = fetchAllOffsets(runtime, request, catalog);

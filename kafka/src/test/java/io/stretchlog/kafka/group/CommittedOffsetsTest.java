@@ -14,6 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -195,6 +197,31 @@ class CommittedOffsetsTest {
     assertThat(leader.groups().getStatus(raftGroupId).term()).isEqualTo(term);
     cluster.kill(0);
     assertThat(cluster.connect(1).fetchOffset(GROUP_ID)).isEqualTo(2);
+  }
+
+  @Test
+  void removedMemberCanFetchOffsets() {
+    TestConnection client = cluster.connect(1);
+    client.commit(GROUP_ID, 42);
+    ConsumerGroupHeartbeatResponseData joined =
+        client.call(
+            new ConsumerGroupHeartbeatRequestData()
+                .setGroupId(GROUP_ID)
+                .setMemberId("survivor")
+                .setRebalanceTimeoutMs(60_000)
+                .setSubscribedTopicNames(List.of(GroupCluster.TOPIC))
+                .setTopicPartitions(List.of()),
+            1);
+    assertThat(joined.errorCode()).isZero();
+
+    var request =
+        new OffsetFetchRequestGroup()
+            .setGroupId(GROUP_ID)
+            .setMemberId("evicted")
+            .setMemberEpoch(3)
+            .setTopics(null);
+
+    assertThat(TestConnection.getOffset(client.await(client.sendFetch(request, 9)))).isEqualTo(42);
   }
 
   @Test
