@@ -334,3 +334,14 @@ after 45 s, so eviction after 3 s makes this more likely here. Nothing was lost 
 
 OffsetFetch is now answered as if it named no member: the request only reads, and the client's next heartbeat
 and commit are fenced anyway. Whether polling again recovers was not tested.
+
+### A five-minute run on `e6e9323`
+
+Plain, seed 61: 501,365 acknowledged, none lost, and the survivors waited at most 4.1 s. It exited with five
+reports. The checker is unchanged, because no second reader has seen these explanations.
+
+- `permit_while_other_region_down` and `permits_in_two_regions`, for one stop. Broker 3 had exited on SIGTERM
+  3.3 s earlier, and its permit was exempt. The rules seem not to count `terminate` as a death.
+- `not_in_sync_after_faults`, in each region. Status showed no leaderless or under-replicated partition, but two
+  granted permits that nobody used, and 15 moves that waited for them. Their `permit acquire` commands had
+  probably died in the power loss of all machines. Permits never expire, and the checker does not withdraw them.
