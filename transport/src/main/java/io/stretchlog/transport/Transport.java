@@ -107,6 +107,12 @@ public interface Transport {
   /** Returns the session's round-trip times; {@link RoundTripTime#UNKNOWN} without a session. */
   RoundTripTime getRoundTripTime(int nodeId);
 
+  /**
+   * Returns the wall clock in the peer's last heartbeat: {@link ClusterClock#UNKNOWN} without one,
+   * and {@link ClusterClock#NOT_REPORTED} if the peer's release does not send it.
+   */
+  long getPeerClockMillis(int nodeId);
+
   /** Returns whether the session with the node is up and runs through the third region. */
   boolean isRelayed(int nodeId);
 

@@ -87,6 +87,7 @@ public final class SimulatedLoop implements EventLoop {
   /** Sets the error of the wall clock. */
   public void setWallClockOffsetMillis(long offsetMillis) {
     wallClockOffsetMillis = offsetMillis;
+    childLoops.forEach(loop -> loop.setWallClockOffsetMillis(offsetMillis));
   }
 
   @Override

@@ -142,6 +142,7 @@ final class ControlSession implements Link.Listener {
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setSendNanos(now)
+            .setWallClockMillis(context.controlLoop().currentTimeMillis())
             .setSequence(++heartbeatCount)
             .setFlags(plane.getLocalFlags())
             .setIsMissingRegion(plane.isMissingRegion())
@@ -183,6 +184,7 @@ final class ControlSession implements Link.Listener {
       return;
     }
     newestHeartbeat = heartbeat;
+    state.peerClockMillis = heartbeat.getWallClockMillis();
     newestArrivalNanos = context.controlLoop().nanoTime();
     peerSentCounts[Channel.LIVE.ordinal()] = heartbeat.getLiveSentCount();
     peerSentCounts[Channel.BULK.ordinal()] = heartbeat.getBulkSentCount();

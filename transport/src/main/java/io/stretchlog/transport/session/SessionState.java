@@ -1,6 +1,7 @@
 package io.stretchlog.transport.session;
 
 import io.stretchlog.transport.Channel;
+import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.RoundTripTime;
 import io.stretchlog.transport.proto.Join;
@@ -26,6 +27,7 @@ final class SessionState {
   volatile RoundTripTime roundTripTime = RoundTripTime.UNKNOWN;
 
   volatile boolean relayed;
+  volatile long peerClockMillis = ClusterClock.UNKNOWN;
 
   SessionState(long id, NodeInfo peer, @Nullable Route dialedRoute, boolean relayed) {
     this.id = id;

@@ -1,6 +1,7 @@
 package io.stretchlog.transport.session;
 
 import io.stretchlog.transport.Channel;
+import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.MessageHandler;
 import io.stretchlog.transport.NodeInfo;
@@ -210,6 +211,12 @@ public final class SessionTransport implements Transport {
   public RoundTripTime getRoundTripTime(int nodeId) {
     DataSession session = dataPlane.findVisible(nodeId);
     return session == null ? RoundTripTime.UNKNOWN : session.state.roundTripTime;
+  }
+
+  @Override
+  public long getPeerClockMillis(int nodeId) {
+    DataSession session = dataPlane.findVisible(nodeId);
+    return session == null ? ClusterClock.UNKNOWN : session.state.peerClockMillis;
   }
 
   @Override

@@ -1,0 +1,122 @@
+package io.stretchlog.transport;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Wall-clock time that the wrong clocks of one region cannot move. Each region has one vote: this
+ * node's clock for its own, and the median of the connected peers for another. Confined to the core
+ * loop. See journal/cluster-clock.md.
+ */
+public final class ClusterClock {
+  /** A time that is not known. */
+  public static final long UNKNOWN = -1;
+
+  /** The clock of a peer whose release does not send it. */
+  public static final long NOT_REPORTED = 0;
+
+  /** Clocks that differ by at most this much agree. It exceeds the age of any last heartbeat. */
+  public static final long TOLERANCE_MILLIS = 5_000;
+
+  private static final long REFRESH_INTERVAL_MILLIS = 100;
+
+  private final EventLoop loop;
+  private final Transport transport;
+
+  /** Each other region's last known clock, minus the local monotonic clock. */
+  private final Map<String, Long> offsetsByRegion = new HashMap<>();
+
+  /** The values of {@code offsetsByRegion}, ascending; empty while no other region reports. */
+  private long[] sortedOffsets = {};
+
+  /** The clocks of the connected other regions, ascending. */
+  private long[] reportedMillis = {};
+
+  private boolean hasPeerWithoutClock;
+  private long nextRefreshMillis = Long.MIN_VALUE;
+
+  public ClusterClock(EventLoop loop, Transport transport) {
+    this.loop = loop;
+    this.transport = transport;
+  }
+
+  /**
+   * Returns the time for new timestamps: the local clock if it agrees with the regions' median, and
+   * otherwise that median. Of two clocks the later one counts, since an early timestamp expires
+   * early. A disconnected region keeps its vote.
+   */
+  public long getTimeMillis() {
+    long monotonicMillis = refreshIfDue();
+    long localMillis = loop.currentTimeMillis();
+    if (sortedOffsets.length == 0) {
+      return localMillis;
+    }
+    long maxMillis = sortedOffsets.length > 1 ? monotonicMillis + sortedOffsets[1] : Long.MAX_VALUE;
+    long medianMillis = Math.clamp(localMillis, monotonicMillis + sortedOffsets[0], maxMillis);
+    return Math.abs(medianMillis - localMillis) <= TOLERANCE_MILLIS ? localMillis : medianMillis;
+  }
+
+  /**
+   * Returns the time for deleting data: the latest that the clocks of two regions have reached, or
+   * {@link #UNKNOWN}. If only a release without clock reports is connected, it is the local clock,
+   * so that retention continues during an upgrade.
+   */
+  public long getConfirmedTimeMillis() {
+    refreshIfDue();
+    long localMillis = loop.currentTimeMillis();
+    return switch (reportedMillis.length) {
+      case 0 -> hasPeerWithoutClock ? localMillis : UNKNOWN;
+      case 1 -> Math.min(localMillis, reportedMillis[0]);
+      default -> Math.clamp(localMillis, reportedMillis[0], reportedMillis[1]);
+    };
+  }
+
+  /** Returns whether two connected regions agree with {@link #getTimeMillis}. */
+  public boolean isTimeConfirmed() {
+    long confirmedMillis = getConfirmedTimeMillis();
+    return confirmedMillis != UNKNOWN && getTimeMillis() - confirmedMillis <= 2 * TOLERANCE_MILLIS;
+  }
+
+  /** Returns the monotonic clock in milliseconds. */
+  private long refreshIfDue() {
+    long monotonicMillis = NANOSECONDS.toMillis(loop.nanoTime());
+    if (monotonicMillis >= nextRefreshMillis) {
+      nextRefreshMillis = monotonicMillis + REFRESH_INTERVAL_MILLIS;
+      Map<String, Long> clocksByRegion = readRegionClocks();
+      clocksByRegion.forEach(
+          (region, millis) -> offsetsByRegion.put(region, millis - monotonicMillis));
+      reportedMillis = sortValues(clocksByRegion);
+      sortedOffsets = sortValues(clocksByRegion.isEmpty() ? Map.of() : offsetsByRegion);
+    }
+    return monotonicMillis;
+  }
+
+  private Map<String, Long> readRegionClocks() {
+    Map<String, List<Long>> peerClocksByRegion = new HashMap<>();
+    hasPeerWithoutClock = false;
+    for (NodeInfo peer : transport.getPeers()) {
+      if (!peer.region().equals(transport.getLocalNode().region())) {
+        long millis = transport.getPeerClockMillis(peer.nodeId());
+        hasPeerWithoutClock |= millis == NOT_REPORTED;
+        // The upper bound keeps sums from overflowing.
+        if (millis > 0 && millis < Long.MAX_VALUE / 2) {
+          peerClocksByRegion.computeIfAbsent(peer.region(), _ -> new ArrayList<>()).add(millis);
+        }
+      }
+    }
+    Map<String, Long> mediansByRegion = new HashMap<>();
+    peerClocksByRegion.forEach((region, clocks) -> {
+      clocks.sort(null);
+      mediansByRegion.put(region, clocks.get((clocks.size() - 1) / 2));
+    });
+    return mediansByRegion;
+  }
+
+  private static long[] sortValues(Map<String, Long> valuesByRegion) {
+    return valuesByRegion.values().stream().mapToLong(Long::longValue).sorted().toArray();
+  }
+}
