@@ -4,6 +4,7 @@ import io.stretchlog.replication.ReplicationHost;
 import io.stretchlog.replication.ReplicationOptions;
 import io.stretchlog.replication.agent.AgentConfig;
 import io.stretchlog.replication.agent.BrokerAgent;
+import io.stretchlog.replication.agent.FeatureLevelTracker;
 import io.stretchlog.replication.agent.PartitionReplicaHost;
 import io.stretchlog.replication.agent.ReplicaHost;
 import io.stretchlog.replication.backfill.BackfillConfig;
@@ -48,6 +49,7 @@ public final class BrokerNode {
       BackfillConfig backfillConfig,
       Consumer<Throwable> onFatalError)
       throws IOException {
+    FeatureLevelTracker featureLevel = new FeatureLevelTracker(transport, storage);
     groups =
         new ReplicationHost(
             loop, transport, storage, this::getReplicaNodeIds, options, onFatalError);
@@ -71,6 +73,7 @@ public final class BrokerNode {
                             partitions.listStoredPartitionIds().stream())
                         .toList(),
                 message -> onFatalError.accept(new IOException(message))));
+    featureLevel.subscribeTo(agent.getMetadata());
     agent.addCounterSource(
         counters -> addCounters(counters, storage.getStats(), transport.getStats()));
   }

@@ -23,6 +23,7 @@ import io.stretchlog.replication.Groups;
 import io.stretchlog.replication.ReplicationHost;
 import io.stretchlog.replication.ReplicationOptions;
 import io.stretchlog.replication.agent.ControllerChannel;
+import io.stretchlog.replication.agent.FeatureLevelTracker;
 import io.stretchlog.replication.agent.LocalReplicas;
 import io.stretchlog.replication.agent.NodeAgent;
 import io.stretchlog.storage.Storage;
@@ -80,6 +81,7 @@ public final class ControllerNode {
     self = new ReplicaId(local.nodeId(), local.diskId(), local.region(), 0);
     List<Integer> controllerIds =
         options.listInitialControllers().stream().map(Node::nodeId).toList();
+    FeatureLevelTracker featureLevel = new FeatureLevelTracker(transport, storage);
     groups =
         new ReplicationHost(
             loop,
@@ -90,6 +92,7 @@ public final class ControllerNode {
             onFatalError);
     Callbacks callbacks = new Callbacks();
     state = new MetadataStateMachine(callbacks);
+    featureLevel.subscribeTo(state);
     publisher = new MetadataPublisher(loop, state);
     reports = new NodeReports(loop, transport);
     status = new StatusBuilder(options.clusterId(), local.nodeId(), state, reports);

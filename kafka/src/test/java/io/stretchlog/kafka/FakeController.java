@@ -13,6 +13,7 @@ import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.TopicConfig;
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.PeerAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,11 @@ import java.util.function.Supplier;
  */
 final class FakeController implements MetadataSource, ControllerClient {
   private final List<MetadataListener> listeners = new ArrayList<>();
-  private MetadataImage image = MetadataImage.EMPTY;
+  private MetadataImage image =
+      MetadataImage.EMPTY.apply(
+          new MetadataDelta.Builder(MetadataImage.EMPTY)
+              .setFeatureLevel(FeatureLevel.MAX_SUPPORTED)
+              .build());
 
   FakeController() {
     Map.of(1, "a", 2, "a", 3, "a", 11, "b", 21, "c")

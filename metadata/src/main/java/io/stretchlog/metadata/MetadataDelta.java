@@ -121,6 +121,10 @@ public record MetadataDelta(
       return this;
     }
 
+    public Builder setFeatureLevel(int level) {
+      return putSetting(MetadataImage.FEATURE_LEVEL_KEY, Integer.toString(level));
+    }
+
     public Builder putSetting(String key, String value) {
       settings.put(key, value);
       return this;

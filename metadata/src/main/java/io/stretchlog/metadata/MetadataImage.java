@@ -1,6 +1,7 @@
 package io.stretchlog.metadata;
 
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,9 @@ import org.pcollections.TreePMap;
  */
 public final class MetadataImage {
   public static final MetadataImage EMPTY = new MetadataImage();
+
+  /** The setting that holds the feature level. Every release preserves unknown settings. */
+  public static final String FEATURE_LEVEL_KEY = "cluster/feature_level";
 
   private final long version;
   private final long nextGroupId;
@@ -225,6 +229,12 @@ public final class MetadataImage {
     return partition.groupId() == Partition.CONTROLLER_GROUP_ID
         ? "controller"
         : getTopic(partition.topicId()).name() + "-" + partition.partitionIndex();
+  }
+
+  /** Returns the cluster's {@link FeatureLevel}. */
+  public int getFeatureLevel() {
+    String level = settings.get(FEATURE_LEVEL_KEY);
+    return level == null ? FeatureLevel.INITIAL : Integer.parseInt(level);
   }
 
   /** Returns the replicated settings. Each user owns a key prefix, such as {@code acl/}. */

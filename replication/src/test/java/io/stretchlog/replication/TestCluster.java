@@ -6,6 +6,8 @@ import io.stretchlog.storage.SimulatedDisk;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.storage.StorageConfig;
 import io.stretchlog.storage.StorageExecutors;
+import io.stretchlog.storage.TestDirectories;
+import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.PeerInterest;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SimulatedLoop;
@@ -198,6 +200,9 @@ public final class TestCluster {
     Executor io = createIoExecutor(nodeId, loop, ioDelayNanos);
     Executor background = createIoExecutor(nodeId, loop, backgroundIoDelayNanos);
     try {
+      if (network.getFeatureLevel() >= FeatureLevel.LEVEL_1) {
+        TestDirectories.raiseFormatVersion(getDisk(nodeId), DataDirectory.MAX_FORMAT_VERSION);
+      }
       return Storage.open(
           getDisk(nodeId),
           storageConfig,

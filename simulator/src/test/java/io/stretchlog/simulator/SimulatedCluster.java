@@ -22,6 +22,7 @@ import io.stretchlog.storage.SimulatedDisk;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.storage.StorageConfig;
 import io.stretchlog.storage.StorageExecutors;
+import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.PeerAddress;
 import io.stretchlog.transport.SimulatedLoop;
 import io.stretchlog.transport.SimulatedNetwork;
@@ -87,6 +88,8 @@ public final class SimulatedCluster {
   public SimulatedCluster(long seed, int brokersPerRegion) {
     scheduler = new SimulatedScheduler(seed);
     network = new SimulatedNetwork(scheduler);
+    // As in production, nodes learn the level from the metadata.
+    network.setFeatureLevel(FeatureLevel.INITIAL);
     network.setRoundTripMillis("a", "b", 20);
     network.setRoundTripMillis("a", "c", 30);
     network.setRoundTripMillis("b", "c", 40);

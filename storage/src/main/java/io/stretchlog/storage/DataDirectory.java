@@ -13,8 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and creates the identity of a data directory. All methods block. */
 public final class DataDirectory {
-  /** Covers every file in the directory. */
-  private static final int FORMAT_VERSION = 1;
+  /**
+   * The format version of a new directory, which the previous release can open. A format version
+   * covers every file in the directory.
+   */
+  public static final int INITIAL_FORMAT_VERSION = 1;
+
+  /** The format version that {@link Storage#raiseFormatVersion} sets. */
+  public static final int MAX_FORMAT_VERSION = 2;
 
   private static final String IDENTITY_PATH = "identity";
 
@@ -22,6 +28,20 @@ public final class DataDirectory {
 
   /** Returns the identity, or null if the directory has none. */
   public static @Nullable DiskIdentity readIdentity(Disk disk) throws IOException {
+    IdentityRecord record = readRecord(disk);
+    return record == null
+        ? null
+        : new DiskIdentity(
+            record.getClusterId(), record.getNodeId(), record.getRegion(), record.getDiskId());
+  }
+
+  /** Returns the format version; that of a new directory if the directory has no identity. */
+  public static int readFormatVersion(Disk disk) throws IOException {
+    IdentityRecord record = readRecord(disk);
+    return record == null ? INITIAL_FORMAT_VERSION : record.getFormatVersion();
+  }
+
+  private static @Nullable IdentityRecord readRecord(Disk disk) throws IOException {
     if (!disk.exists(IDENTITY_PATH)) {
       return null;
     }
@@ -30,13 +50,14 @@ public final class DataDirectory {
       throw createUnknownOwnerError(disk, "a corrupt identity file");
     }
     IdentityRecord record = IdentityRecord.parseFrom(payload);
-    if (record.getFormatVersion() != FORMAT_VERSION) {
+    if (record.getFormatVersion() < INITIAL_FORMAT_VERSION
+        || record.getFormatVersion() > MAX_FORMAT_VERSION) {
       throw new IOException(
-          "Data directory %s has format version %d, but this release reads version %d"
-              .formatted(disk, record.getFormatVersion(), FORMAT_VERSION));
+          "Data directory %s has format version %d, but this release reads versions %d to %d"
+              .formatted(
+                  disk, record.getFormatVersion(), INITIAL_FORMAT_VERSION, MAX_FORMAT_VERSION));
     }
-    return new DiskIdentity(
-        record.getClusterId(), record.getNodeId(), record.getRegion(), record.getDiskId());
+    return record;
   }
 
   /**
@@ -78,7 +99,7 @@ public final class DataDirectory {
       }
       // Written first, so that a missing checkpoint file beside an identity means damage.
       new CheckpointFile(disk, 0).rewrite(WalRecovery.createInitialCheckpoint());
-      writeIdentity(disk, identity);
+      writeIdentity(disk, identity, INITIAL_FORMAT_VERSION);
       return identity;
     }
   }
@@ -93,10 +114,11 @@ public final class DataDirectory {
   }
 
   /** Stores two copies, because nothing else says whose data the directory holds. */
-  static void writeIdentity(Disk disk, DiskIdentity identity) throws IOException {
+  static void writeIdentity(Disk disk, DiskIdentity identity, int formatVersion)
+      throws IOException {
     byte[] payload =
         IdentityRecord.newBuilder()
-            .setFormatVersion(FORMAT_VERSION)
+            .setFormatVersion(formatVersion)
             .setClusterId(identity.clusterId())
             .setNodeId(identity.nodeId())
             .setRegion(identity.region())

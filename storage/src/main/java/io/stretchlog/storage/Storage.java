@@ -44,6 +44,11 @@ public final class Storage {
   private @Nullable WalListener listener;
   private long nextCheckpointNanos;
   private State state = State.OPEN;
+  private volatile int formatVersion;
+
+  // The content of the identity file once its queued writes have completed.
+  private DiskIdentity queuedIdentity;
+  private int queuedFormatVersion;
 
   private enum State {
     OPEN,
@@ -77,6 +82,9 @@ public final class Storage {
     List<String> corruptPaths = SmallFiles.findCorruptPaths(disk);
     corruptPaths.forEach(path -> walRecovery.reportDamage(path + " fails its checksum"));
     identity = renewIfDamaged(disk, storedIdentity, walRecovery.getDamage(), random);
+    formatVersion = DataDirectory.readFormatVersion(disk);
+    queuedIdentity = identity;
+    queuedFormatVersion = formatVersion;
     for (String path : corruptPaths) {
       disk.delete(path);
       disk.syncDirectory("");
@@ -138,7 +146,7 @@ public final class Storage {
         damage,
         identity.diskId(),
         renewed.diskId());
-    DataDirectory.writeIdentity(disk, renewed);
+    DataDirectory.writeIdentity(disk, renewed, DataDirectory.readFormatVersion(disk));
     return renewed;
   }
 
@@ -200,9 +208,36 @@ public final class Storage {
   /** Durably takes a new disk id, keeping the data. It applies from the next {@link #open}. */
   public void replaceDiskId(Consumer<DiskIdentity> onDurable) {
     DiskIdentity renewed = DataDirectory.renewDiskId(identity, random);
+    rewriteIdentity(renewed, queuedFormatVersion, () -> onDurable.accept(renewed));
+  }
+
+  /**
+   * Returns the directory's durable format version. No file may be written in a later format.
+   * Thread-safe.
+   */
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
+  /**
+   * Sets the format version to {@link DataDirectory#MAX_FORMAT_VERSION}, after which the previous
+   * release refuses the directory.
+   */
+  public void raiseFormatVersion(Runnable onDurable) {
+    rewriteIdentity(
+        queuedIdentity,
+        DataDirectory.MAX_FORMAT_VERSION,
+        () -> {
+          formatVersion = DataDirectory.MAX_FORMAT_VERSION;
+          onDurable.run();
+        });
+  }
+
+  private void rewriteIdentity(DiskIdentity newIdentity, int newVersion, Runnable onDurable) {
+    queuedIdentity = newIdentity;
+    queuedFormatVersion = newVersion;
     io.background()
-        .execute(
-            () -> DataDirectory.writeIdentity(io.disk(), renewed), () -> onDurable.accept(renewed));
+        .execute(() -> DataDirectory.writeIdentity(io.disk(), newIdentity, newVersion), onDurable);
   }
 
   /**

@@ -17,6 +17,7 @@ final class TestNode implements WalListener {
   final Map<Long, GroupState> openGroups = new TreeMap<>();
   final List<Throwable> failures = new ArrayList<>();
   StorageConfig config = StorageConfig.SIMULATION;
+  int formatVersion = DataDirectory.MAX_FORMAT_VERSION;
   Storage storage;
   WriteAheadLog wal;
   long durablePosition;
@@ -41,6 +42,7 @@ final class TestNode implements WalListener {
     failures.clear();
     openGroups.clear();
     DataDirectory.initialize(disk, "cluster", 1, "a", random);
+    TestDirectories.raiseFormatVersion(disk, formatVersion);
     StorageExecutors executors = disk.createExecutors(loopTasks::add, ioTasks::add);
     storage = Storage.open(disk, config, executors, () -> nowNanos, random);
     storage.start(this, source);

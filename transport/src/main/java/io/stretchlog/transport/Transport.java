@@ -21,6 +21,12 @@ public interface Transport {
 
   NodeInfo getLocalNode();
 
+  /** Returns the cluster's {@link FeatureLevel}, as far as this node knows it. Thread-safe. */
+  int getFeatureLevel();
+
+  /** Records that the cluster has reached {@code level}. A lower level is ignored. */
+  void raiseFeatureLevel(int level);
+
   /**
    * Records or updates the address of a node, without dialing it. Declared nodes also serve as
    * relays, so declare every known node. Declaring the local node has no effect.

@@ -35,6 +35,7 @@ public final class SimulatedNetwork {
   private final Set<Integer> isolatedNodeIds = new LinkedHashSet<>();
   private SessionOptions options = SessionOptions.DEFAULT;
   private String clusterId = "simulated";
+  private int featureLevel = FeatureLevel.MAX_SUPPORTED;
 
   public SimulatedNetwork(SimulatedScheduler scheduler) {
     this.scheduler = scheduler;
@@ -59,8 +60,18 @@ public final class SimulatedNetwork {
     }
     SimulatedNode node =
         new SimulatedNode(this, loop, new NodeInfo(address, diskId, random.nextLong()));
+    node.getTransport().raiseFeatureLevel(featureLevel);
     nodesByHost.put(address.host(), node);
     return node;
+  }
+
+  /** Sets the feature level at which nodes start from now on; by default the highest. */
+  public void setFeatureLevel(int featureLevel) {
+    this.featureLevel = featureLevel;
+  }
+
+  public int getFeatureLevel() {
+    return featureLevel;
   }
 
   /** Sets the options of the nodes started from now on. */

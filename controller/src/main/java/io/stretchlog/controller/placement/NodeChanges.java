@@ -8,6 +8,7 @@ import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Permit;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -20,6 +21,7 @@ public final class NodeChanges {
 
   /** Records the controllers that {@code init} fixed, as the first change of a new cluster. */
   public static void bootstrapCluster(MetadataDelta.Builder delta, List<Node> controllers) {
+    delta.setFeatureLevel(FeatureLevel.MAX_SUPPORTED);
     controllers.forEach(delta::putNode);
     delta.putPartition(
         Partition.create(

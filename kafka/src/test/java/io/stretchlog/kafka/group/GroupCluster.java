@@ -16,6 +16,7 @@ import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.ReplicationHost;
 import io.stretchlog.replication.TestCluster;
 import io.stretchlog.replication.TestNode;
+import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.PeerInterest;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SimulatedLoop;
@@ -57,7 +58,11 @@ final class GroupCluster {
   private final Broker[] brokers = new Broker[BROKER_COUNT];
   private final TestCluster nodes;
   private final List<ReplicaId> replicas;
-  private MetadataImage image = MetadataImage.EMPTY;
+  private MetadataImage image =
+      MetadataImage.EMPTY.apply(
+          new MetadataDelta.Builder(MetadataImage.EMPTY)
+              .setFeatureLevel(FeatureLevel.MAX_SUPPORTED)
+              .build());
 
   GroupCluster(long seed) {
     this(seed, Tuning.DEFAULTS);

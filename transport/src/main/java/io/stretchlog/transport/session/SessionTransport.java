@@ -3,6 +3,7 @@ package io.stretchlog.transport.session;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.MessageHandler;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.Payload;
@@ -18,6 +19,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,14 @@ public final class SessionTransport implements Transport {
       EventLoop controlLoop) {
     context =
         new NodeContext(
-            clusterId, localNode, options, network, new PeerDirectory(), coreLoop, controlLoop);
+            clusterId,
+            localNode,
+            options,
+            network,
+            new PeerDirectory(),
+            new AtomicInteger(FeatureLevel.INITIAL),
+            coreLoop,
+            controlLoop);
     health = new HealthMonitor(coreLoop, options);
     dataPlane = new DataPlane(context);
     controlPlane = new ControlPlane(context, dataPlane, health);
@@ -102,6 +111,16 @@ public final class SessionTransport implements Transport {
   @Override
   public NodeInfo getLocalNode() {
     return context.localNode();
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return context.featureLevel().get();
+  }
+
+  @Override
+  public void raiseFeatureLevel(int level) {
+    context.featureLevel().accumulateAndGet(level, Math::max);
   }
 
   @Override
