@@ -4,14 +4,16 @@
 import argparse
 import json
 import os
+import signal
 import subprocess
 import sys
 import time
 from pathlib import Path
-from typing import NoReturn
+from typing import Any, NoReturn
 
 from layout import REGIONS, Layout
 from load import Load
+from machine_run import MachineRun, merge_records
 from sampler import measure_usage, read_process_usage, sleep_until
 from system import Deployment, System
 from systems import SYSTEMS
@@ -20,8 +22,13 @@ from workload import Workload
 DEPLOYMENT_FILE = "deployment.json"
 
 
+def read_deployment(directory: Path) -> dict[str, Any]:
+    saved: dict[str, Any] = json.loads((directory / DEPLOYMENT_FILE).read_text())
+    return saved
+
+
 def open_system(directory: Path) -> System:
-    saved = json.loads((directory / DEPLOYMENT_FILE).read_text())
+    saved = read_deployment(directory)
     deployment = Deployment(
         Layout(saved["hosts"]),
         directory.resolve(),
@@ -37,11 +44,17 @@ def execute_command(command: list[str]) -> NoReturn:
     os.execvp(command[0], command)
 
 
+def parse_hosts(options: argparse.Namespace, name: str) -> dict[str, list[str]]:
+    return {
+        region: getattr(options, f"{name}_{region}").replace(",", " ").split() for region in REGIONS
+    }
+
+
 def configure_cluster(options: argparse.Namespace) -> None:
     workload = Workload(options.workload, options.overrides, options.set)
-    hosts = {
-        region: getattr(options, f"hosts_{region}").replace(",", " ").split() for region in REGIONS
-    }
+    hosts, client_hosts = parse_hosts(options, "hosts"), parse_hosts(options, "client_hosts")
+    if len({len(names) for names in client_hosts.values()}) > 1:
+        raise ValueError(f"the client hosts are {client_hosts}; expected equally many per region")
     layout = Layout(hosts)
     options.dir.mkdir(parents=True, exist_ok=True)
     if any(options.dir.iterdir()):
@@ -49,6 +62,7 @@ def configure_cluster(options: argparse.Namespace) -> None:
     saved = {
         "system": options.system,
         "hosts": hosts,
+        "client_hosts": client_hosts,
         "data_root": str(options.data_root.absolute()),
         "server_settings": workload.get_server_settings(),
         "broker_heap": options.broker_heap,
@@ -59,6 +73,13 @@ def configure_cluster(options: argparse.Namespace) -> None:
     Load(system).write_workload(workload)
     for node in layout.list_nodes():
         print(f"{node.host}: --region {node.region} --name {node.name} (id {node.node_id})")
+
+
+def run_machine(options: argparse.Namespace) -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    client_hosts = read_deployment(options.dir)["client_hosts"]
+    run = MachineRun(open_system(options.dir), client_hosts, options.host, options.output_dir)
+    sys.exit(0 if run.run_workload(options.start_epoch_s) else 1)
 
 
 def run_node(options: argparse.Namespace) -> None:
@@ -87,6 +108,7 @@ def run_shard(options: argparse.Namespace) -> None:
 
 
 def write_report(options: argparse.Namespace) -> None:
+    merge_records(read_deployment(options.dir)["system"], options.output_dir)
     execute_command(
         Load(open_system(options.dir)).build_report_command(options.output_dir, options.report)
     )
@@ -114,10 +136,19 @@ def parse_options() -> argparse.Namespace:
     command.add_argument("workload", type=Path)
     for region in REGIONS:
         command.add_argument(f"--hosts-{region}", required=True, metavar="CONTROLLER,BROKER,...")
+        command.add_argument(f"--client-hosts-{region}", default="", help="one per load shard")
     command.add_argument("--data-root", type=Path, required=True, help="on the nodes' machines")
     command.add_argument("--broker-heap", default="3g")
     command.add_argument("--overrides", type=Path, action="append", default=[], metavar="FILE")
     command.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+
+    command = commands.add_parser(
+        "run", parents=[shared], help="run one machine's nodes, load shards and faults"
+    )
+    command.set_defaults(function=run_machine)
+    command.add_argument("--host", required=True, help="this machine, as configured")
+    command.add_argument("--start-epoch-s", type=int, required=True, help="start of the warm-up")
+    command.add_argument("--output-dir", type=Path, required=True)
 
     command = commands.add_parser("node", parents=[shared], help="run one broker or controller")
     command.set_defaults(function=run_node)
@@ -155,3 +186,5 @@ if __name__ == "__main__":
         parsed_options.function(parsed_options)
     except (OSError, ValueError, subprocess.SubprocessError) as error:
         sys.exit(f"error: {error}")
+    except KeyboardInterrupt:
+        sys.exit(130)

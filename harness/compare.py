@@ -10,7 +10,8 @@ import sys
 import tempfile
 from pathlib import Path
 
-from experiment import Experiment, print_progress
+from experiment import Experiment
+from progress import print_progress
 from systems import SYSTEMS
 from workload import Workload
 
@@ -48,6 +49,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--repeats", type=int, default=1, help="runs of each system, alternating")
     parser.add_argument("--shards-per-region", type=int, default=1, help="load processes")
     parser.add_argument("--broker-heap", default="3g")
+    parser.add_argument("--load-heap", default="3g", help="initial heap of each load process")
     parser.add_argument(
         "--link-mbit",
         type=float,

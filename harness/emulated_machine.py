@@ -9,7 +9,7 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
-from network import MTU, Network, get_address
+from network import Network, get_address, run_ip
 
 DISK_BYTES = 8 * 2**30
 EXT4_IOC_SHUTDOWN = 0x8004587D
@@ -24,8 +24,10 @@ INIT_SCRIPT = 'mount -t tmpfs tmpfs /dev/shm && "$@"; exit'
 MOUNT_SCRIPT = 'mount -o loop,discard "$0" "$1" && shift && exec "$@"'
 
 
-def run_ip(namespace: str, arguments: str) -> None:
-    subprocess.run(["ip", "-netns", namespace, *arguments.split()], check=True)
+def create_disk_image(path: Path) -> None:
+    with path.open("xb") as file:
+        file.truncate(DISK_BYTES)
+    subprocess.run(["mkfs.ext4", "-q", "-m", "0", path], check=True)
 
 
 class EmulatedMachine:
@@ -37,6 +39,7 @@ class EmulatedMachine:
         self.host = get_address(region, host_number=10 + index)
         self.output_directory = directory / "output" / f"{region}{index}"
         self.output_directory.mkdir(parents=True)
+        self._network = network
         self._router_namespace = network.get_namespace(region)
         self._namespace = f"{self._router_namespace}{index}"
         self._router_device = f"machine{index}"
@@ -46,10 +49,13 @@ class EmulatedMachine:
 
     def boot_machine(self, command: Sequence[object]) -> None:
         """Only `command` and its children see the disk."""
-        self._create_namespace()
+        self._network.create_host_namespace(
+            self._namespace, self.region, self.host, self._router_device
+        )
         if self.is_server:
             if not self._disk_file.exists():
-                self._format_disk()
+                self._data_directory.mkdir(exist_ok=True)
+                create_disk_image(self._disk_file)
             command = ["sh", "-c", MOUNT_SCRIPT, self._disk_file, self._data_directory, *command]
         self.start_process(command, "inject.log")
 
@@ -103,26 +109,3 @@ class EmulatedMachine:
     def _list_loop_devices(self) -> list[str]:
         command = ["losetup", "--noheadings", "--output=NAME", f"--associated={self._disk_file}"]
         return subprocess.check_output(command, text=True).split()
-
-    def _format_disk(self) -> None:
-        self._data_directory.mkdir(exist_ok=True)
-        with self._disk_file.open("xb") as file:
-            file.truncate(DISK_BYTES)
-        subprocess.run(["mkfs.ext4", "-q", "-m", "0", self._disk_file], check=True)
-
-    def _create_namespace(self) -> None:
-        subprocess.run(["ip", "netns", "add", self._namespace], check=True)
-        router, device = get_address(self.region), self._router_device
-        for arguments in (
-            f"link add {device} mtu {MTU} type veth peer eth0 mtu {MTU} netns {self._namespace}",
-            f"address add {router} peer {self.host} dev {device}",
-            f"link set {device} up",
-        ):
-            run_ip(self._router_namespace, arguments)
-        for arguments in (
-            "link set lo up",
-            f"address add {self.host} peer {router} dev eth0",
-            "link set eth0 up",
-            f"route add 10.201.0.0/16 via {router} congctl cubic",
-        ):
-            run_ip(self._namespace, arguments)

@@ -8,10 +8,13 @@ import threading
 import time
 from pathlib import Path
 
+from emulated_machine import create_disk_image
 from faults import FaultInjector
 from layout import REGIONS, Layout
+from links import REGION_PAIRS
 from load import Load
-from network import REGION_PAIRS, Network, get_address
+from network import Network, get_address
+from progress import print_progress
 from replica_digests import digest_replicas
 from sampler import measure_usage, sleep_until
 from servers import Servers
@@ -23,10 +26,16 @@ COUNTER_READ_LEAD_S = 5
 COUNTER_READ_TIMEOUT_S = 30
 # The barriers between shards, the drain of producers and that of consumers can each time out.
 DRAIN_TIMEOUT_COUNT = 5
+FIRST_SEPARATE_HOST_NUMBER = 10
 
 
-def print_progress(message: str) -> None:
-    print(time.strftime("%H:%M:%S"), message, flush=True)
+def create_layout(workload: Workload) -> Layout:
+    """A region's nodes share one address, except the brokers whose packets a fault drops."""
+    node_count = 1 + int(workload.values["brokers.per.region"])
+    hosts = {region: [get_address(region)] * node_count for region in REGIONS}
+    for region, index in workload.list_brokers("drop-packets", "silence-broker"):
+        hosts[region][1 + index] = get_address(region, FIRST_SEPARATE_HOST_NUMBER + index)
+    return Layout(hosts)
 
 
 class Experiment:
@@ -40,20 +49,16 @@ class Experiment:
         self._options = options
         self._log_directory = directory / "logs"
         self._output_directory = directory / "output"
-        node_count = 1 + int(workload.values["brokers.per.region"])
-        layout = Layout({region: [get_address(region)] * node_count for region in REGIONS})
         self._system = SYSTEMS[system_name](
             Deployment(
-                layout,
+                create_layout(workload),
                 directory,
                 directory / "data",
                 workload.get_server_settings(),
                 options.broker_heap,
             )
         )
-        self._network = Network(
-            directory, [float(rtt) for rtt in workload.values["rtt.ms"].split(",")]
-        )
+        self._network = Network(directory, workload.get_numbers("rtt.ms"))
         self._network.loss_percent = workload.get_number("loss.percent")
         self._network.rate_mbit = workload.get_number("link.mbit")
         if options.link_mbit:
@@ -64,6 +69,7 @@ class Experiment:
         self._injector = FaultInjector(workload, self._network, self._servers)
         self._load = Load(self._system)
         self._shards: list[subprocess.Popen[bytes]] = []
+        self._mounted_directories: list[Path] = []
 
     def run_workload(self, report_file: Path) -> bool:
         """Writes report_file, and returns whether the verdict is PASS."""
@@ -72,6 +78,7 @@ class Experiment:
         self._load.write_workload(self._workload)
         try:
             self._network.start()
+            self._separate_brokers()
             self._servers.start_new_cluster()
             self._create_topics()
             if self._options.record_metrics:
@@ -80,11 +87,28 @@ class Experiment:
             self._wait_for_shards()
             has_equal_replicas = not self._options.compare_replicas or self._compare_replicas()
         finally:
-            self._injector.stop_rolling_restarts()
+            self._injector.stop_background_faults()
             self._network.stop()
+            for directory in self._mounted_directories:
+                subprocess.run(["umount", directory], check=False)
         (self._output_directory / "run.json").write_text(json.dumps(run_record))
         report_command = self._load.build_report_command(self._output_directory, report_file)
         return subprocess.call(report_command) == 0 and has_equal_replicas
+
+    def _separate_brokers(self) -> None:
+        """Gives a broker its own address or file system where a fault must not hit the others."""
+        layout = self._servers.layout
+        for node in layout.brokers:
+            if node.host != get_address(node.region):
+                self._network.add_host(node.region, node.host)
+        for region, index in self._workload.list_brokers("fill-disk"):
+            node = layout.get_node(region, str(index))
+            directory = self._system.deployment.get_data_directory(node)
+            directory.mkdir(parents=True)
+            image = directory.with_suffix(".ext4")
+            create_disk_image(image)
+            subprocess.run(["mount", "-o", "loop", image, directory], check=True)
+            self._mounted_directories.append(directory)
 
     def _compare_replicas(self) -> bool:
         digests = digest_replicas(self._servers.layout, self._network)
@@ -129,12 +153,14 @@ class Experiment:
                 command = self._load.build_shard_command(
                     region, index, shard_count, start_epoch_s, self._output_directory
                 )
+                command = ["env", f"STRETCHLOG_JVM_OPTIONS=-Xms{self._options.load_heap}", *command]
                 log_file = self._log_directory / f"load-{region}-{index}.log"
                 self._shards.append(self._network.start_process(region, command, log_file))
         return start_epoch_s + self._workload.get_number("warmup.s")
 
     def _measure_window(self, start_epoch_s: float) -> dict[str, object]:
         end_epoch_s = start_epoch_s + self._workload.get_number("duration.s")
+        self._injector.prepare_schedule(start_epoch_s)
         # Reading the counters starts a JVM, which must neither run in the window nor delay it.
         self._supervise_until(start_epoch_s - COUNTER_READ_LEAD_S)
         first_counters = self._read_server_counters(start_epoch_s - time.time())
@@ -147,11 +173,7 @@ class Experiment:
             target=lambda: usage.update(measure_usage(self._list_pids, end_epoch_s)), daemon=True
         )
         sampler.start()
-        for fault in self._workload.faults:
-            self._supervise_until(start_epoch_s + fault.second)
-            print_progress(" ".join([">>>", fault.action, *fault.arguments]))
-            self._injector.apply_fault(fault)
-        self._supervise_until(end_epoch_s)
+        self._injector.apply_schedule(start_epoch_s, self._supervise_until)
         links = subtract_counters(self._network.read_link_counters(), first_links)
         sampler.join()
         print_progress("removing the faults, draining and reading the log back")

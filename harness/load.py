@@ -14,11 +14,11 @@ class Load:
     def __init__(self, system: System) -> None:
         self._system = system
         self._layout = system.deployment.layout
-        self._workload_file = system.deployment.directory / "workload.properties"
+        self.workload_file = system.deployment.directory / "workload.properties"
 
     def write_workload(self, workload: Workload) -> None:
         write_properties(
-            self._workload_file, {**workload.values, **self._system.get_workload_values()}
+            self.workload_file, {**workload.values, **self._system.get_workload_values()}
         )
 
     def wait_for_brokers(self, command_prefix: list[str]) -> None:
@@ -57,4 +57,4 @@ class Load:
         )
 
     def _build_command(self, subcommand: str, *options: str) -> list[str]:
-        return [STRETCHLOG, "bench", subcommand, str(self._workload_file), *options]
+        return [STRETCHLOG, "bench", subcommand, str(self.workload_file), *options]

@@ -1,54 +1,47 @@
 """Three network namespaces that are joined only by the WAN emulator (wan.c)."""
 
-import itertools
 import json
 import os
 import socket
 import subprocess
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 from layout import REGIONS
+from links import LINKS, SYSCTLS, Links, get_pair
+from packet_filter import PacketFilter, match_hosts
 from workload import HARNESS_DIRECTORY
 
 EMULATOR = HARNESS_DIRECTORY / "build/wan"
 START_TIMEOUT_S = 5
 MTU = 9000
 MIN_QUEUE_BYTES = 262144
-SYSCTLS = [
-    "net.ipv4.tcp_rmem=4096 262144 67108864",
-    "net.ipv4.tcp_wmem=4096 262144 67108864",
-    "net.ipv4.tcp_slow_start_after_idle=0",
-    "net.ipv4.ip_local_port_range=16384 65000",
-    "net.ipv4.ip_forward=1",
-]
-
-REGION_PAIRS = ["ab", "ac", "bc"]
-Link = tuple[str, str]
-LINKS: list[Link] = list(itertools.permutations(REGIONS, 2))
 
 
 def get_address(region: str, host_number: int = 1) -> str:
     return f"10.201.{REGIONS.index(region) + 1}.{host_number}"
 
 
-class Network:
-    """After changing loss_percent or a rate, call apply_links."""
+def run_ip(namespace: str, arguments: str) -> None:
+    subprocess.run(["ip", "-netns", namespace, *arguments.split()], check=True)
 
+
+class Network(Links):
     def __init__(
         self, directory: Path, rtt_ms: Sequence[float], name_prefix: str = "harness"
     ) -> None:
-        self.rtt_ms = dict(zip(REGION_PAIRS, rtt_ms, strict=True))
-        self.loss_percent = 0.0
+        super().__init__(rtt_ms)
         self.rate_mbit = 0.0
         self.rate_mbit_by_pair: dict[str, float] = {}
         self.emulator_pid = 0
         self._name_prefix = name_prefix
-        self._control_path = directory / "wan.socket"
-        self._cut_links: set[Link] = set()
+        self._directory_descriptor = os.open(directory, os.O_PATH)
+        # The path of a socket has at most 107 bytes.
+        self._control_path = Path(f"/proc/{os.getpid()}/fd/{self._directory_descriptor}/wan.socket")
+        # By region and by host.
         self._namespaces: dict[str, str] = {}
-        self._processes: list[subprocess.Popen[bytes]] = []
+        self._filters_by_host: dict[str, PacketFilter] = {}
 
     def start(self) -> None:
         if os.geteuid() != 0 or not EMULATOR.exists():
@@ -56,10 +49,10 @@ class Network:
         for region in REGIONS:
             name = f"{self._name_prefix}-{os.getpid()}-{region}"
             subprocess.run(["ip", "netns", "add", name], check=True)
-            self._namespaces[region] = name
+            self._namespaces[region] = self._namespaces[get_address(region)] = name
         # The raised priority keeps packets on schedule when servers and clients use most cores.
         command = ["nice", "-n", "-15", str(EMULATOR), str(self._control_path)]
-        self._processes.append(subprocess.Popen([*command, *self._namespaces.values()]))
+        self._processes.append(subprocess.Popen([*command, *map(self.get_namespace, REGIONS)]))
         self.emulator_pid = self._processes[-1].pid
         deadline_s = time.monotonic() + START_TIMEOUT_S
         while not self._control_path.exists():
@@ -72,32 +65,44 @@ class Network:
 
     def stop(self) -> None:
         """Kills every process from start_process, and deletes the namespaces."""
-        for process in self._processes:
-            process.kill()
-        for process in self._processes:
-            process.wait()
-        for name in self._namespaces.values():
+        super().stop()
+        for name in set(self._namespaces.values()):
             subprocess.run(["ip", "netns", "delete", name], check=False)
+        os.close(self._directory_descriptor)
+
+    def add_host(self, region: str, host: str) -> None:
+        """Gives host a namespace of its own, which loss_percent_by_host needs."""
+        device = f"host{len(self._filters_by_host)}"
+        self._namespaces[host] = f"{self._namespaces[region]}-{device}"
+        self.create_host_namespace(self._namespaces[host], region, host, device)
+        subprocess.run(self.wrap_command(host, ["sysctl", "-q", "-w", *SYSCTLS]), check=True)
+        self._filters_by_host[host] = PacketFilter(self.wrap_command(region, []))
+
+    def create_host_namespace(self, namespace: str, region: str, host: str, device: str) -> None:
+        """The region's namespace is the host's router, and reaches it through device."""
+        subprocess.run(["ip", "netns", "add", namespace], check=True)
+        router = get_address(region)
+        for arguments in (
+            f"link add {device} mtu {MTU} type veth peer eth0 mtu {MTU} netns {namespace}",
+            f"address add {router} peer {host} dev {device}",
+            f"link set {device} up",
+            f"route replace {host} dev {device} congctl cubic",
+        ):
+            run_ip(self._namespaces[region], arguments)
+        for arguments in (
+            "link set lo up",
+            f"address add {host} peer {router} dev eth0",
+            "link set eth0 up",
+            f"route replace {router} dev eth0 congctl cubic",
+            f"route add 10.201.0.0/16 via {router} congctl cubic",
+        ):
+            run_ip(namespace, arguments)
 
     def get_namespace(self, region: str) -> str:
         return self._namespaces[region]
 
-    def wrap_command(self, region: str, command: Sequence[str]) -> list[str]:
-        return ["ip", "netns", "exec", self._namespaces[region], *command]
-
-    def start_process(
-        self, region: str, command: Sequence[str], log_file: Path
-    ) -> subprocess.Popen[bytes]:
-        with log_file.open("ab") as log:
-            process = subprocess.Popen(
-                self.wrap_command(region, command),
-                stdin=subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
-                start_new_session=True,
-            )
-        self._processes.append(process)
-        return process
+    def wrap_command(self, location: str, command: Sequence[str]) -> list[str]:
+        return ["ip", "netns", "exec", self._namespaces[location], *command]
 
     def read_link_counters(self) -> dict[str, dict[str, int]]:
         counters: dict[str, dict[str, int]] = json.loads(self._send_command("stats"))
@@ -105,7 +110,7 @@ class Network:
 
     def apply_links(self) -> None:
         for source, destination in LINKS:
-            pair = "".join(sorted(source + destination))
+            pair = get_pair(source, destination)
             rtt_ms = self.rtt_ms[pair]
             rate_mbit = self.rate_mbit_by_pair.get(pair, self.rate_mbit)
             bandwidth_delay_bytes = int(rate_mbit * 125 * rtt_ms)
@@ -114,18 +119,8 @@ class Network:
                 f"set {source} {destination} {int(rtt_ms * 500)} {self.loss_percent}"
                 f" {rate_mbit} {max(MIN_QUEUE_BYTES, bandwidth_delay_bytes)} {int(is_cut)}"
             )
-
-    def cut_links(self, links: Iterable[Link]) -> None:
-        self._cut_links.update(links)
-        self.apply_links()
-
-    def isolate_region(self, region: str) -> None:
-        self.cut_links(link for link in LINKS if region in link)
-
-    def heal_links(self, region: str | None = None) -> None:
-        """Heals the links of region, or all links."""
-        self._cut_links = {link for link in self._cut_links if region and region not in link}
-        self.apply_links()
+        for host, packet_filter in self._filters_by_host.items():
+            packet_filter.set_losses(match_hosts({host: self.loss_percent_by_host.get(host, 0)}))
 
     def _configure_namespace(self, region: str) -> None:
         address = get_address(region)

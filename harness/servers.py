@@ -1,4 +1,4 @@
-"""Starts, stops and damages the nodes of a system inside the emulated network."""
+"""Starts, stops and damages the nodes of a system."""
 
 import shutil
 import signal
@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from layout import Node
-from network import Network
+from links import Links
 from system import System
 
 STOP_TIMEOUT_S = 60
@@ -18,8 +18,14 @@ FIRST_CONTROLLER_DELAY_S = 2
 class Servers:
     """Thread-safe, except that one node takes one fault at a time."""
 
-    def __init__(self, system: System, network: Network, log_directory: Path) -> None:
+    def __init__(
+        self, system: System, network: Links, log_directory: Path, host: str | None = None
+    ) -> None:
+        """With a host, only its nodes run here."""
+        self.deployment = system.deployment
         self.layout = system.deployment.layout
+        self.nodes = [node for node in self.layout.list_nodes() if host in (None, node.host)]
+        self.command_prefixes: dict[Node, list[str]] = {}
         # The labels of the nodes that exited without a fault and were started again.
         self.unexpected_exits: list[str] = []
         self._system = system
@@ -30,16 +36,16 @@ class Servers:
         self._processes: dict[Node, subprocess.Popen[bytes]] = {}
 
     def start_new_cluster(self) -> None:
-        nodes = self.layout.list_nodes()
-        for node in nodes:
+        for node in self.nodes:
             self._system.prepare_node(node, is_new_cluster=True)
         # Region a then usually has the active controller, the worst case for a fault in a.
-        self.start_node(nodes[0])
+        if self.layout.controllers[0] in self.nodes:
+            self.start_node(self.layout.controllers[0])
         time.sleep(FIRST_CONTROLLER_DELAY_S)
         self.start_all()
 
     def start_all(self) -> None:
-        for node in self.layout.list_nodes():
+        for node in self.nodes:
             self.resume_node(node)
             self.start_node(node)
 
@@ -59,13 +65,19 @@ class Servers:
         with self._lock:
             return [process.pid for process in self._processes.values()]
 
+    def get_pid(self, node: Node) -> int:
+        with self._lock:
+            if node not in self._processes:
+                raise ProcessLookupError(f"node {node.label} is not running")
+            return self._processes[node].pid
+
     def start_node(self, node: Node) -> None:
         with self._lock:
             if node not in self._processes:
                 self._system.prepare_node(node, is_new_cluster=False)
                 self._processes[node] = self._network.start_process(
-                    node.region,
-                    self._system.build_command(node),
+                    node.host,
+                    self.command_prefixes.get(node, []) + self._system.build_command(node),
                     self._log_directory / f"{node.label}.log",
                 )
 
@@ -102,16 +114,19 @@ class Servers:
 
         Waits for a permit before each stop or, without a gate, for interval_s after each start.
         """
-        for count, node in enumerate(self.layout.list_nodes()):
+        count = 0
+        for node in self.layout.list_nodes():
             permit_command = self._system.build_permit_command(node)
-            if stop_event.is_set() or (
-                permit_command and not self._acquire_permit(node, permit_command, stop_event)
-            ):
-                return count
-            self._stop_node(node, signal.SIGTERM)
-            self.start_node(node)
+            if node in self.nodes:
+                if stop_event.is_set() or (
+                    permit_command and not self._acquire_permit(node, permit_command, stop_event)
+                ):
+                    break
+                self._stop_node(node, signal.SIGTERM)
+                self.start_node(node)
+                count += 1
             stop_event.wait(0 if permit_command else interval_s)
-        return len(self.layout.list_nodes())
+        return count
 
     def _acquire_permit(self, node: Node, command: list[str], stop_event: threading.Event) -> bool:
         process = self._network.start_process(

@@ -34,6 +34,17 @@ class Workload:
     def get_number(self, key: str) -> float:
         return float(self.values[key])
 
+    def get_numbers(self, key: str) -> list[float]:
+        return [float(number) for number in self.values[key].split(",")]
+
+    def list_brokers(self, *actions: str) -> set[tuple[str, int]]:
+        """Returns the region and index of each broker that a fault with one of actions targets."""
+        return {
+            (fault.arguments[0], int(fault.arguments[1]))
+            for fault in self.faults
+            if fault.action in actions
+        }
+
     def get_server_settings(self) -> dict[str, str]:
         return {
             key.removeprefix(SERVER_PREFIX): value

@@ -18,6 +18,7 @@ import io.stretchlog.local.wan.WanSettings;
 import io.stretchlog.metadata.config.BrokerConfig;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ public final class LocalTarget implements Target {
   private final Map<String, Object> description = new ConcurrentHashMap<>();
 
   private WanSettings originalWan = WanSettings.DEFAULTS;
+  private List<Double> baseRttMs = originalWan.rttMs();
   private boolean hasAppliedFault;
   private @Nullable Thread rollingRestart;
 
@@ -69,7 +71,9 @@ public final class LocalTarget implements Target {
           "the cluster is down: run 'stretchlog local up --dir " + cluster.getDirectory() + "'");
     }
     for (Fault fault : workload.getFaults()) {
-      if (fault.action().name().endsWith("_BROKER")) {
+      if (fault.action().isMachineFault()) {
+        throw createUnsupportedError(fault);
+      } else if (fault.action().name().endsWith("_BROKER")) {
         findBrokerId(fault);
       }
     }
@@ -78,6 +82,7 @@ public final class LocalTarget implements Target {
     }
     originalWan = cluster.readWanSettings();
     cluster.changeWan(wan -> applyWanKeys(workload, wan));
+    baseRttMs = cluster.readWanSettings().rttMs();
     description.put("wan", cluster.readWanSettings());
     description.put("broker_count", cluster.readConfig().getBrokers().size());
   }
@@ -90,7 +95,13 @@ public final class LocalTarget implements Target {
       case ISOLATE -> cluster.isolate(arguments.getFirst());
       case CUT -> cluster.cut(arguments.get(0), arguments.get(1));
       case CUT_ONE_WAY -> cluster.cutOneWay(arguments.get(0), arguments.get(1));
-      case HEAL -> cluster.heal();
+      case HEAL -> {
+        cluster.heal();
+        cluster.changeWan(wan -> wan.withRttMs(baseRttMs));
+      }
+      case RTT -> cluster.changeWan(wan -> changeRtt(wan, arguments));
+      // The load generator applies these.
+      case MOVE_PRODUCERS, RETURN_PRODUCERS -> {}
       case LOSS ->
           cluster.changeWan(wan -> wan.withLossPercent(Double.parseDouble(arguments.getFirst())));
       case KILL_REGION -> {
@@ -122,6 +133,7 @@ public final class LocalTarget implements Target {
         rollingRestart =
             Thread.ofPlatform().daemon().name("rolling-restart").start(this::runRollingRestart);
       }
+      default -> throw createUnsupportedError(fault);
     }
   }
 
@@ -201,6 +213,21 @@ public final class LocalTarget implements Target {
         workload.isSet(Key.LOSS_PERCENT)
             ? workload.getDouble(Key.LOSS_PERCENT)
             : wan.lossPercent());
+  }
+
+  private static WanSettings changeRtt(WanSettings wan, List<String> arguments) {
+    List<Double> rttMs = new ArrayList<>(wan.rttMs());
+    // The links a-b, a-c and b-c have the region index sums 1, 2 and 3.
+    int indexSum = arguments.subList(0, 2).stream().mapToInt(Workload.REGIONS::indexOf).sum();
+    rttMs.set(indexSum - 1, Double.valueOf(arguments.get(2)));
+    return wan.withRttMs(rttMs);
+  }
+
+  private static IllegalArgumentException createUnsupportedError(Fault fault) {
+    return new IllegalArgumentException(
+        "workload key faults has '"
+            + fault.formatAction()
+            + "', which a local cluster cannot apply: use harness/compare.py");
   }
 
   private LocalNode getBroker(Fault fault) throws IOException {

@@ -12,9 +12,10 @@ import java.util.function.IntPredicate;
 /**
  * Attributes duplicated and reordered messages to their producers' regions, and excuses those that
  * no server can prevent: the producer has no idempotence, and the message was outstanding when its
- * region's servers were killed. The client then resends it, in any order, to a process that cannot
- * tell it from a new message. It resends before it sends anything newer, so a message that
- * overtakes must have been outstanding too. See journal/retries-without-idempotence.md.
+ * region's servers were killed, or one of them went silent. The client then resends it, in any
+ * order, to a process that cannot tell it from a new message. It resends before it sends anything
+ * newer, so a message that overtakes must have been outstanding too. See
+ * journal/retries-without-idempotence.md.
  */
 public final class AnomalyAttribution {
   /** The prefix of the totals that count excused anomalies, by violation. */
@@ -34,7 +35,8 @@ public final class AnomalyAttribution {
     Map<Findings.Anomaly, Integer> occurrenceCounts = new HashMap<>();
     progressByProducer.forEach((producer, progress) -> {
       for (AppliedFault fault : faults) {
-        if (fault.action() == Fault.Action.KILL_REGION
+        if ((fault.action() == Fault.Action.KILL_REGION
+                || fault.action() == Fault.Action.SILENCE_BROKER)
             && fault.arguments().getFirst().equals(getRegion(producer))) {
           resentSequences
               .computeIfAbsent(producer, _ -> new ArrayList<>())

@@ -1,8 +1,16 @@
 package io.stretchlog.bench.load;
 
+import io.stretchlog.bench.client.GroupMember;
+import io.stretchlog.bench.client.JavaGroupMember;
+import io.stretchlog.bench.client.JavaProducer;
+import io.stretchlog.bench.client.LibrdkafkaGroupMember;
+import io.stretchlog.bench.client.LibrdkafkaProducer;
+import io.stretchlog.bench.client.LoadProducer;
+import io.stretchlog.bench.workload.Key;
 import io.stretchlog.bench.workload.OverrideScope;
 import io.stretchlog.bench.workload.Workload;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
@@ -27,22 +35,34 @@ public record Clients(Workload workload, String region, Supplier<String> bootstr
           "max.poll.records", "10000",
           "fetch.max.bytes", "16777216");
 
-  KafkaProducer<byte[], byte[]> createLoadProducer() {
-    return createProducer(workload.getOverrides(OverrideScope.PRODUCER, region));
+  LoadProducer createLoadProducer() {
+    Map<String, String> settings = workload.getOverrides(OverrideScope.PRODUCER, region);
+    return usesLibrdkafka()
+        ? new LibrdkafkaProducer(addCommonSettings(settings))
+        : new JavaProducer(createProducer(settings));
   }
 
-  /** Returns whether the workload sets {@code enable.idempotence=false} for its producers. */
+  /** Returns whether the workload or the library's default disables the producers' idempotence. */
   boolean isIdempotenceDisabled() {
-    Map<String, Object> settings =
-        new HashMap<>(workload.getOverrides(OverrideScope.CLIENT, region));
-    settings.putAll(workload.getOverrides(OverrideScope.PRODUCER, region));
-    return String.valueOf(settings.get("enable.idempotence")).strip().equalsIgnoreCase("false");
+    return workload
+        .getOverrides(OverrideScope.PRODUCER, region)
+        .getOrDefault("enable.idempotence", String.valueOf(!usesLibrdkafka()))
+        .equalsIgnoreCase("false");
   }
 
-  KafkaConsumer<byte[], byte[]> createGroupMember(Map<String, Object> groupSettings) {
+  /** Only a Java consumer reports its commits to {@code listener}. */
+  GroupMember createGroupMember(
+      Map<String, Object> groupSettings, CommitInterceptor.Listener listener) {
     Map<String, Object> settings = new HashMap<>(groupSettings);
     settings.putAll(workload.getOverrides(OverrideScope.CONSUMER, region));
-    return createConsumer(settings);
+    if (usesLibrdkafka()) {
+      // This is the default, and versions before 2.4 refuse the setting.
+      settings.remove("group.protocol", "classic");
+      return new LibrdkafkaGroupMember(addCommonSettings(settings));
+    }
+    settings.putIfAbsent("interceptor.classes", List.of(CommitInterceptor.class));
+    settings.put(CommitInterceptor.LISTENER_SETTING, listener);
+    return new JavaGroupMember(createConsumer(settings));
   }
 
   KafkaProducer<byte[], byte[]> createCheckerProducer() {
@@ -67,11 +87,20 @@ public record Clients(Workload workload, String region, Supplier<String> bootstr
         createConfiguration(settings), new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
+  private boolean usesLibrdkafka() {
+    return workload.getString(Key.CLIENT_LIBRARY).equals("librdkafka");
+  }
+
   private Map<String, Object> createConfiguration(Map<String, ?> settings) {
-    Map<String, Object> configuration =
-        new HashMap<>(workload.getOverrides(OverrideScope.CLIENT, region));
+    Map<String, Object> configuration = addCommonSettings(settings);
     // JmxReporter has one lock per JVM, on which hundreds of consumers would queue in a rebalance.
     configuration.putIfAbsent("metric.reporters", "");
+    return configuration;
+  }
+
+  private Map<String, Object> addCommonSettings(Map<String, ?> settings) {
+    Map<String, Object> configuration =
+        new HashMap<>(workload.getOverrides(OverrideScope.CLIENT, region));
     configuration.put("bootstrap.servers", bootstrapServers.get());
     configuration.putAll(settings);
     return configuration;

@@ -2,6 +2,7 @@ package io.stretchlog.bench.load;
 
 import io.stretchlog.bench.check.AckDigest;
 import io.stretchlog.bench.check.DeliveredRange;
+import io.stretchlog.bench.client.GroupMember;
 import io.stretchlog.bench.workload.Key;
 import io.stretchlog.bench.workload.Topology;
 import io.stretchlog.bench.workload.Workload;
@@ -10,9 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
-import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.WakeupException;
@@ -29,7 +28,7 @@ final class ConsumerTask implements Runnable {
   private final boolean isReplay;
   private final boolean isSyncCommit;
   private final DeliveryRecorder recorder;
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final GroupMember consumer;
 
   private long nextCommitSampleMicros;
   private volatile @Nullable Map<Integer, AckDigest> finalAcks;
@@ -63,11 +62,8 @@ final class ConsumerTask implements Runnable {
                     "auto.offset.reset",
                     "earliest",
                     "enable.auto.commit",
-                    !isSyncCommit,
-                    "interceptor.classes",
-                    List.of(CommitInterceptor.class),
-                    CommitInterceptor.LISTENER_SETTING,
-                    listener));
+                    !isSyncCommit),
+                listener);
   }
 
   int getGroup() {
@@ -94,7 +90,7 @@ final class ConsumerTask implements Runnable {
   void requestStop() {
     if (!isStopping) {
       isStopping = true;
-      consumer.wakeup();
+      consumer.interruptCall();
     }
   }
 
@@ -106,7 +102,7 @@ final class ConsumerTask implements Runnable {
       LockSupport.parkNanos(10_000_000);
     }
     Topology topology = context.topology();
-    consumer.subscribe(List.of(topology.getTopicName(topology.getGroupTopic(group))), recorder);
+    consumer.subscribeTopic(topology.getTopicName(topology.getGroupTopic(group)), recorder);
     while (!isStopping) {
       try {
         pollRecords();
@@ -118,19 +114,19 @@ final class ConsumerTask implements Runnable {
       }
     }
     try {
-      consumer.close(CloseOptions.timeout(Duration.ofSeconds(1)));
+      consumer.close();
     } catch (KafkaException e) {
       context.metrics().recordError("close", e);
     }
   }
 
   private void pollRecords() {
-    ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+    ConsumerRecords<byte[], byte[]> records = consumer.pollRecords(POLL_TIMEOUT);
     long nowMicros = clock.getMicros();
     recorder.recordPoll(records, nowMicros);
     if (isSyncCommit && !records.isEmpty()) {
       long startMicros = clock.getMicros();
-      consumer.commitSync();
+      consumer.commitOffsets();
       context.metrics().getSeries("commit").recordLatency(startMicros, clock.getMicros());
     } else if (!isSyncCommit && nowMicros >= nextCommitSampleMicros) {
       nextCommitSampleMicros = nowMicros + COMMIT_SAMPLE_INTERVAL_MICROS;
@@ -143,35 +139,26 @@ final class ConsumerTask implements Runnable {
   /** The client does not time automatic commits individually; this samples its windowed average. */
   private void sampleAutoCommitLatency(long nowMicros) {
     consumer
-        .metrics()
-        .forEach((name, metric) -> {
-          if (name.name().equals("commit-latency-avg")
-              && metric.metricValue() instanceof Double millis
-              && !millis.isNaN()) {
+        .getCommitLatencyMillis()
+        .ifPresent(millis ->
             context
                 .metrics()
                 .getSeries("auto_commit_client_average")
-                .recordLatency(nowMicros, nowMicros + (long) (millis * 1000));
-          }
-        });
+                .recordLatency(nowMicros, nowMicros + (long) (millis * 1000)));
   }
 
   private boolean hasReachedOffsets(Map<Integer, AckDigest> acks) {
-    Set<TopicPartition> assignment = consumer.assignment();
+    Set<TopicPartition> assignment = consumer.getAssignment();
     if (assignment.isEmpty()) {
       return context.workload().getInt(Key.MEMBERS_PER_GROUP)
           > context.workload().getInt(Key.PARTITIONS_PER_TOPIC);
     }
-    try {
-      return assignment.stream()
-          .allMatch(partition -> {
-            int partitionIndex =
-                context.topology().getPartitionIndex(partition.topic(), partition.partition());
-            return consumer.position(partition, Duration.ofMillis(100))
-                >= acks.getOrDefault(partitionIndex, AckDigest.EMPTY).endOffset();
-          });
-    } catch (org.apache.kafka.common.errors.TimeoutException e) {
-      return false;
-    }
+    return assignment.stream()
+        .allMatch(partition -> {
+          int partitionIndex =
+              context.topology().getPartitionIndex(partition.topic(), partition.partition());
+          return consumer.hasReachedOffset(
+              partition, acks.getOrDefault(partitionIndex, AckDigest.EMPTY).endOffset());
+        });
   }
 }

@@ -7,9 +7,11 @@ import io.stretchlog.bench.check.GroupProgress;
 import io.stretchlog.bench.check.LogChecker;
 import io.stretchlog.bench.check.Payload;
 import io.stretchlog.bench.workload.Key;
+import io.stretchlog.bench.workload.ProducerPlan;
 import io.stretchlog.bench.workload.Topology;
 import io.stretchlog.bench.workload.Workload;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -164,14 +166,18 @@ public final class LoadShard implements AutoCloseable {
 
   private void createProducers() {
     Workload workload = context.workload();
-    double[] topicRates = context.topology().computeProducerRates(context.id().getRegionIndex());
+    double[][] ratesByRegion = new double[Workload.REGIONS.size()][];
+    Arrays.setAll(ratesByRegion, context.topology()::computeProducerRates);
     WeightedSampler keySampler =
         WeightedSampler.createZipf(workload.getInt(Key.KEYS), workload.getDouble(Key.KEY_ZIPF));
-    for (int producerId : context.id().selectIndexes(workload.getInt(Key.PRODUCERS))) {
-      ProducerTask task =
-          new ProducerTask(
-              context, new MessageSource(workload, clock, producerId, topicRates, keySampler));
-      producers.put(task, createThread("producer-" + producerId, task));
+    for (ProducerPlan plan : ProducerPlan.listPlans(workload)) {
+      if (context.id().ownsIndex(plan.id())) {
+        double[] topicRates = ratesByRegion[Topology.getProducerRegion(plan.role())];
+        ProducerTask task =
+            new ProducerTask(
+                context, new MessageSource(workload, clock, plan, topicRates, keySampler));
+        producers.put(task, createThread("producer-" + plan.id(), task));
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.stretchlog.bench.load;
 
 import io.stretchlog.bench.check.Payload;
 import io.stretchlog.bench.workload.Key;
+import io.stretchlog.bench.workload.ProducerPlan;
 import io.stretchlog.bench.workload.Topology;
 import io.stretchlog.bench.workload.Workload;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +17,7 @@ final class MessageSource {
   record Message(ProducerRecord<byte[], byte[]> record, long id, long scheduledMicros) {}
 
   private final int producerId;
+  private final long endMicros;
   private final RunClock clock;
   private final SplittableRandom random;
   private final List<String> topicNames;
@@ -34,15 +36,17 @@ final class MessageSource {
   MessageSource(
       Workload workload,
       RunClock clock,
-      int producerId,
+      ProducerPlan plan,
       double[] topicRates,
       WeightedSampler keySampler) {
-    this.producerId = producerId;
+    producerId = plan.id();
+    arrivalMicros = plan.startMicros();
+    endMicros = Math.min(plan.endMicros(), clock.getWindowEndMicros());
     this.clock = clock;
     this.keySampler = keySampler;
     random = new SplittableRandom(Payload.hashRecord(workload.getLong(Key.SEED), producerId));
     Topology topology = new Topology(workload);
-    List<Integer> topics = topology.listProducerTopics(producerId);
+    List<Integer> topics = topology.listProducerTopics(plan.role());
     topicNames = topics.stream().map(topology::getTopicName).toList();
     topicSampler =
         new WeightedSampler(topics.stream().mapToDouble(topic -> topicRates[topic]).toArray());
@@ -88,7 +92,7 @@ final class MessageSource {
     double peakRate = topicSampler.getTotalWeight() * peakFactor;
     while (peakRate > 0) {
       arrivalMicros += random.nextExponential() * 1e6 / peakRate;
-      if (arrivalMicros >= clock.getWindowEndMicros()) {
+      if (arrivalMicros >= endMicros) {
         break;
       }
       boolean isBurst =

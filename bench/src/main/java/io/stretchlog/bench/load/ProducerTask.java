@@ -3,20 +3,20 @@ package io.stretchlog.bench.load;
 import io.stretchlog.bench.check.AckDigest;
 import io.stretchlog.bench.check.Payload;
 import io.stretchlog.bench.check.SendProgress;
+import io.stretchlog.bench.client.LoadProducer;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.concurrent.locks.LockSupport;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the messages of one {@code KafkaProducer} on schedule, on its own thread. */
+/** Sends the messages of one producer on schedule, on its own thread. */
 final class ProducerTask implements Runnable {
   private final ShardContext context;
   private final RunClock clock;
   private final Metrics metrics;
   private final MessageSource source;
-  private final KafkaProducer<byte[], byte[]> producer;
+  private final LoadProducer producer;
 
   /** Sequences that are neither acknowledged nor rejected before buffering. Guarded by this. */
   private final BitSet unknownSequences = new BitSet();
@@ -42,7 +42,7 @@ final class ProducerTask implements Runnable {
   @Override
   public void run() {
     try {
-      source.getTopicNames().forEach(producer::partitionsFor);
+      source.getTopicNames().forEach(producer::prepareTopic);
     } catch (RuntimeException e) {
       metrics.recordError("metadata", e);
     }
@@ -100,7 +100,7 @@ final class ProducerTask implements Runnable {
       }
     }
     try {
-      producer.send(
+      producer.sendRecord(
           message.record(),
           (metadata, error) -> {
             recordCompletion(send);

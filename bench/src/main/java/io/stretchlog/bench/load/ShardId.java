@@ -31,12 +31,13 @@ public record ShardId(String region, int index, int shardsPerRegion) {
     return Workload.REGIONS.indexOf(region);
   }
 
-  /** Returns this shard's share of {@code count} producers or partitions. */
+  /** Returns this shard's share of {@code count} partitions. */
   int[] selectIndexes(int count) {
-    return IntStream.iterate(
-            index * Workload.REGIONS.size() + getRegionIndex(),
-            item -> item < count,
-            item -> item + countAllShards())
-        .toArray();
+    return IntStream.range(0, count).filter(this::ownsIndex).toArray();
+  }
+
+  /** Returns whether the producer or partition {@code itemIndex} belongs to this shard. */
+  boolean ownsIndex(int itemIndex) {
+    return itemIndex % countAllShards() == index * Workload.REGIONS.size() + getRegionIndex();
   }
 }

@@ -3,9 +3,9 @@ package io.stretchlog.bench.workload;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 
 /**
  * One step of a workload's fault schedule.
@@ -20,6 +20,7 @@ public record Fault(double second, Action action, List<String> arguments) {
     CUT_ONE_WAY("REGION", "REGION"),
     HEAL,
     LOSS("PERCENT"),
+    RTT("REGION", "REGION", "MS"),
     KILL_REGION("REGION"),
     START_REGION("REGION"),
     KILL_BROKER("REGION", "INDEX"),
@@ -29,12 +30,26 @@ public record Fault(double second, Action action, List<String> arguments) {
     WIPE_BROKER("REGION", "INDEX"),
     SNAPSHOT_BROKER("REGION", "INDEX"),
     RESTORE_BROKER("REGION", "INDEX"),
+    THROTTLE_BROKER("REGION", "INDEX", "CPU_PERCENT"),
+    FLAP_BROKER("REGION", "INDEX", "PAUSE_MS", "RUN_MS"),
+    SILENCE_BROKER("REGION", "INDEX"),
+    DROP_PACKETS("REGION", "INDEX", "PERCENT"),
+    SLOW_DISK("REGION", "INDEX", "MS"),
+    FILL_DISK("REGION", "INDEX"),
+    RECOVER_BROKER("REGION", "INDEX"),
+    MOVE_PRODUCERS("REGION"),
+    RETURN_PRODUCERS("REGION"),
     ROLLING_RESTART;
 
     private final List<String> parameters;
 
     Action(String... parameters) {
       this.parameters = List.of(parameters);
+    }
+
+    /** Returns whether the action degrades a broker's machine, or ends that, and so needs root. */
+    public boolean isMachineFault() {
+      return EnumSet.range(THROTTLE_BROKER, RECOVER_BROKER).contains(this);
     }
 
     @JsonValue
@@ -80,13 +95,15 @@ public record Fault(double second, Action action, List<String> arguments) {
           switch (parameter) {
             case "REGION" -> ValueType.ofChoices(Workload.REGIONS.toArray(String[]::new));
             case "INDEX" -> ValueType.ofInteger(0, brokersPerRegion - 1);
-            default -> Key.LOSS_PERCENT.type;
+            case "PERCENT" -> Key.LOSS_PERCENT.type;
+            case "CPU_PERCENT" -> ValueType.ofDecimal(1, 100);
+            default -> ValueType.ofDecimal(1, 10_000);
           };
       if (!type.isValid(arguments.get(index))) {
         throw createError(text, parameter + " to be " + type.description());
       }
     }
-    if (Set.copyOf(arguments).size() < arguments.size()) {
+    if (arguments.size() > 1 && arguments.get(0).equals(arguments.get(1))) {
       throw createError(text, "two different regions");
     }
     return new Fault(Double.parseDouble(fields.getFirst()), action, arguments);

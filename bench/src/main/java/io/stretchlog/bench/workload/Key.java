@@ -14,6 +14,7 @@ public enum Key {
   NAME_PREFIX("load", ValueType.ofPattern("1 to 100 letters, digits or '-'", "[a-z0-9-]{1,100}")),
   TOPICS(null, ValueType.ofInteger(1, 1_000_000)),
   PARTITIONS_PER_TOPIC(null, ValueType.ofInteger(1, 1_000_000)),
+  CLIENT_LIBRARY("java", ValueType.ofChoices("java", "librdkafka")),
   PRODUCERS(null, ValueType.ofInteger(1, 1_000_000)),
   TOPICS_PER_PRODUCER("1", ValueType.ofInteger(1, 1_000_000)),
   PRODUCER_REGION_WEIGHTS("1,1,1", ValueType.ofTriple(1_000_000)),

@@ -3,14 +3,16 @@ package io.stretchlog.bench.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.bench.check.Payload;
-import io.stretchlog.bench.workload.Key;
+import io.stretchlog.bench.workload.ProducerPlan;
 import io.stretchlog.bench.workload.TestWorkloads;
 import io.stretchlog.bench.workload.Topology;
 import io.stretchlog.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,23 @@ class MessageSourceTest {
   }
 
   @Test
+  void movedProducersKeepTheirRateInTheOtherRegions() {
+    List<MessageSource.Message> messages =
+        generateMessages(
+            "producers=6", "warmup.s=10", "faults=0 move-producers a; 10 return-producers a");
+    Map<Integer, Long> countsByRegion =
+        messages.stream()
+            .filter(message -> message.scheduledMicros() / 10_000_000 == 1)
+            .collect(
+                Collectors.groupingBy(
+                    message -> Payload.getProducer(message.id()) % 3, Collectors.counting()));
+    assertThat(countsByRegion).containsOnlyKeys(1, 2);
+    assertThat(countsByRegion.values()).allMatch(count -> count > 2_800 && count < 3_200);
+    assertThat(messages.size()).isBetween(17_500, 18_500);
+    assertThat(messages.stream().map(MessageSource.Message::id).distinct()).hasSameSizeAs(messages);
+  }
+
+  @Test
   void dependsOnlyOnTheSeed() {
     assertThat(computeHashes("seed=1"))
         .isEqualTo(computeHashes("seed=1"))
@@ -70,14 +89,14 @@ class MessageSourceTest {
   private static List<MessageSource.Message> generateMessages(String... overrides) {
     Workload workload = TestWorkloads.createWorkload(overrides);
     List<MessageSource.Message> messages = new ArrayList<>();
-    for (int producer = 0; producer < workload.getInt(Key.PRODUCERS); producer++) {
+    for (ProducerPlan plan : ProducerPlan.listPlans(workload)) {
       double[] rates =
-          new Topology(workload).computeProducerRates(Topology.getProducerRegion(producer));
+          new Topology(workload).computeProducerRates(Topology.getProducerRegion(plan.role()));
       MessageSource source =
           new MessageSource(
               workload,
               new RunClock(workload, 0),
-              producer,
+              plan,
               rates,
               WeightedSampler.createZipf(100, 0.9));
       Stream.generate(source::createNextMessage).takeWhile(Objects::nonNull).forEach(messages::add);

@@ -66,6 +66,8 @@ class WorkloadTest {
           faults=1 explode a                   | one of the actions
           faults=1 isolate                     | expected SECOND isolate REGION
           faults=1 isolate d                   | REGION to be one of a, b, c
+          faults=1 rtt a a 200                 | two different regions
+          faults=1 throttle-broker a 0 0       | CPU_PERCENT to be a number from 1 to 100
           faults=1 cut a a                     | two different regions
           faults=1 kill-broker a 3             | INDEX to be an integer from 0 to 2
           """)

@@ -26,6 +26,10 @@ public record WanSettings(
     checkRange("--loss-percent", lossPercent, 50);
   }
 
+  public WanSettings withRttMs(List<Double> rttMs) {
+    return new WanSettings(rttMs, jitterMs, linkMbit, lossPercent);
+  }
+
   public WanSettings withJitterMs(double jitterMs) {
     return new WanSettings(rttMs, jitterMs, linkMbit, lossPercent);
   }
