@@ -63,3 +63,16 @@ Wrong guess: we expected `LEADER_COMPLETENESS` to catch the missing guard. An ea
 
 A model that wrote none of this read the changed invariants and schedule, and judged them at least as strict.
 Seeds reproduce only on their own commit, so each finding above became a case of `RollbackTest`.
+
+## Deposed leaders
+
+On `6a85a4c` a scripted schedule lost an acknowledged write in 225 of 225 runs, and 140,000 random seeds had missed it.
+A paused leader resumed, and its append, which Raft rejects, told the guard that the replica had caught up.
+
+Ignoring appends of a lower term fixes that schedule only. A backup from before the election has the deposed leader's
+own term, so Raft accepts the append, and the two commit new entries over the lost one without any vote. Acknowledging
+is as much a part of a quorum as voting, so the guard now treats both alike: it holds a new leader's append or snapshot
+until every other voter has reported a log that ends in no higher term. That costs one round trip after a start. If the
+third voter is down, the leader had no quorum without this replica, so the election had the same wait already.
+
+A probe that arrived while the WAL was saturated bypassed the guard; it no longer does.

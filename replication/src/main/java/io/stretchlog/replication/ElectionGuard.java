@@ -19,12 +19,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restricts the elections of a replica from its opening until it has caught up with a leader.
+ * Restricts whom a replica elects and follows, from its opening until it has caught up.
  *
  * <p>Its disk may have been restored without entries that it had committed, and no peer need have
  * seen those writes. Another voter then holds the only copy. So the replica helps to elect only a
- * log that is as complete as that of every voter, not only its own. It does so by delaying
- * messages, which is always safe in Raft. See journal/restored-disks.md.
+ * log that is as complete as that of every voter, not only its own. The disk may lack terms too, so
+ * it follows only a leader whose term no voter's log exceeds. It does both by delaying messages,
+ * which is always safe in Raft. See journal/restored-disks.md.
  */
 final class ElectionGuard {
   /** In disk check timeouts: a connected voter that never takes over must not block the group. */
@@ -46,7 +47,7 @@ final class ElectionGuard {
   /** At most one for each sender and message type. */
   private final List<HeldMessage> heldMessages = new ArrayList<>();
 
-  /** From the first append of the latest term. */
+  /** From the first append that Raft has accepted in the latest term. */
   private @Nullable LogEnd leaderLogEnd;
 
   private @Nullable Timer timer;
@@ -76,10 +77,6 @@ final class ElectionGuard {
 
   /** Passes {@code message} to Raft, now or when the other voters allow it. */
   void handleMessage(ReplicaId sender, Message message) {
-    if (message instanceof Message.Append append
-        && (leaderLogEnd == null || append.term() > leaderLogEnd.getTerm())) {
-      leaderLogEnd = createLogEnd(append.term(), append.durableIndex());
-    }
     heldMessages.removeIf(
         held -> held.sender().equals(sender) && held.message().getClass() == message.getClass());
     heldMessages.add(new HeldMessage(sender, message));
@@ -107,8 +104,7 @@ final class ElectionGuard {
       if (isBlocked(heldMessages.get(index))) {
         index++;
       } else {
-        HeldMessage held = heldMessages.remove(index);
-        replica.modifyRaft().step(held.sender(), held.message());
+        deliverMessage(heldMessages.remove(index));
         index = 0;
       }
     }
@@ -118,6 +114,20 @@ final class ElectionGuard {
       timer.cancel();
       timer = null;
     }
+  }
+
+  private void deliverMessage(HeldMessage held) {
+    replica.modifyRaft().step(held.sender(), held.message());
+    if (held.message() instanceof Message.Append append
+        && isFromCurrentLeader(held)
+        && (leaderLogEnd == null || append.term() > leaderLogEnd.getTerm())) {
+      leaderLogEnd = createLogEnd(append.term(), append.durableIndex());
+    }
+  }
+
+  private boolean isFromCurrentLeader(HeldMessage held) {
+    RaftNode raft = replica.getRaft();
+    return held.sender().equals(raft.getLeader()) && held.message().term() == raft.getTerm();
   }
 
   private boolean isBlocked(HeldMessage held) {
@@ -131,12 +141,19 @@ final class ElectionGuard {
     return !nodeIds.isEmpty();
   }
 
-  /** Returns the voters that may expose a rollback, or have a longer log than the candidate's. */
+  /** Returns the voters that may expose a rollback, or have a later log than the sender's. */
   private List<Integer> listBlockingNodeIds(HeldMessage held) {
     RaftNode raft = replica.getRaft();
+    Message message = held.message();
+    if (message instanceof Message.Append || message instanceof Message.InstallSnapshot) {
+      // A deposed leader must not find a quorum in a replica that has lost the later term.
+      return message.term() < raft.getTerm() || isFromCurrentLeader(held)
+          ? List.of()
+          : listVotersPossiblyAhead(held.sender(), createLogEnd(message.term(), Long.MAX_VALUE));
+    }
     LogEnd ownEnd = getLogEnd(raft);
     LogEnd candidateEnd =
-        switch (held.message()) {
+        switch (message) {
           // A pre-vote from a shorter log makes this replica the candidate.
           case Message.PreVoteRequest vote ->
               Collections.max(
@@ -156,10 +173,15 @@ final class ElectionGuard {
     }
     // The sender is the candidate, or has compared its log with the candidate's.
     voterLogEnds.put(held.sender().nodeId(), candidateEnd);
+    return listVotersPossiblyAhead(held.sender(), candidateEnd);
+  }
+
+  private List<Integer> listVotersPossiblyAhead(ReplicaId sender, LogEnd logEnd) {
     return streamOtherVoterNodeIds()
+        .filter(nodeId -> nodeId != sender.nodeId())
         .filter(nodeId -> {
           LogEnd voterEnd = voterLogEnds.get(nodeId);
-          return voterEnd == null || LOG_ORDER.compare(voterEnd, candidateEnd) > 0;
+          return voterEnd == null || LOG_ORDER.compare(voterEnd, logEnd) > 0;
         })
         .toList();
   }

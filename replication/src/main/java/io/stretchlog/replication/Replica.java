@@ -248,7 +248,13 @@ final class Replica implements RaftHost {
         && !append.entries().isEmpty()
         && context.scheduler().isSaturated()) {
       dropEntries(sender, append);
-    } else if (electionGuard == null) {
+    } else {
+      deliverMessage(sender, message);
+    }
+  }
+
+  private void deliverMessage(ReplicaId sender, Message message) {
+    if (electionGuard == null) {
       modifyRaft().step(sender, message);
     } else {
       electionGuard.handleMessage(sender, message);
@@ -274,7 +280,7 @@ final class Replica implements RaftHost {
     droppedEntries = new DroppedEntries(sender, append.createEmptySuccessor());
     // Answering probes prevents an election.
     if (append.isProbe()) {
-      modifyRaft().step(sender, append.withEntries(List.of()));
+      deliverMessage(sender, append.withEntries(List.of()));
     }
   }
 

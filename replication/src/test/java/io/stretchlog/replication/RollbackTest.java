@@ -41,6 +41,37 @@ class RollbackTest {
     assertThat(cluster.fatalErrors).isEmpty();
   }
 
+  /** Node 3 resumes as the leader of an old term, which the backup may still have as its own. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeSurvivesARollbackThatMeetsADeposedLeader(boolean hasBackupTheNewTerm) {
+    cluster.powerOff(4);
+    list.getHost(3).setPreferredLeader(1, 3);
+    list.getHost(1).transferLeadership(1, 3);
+    list.scheduler.runForMillis(4000);
+    assertThat(cluster.awaitLeader(1).nodeId()).isEqualTo(3);
+    cluster.getNode(3).process().pause();
+    cluster.network.cut("a", "c");
+    SimulatedDisk oldTermBackup = cluster.getDisk(2).copy();
+    list.scheduler.runForMillis(8000);
+    SimulatedDisk newTermBackup = cluster.getDisk(2).copy();
+    Write write = list.proposeAndWait(2, 1);
+    assertThat(write.result).isNotNull();
+    List.of(1, 2).forEach(cluster::powerOff);
+    cluster.replaceDisk(2, hasBackupTheNewTerm ? newTermBackup : oldTermBackup);
+    List.of(2, 4).forEach(cluster::start);
+    list.scheduler.runForMillis(2000);
+
+    cluster.getNode(3).process().resume();
+    list.runLoad(1000, 3);
+    cluster.network.heal();
+    cluster.start(1);
+
+    list.scheduler.runForMillis(5000);
+    list.assertConsistent(1, 3);
+    assertThat(list.getValues(1, 1)).startsWith(write.value);
+  }
+
   @Test
   void firstWriteAfterAnAcknowledgementMakesItsPositionDurable() {
     SimulatedDisk backup = isolateNode3AndCopyDisk2();

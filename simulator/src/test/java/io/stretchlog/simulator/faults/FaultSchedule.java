@@ -29,14 +29,10 @@ final class FaultSchedule {
 
   private boolean isRunning;
 
-  FaultSchedule(
-      FaultCluster cluster,
-      FaultInjector injector,
-      DiskLossBudget budget,
-      RaftChecker raftChecker) {
-    this.cluster = cluster;
-    this.injector = injector;
-    this.budget = budget;
+  FaultSchedule(CheckedCluster checked) {
+    cluster = checked.cluster;
+    injector = checked.faults;
+    budget = checked.budget;
     random = cluster.random;
     double enabledShare = random.nextDouble(0.1, 0.8);
     while (kinds.isEmpty()) {
@@ -48,11 +44,17 @@ final class FaultSchedule {
     }
     meanIntervalMillis = random.nextInt(400, 3_000);
     int transitionFaultPercent = random.nextInt(3) * 8;
-    raftChecker.setTransitionListener(() -> maybeInjectSoon(transitionFaultPercent));
+    checked.raftChecker.setTransitionListener(() -> maybeInjectSoon(transitionFaultPercent, kinds));
+    checked.logs.addGapListener(() -> {
+      maybeInjectSoon(transitionFaultPercent, kinds);
+      if (budget.getUnreliableRegion() != null) {
+        maybeInjectSoon(25, List.of(FaultInjector.Kind.WIPE_DISK, FaultInjector.Kind.WIPE_REGION));
+      }
+    });
     cluster.addImageListener(() -> {
       if (cluster.getImage().getPermits().stream()
           .anyMatch(permit -> permit.state() == Permit.State.GRANTED)) {
-        maybeInjectSoon(50);
+        maybeInjectSoon(50, kinds);
       }
     });
   }
@@ -62,7 +64,7 @@ final class FaultSchedule {
     long endMillis = cluster.scheduler.getNowMillis() + durationMillis;
     isRunning = true;
     while (cluster.scheduler.getNowMillis() < endMillis) {
-      injectRandomFault();
+      injectRandomFault(kinds);
       cluster.scheduler.runForMillis(
           Math.min(
               (long) (random.nextExponential() * meanIntervalMillis),
@@ -133,21 +135,21 @@ final class FaultSchedule {
     }
   }
 
-  /** Elections, configuration changes and grants are short, so random timing rarely hits them. */
-  private void maybeInjectSoon(int percent) {
+  /** Elections, configuration changes, gaps and grants are too short for random timing to hit. */
+  private void maybeInjectSoon(int percent, List<FaultInjector.Kind> candidateKinds) {
     if (isRunning && random.nextInt(100) < percent) {
       cluster.scheduler.scheduleMillis(
           random.nextInt(60),
           () -> {
             if (isRunning) {
-              injectRandomFault();
+              injectRandomFault(candidateKinds);
             }
           });
     }
   }
 
-  private void injectRandomFault() {
-    FaultInjector.Kind kind = cluster.chooseRandom(kinds);
+  private void injectRandomFault(List<FaultInjector.Kind> candidateKinds) {
+    FaultInjector.Kind kind = cluster.chooseRandom(candidateKinds);
     ClusterNode node =
         random.nextBoolean()
             ? cluster.findLeader(random.nextLong(cluster.getImage().getNextGroupId()))

@@ -18,7 +18,7 @@ final class LogChecker {
   private final List<ModelLog> logs = new ArrayList<>();
   private final Set<RaftNode> observedReplicas = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  private Runnable gapListener = () -> {};
+  private final List<Runnable> gapListeners = new ArrayList<>();
 
   LogChecker(FaultCluster cluster, BatchRegistry registry) {
     this.cluster = cluster;
@@ -34,8 +34,8 @@ final class LogChecker {
   }
 
   /** Calls {@code listener} when a replica has skipped records by installing a snapshot. */
-  void setGapListener(Runnable listener) {
-    gapListener = listener;
+  void addGapListener(Runnable listener) {
+    gapListeners.add(listener);
   }
 
   List<ModelLog> getLogs() {
@@ -107,7 +107,7 @@ final class LogChecker {
         log.checkBatches(previousEndOffset, result.batches(), node);
       } else if (node.getProcess().hasGaps(groupId)) {
         cluster.trace.recordEvent("gap", groupId, node, previousEndOffset, endOffset);
-        gapListener.run();
+        gapListeners.forEach(Runnable::run);
       }
     }
   }

@@ -84,8 +84,7 @@ final class Simulation {
   }
 
   private void runFaultPeriods() {
-    FaultSchedule schedule =
-        new FaultSchedule(cluster, checked.faults, checked.budget, checked.raftChecker);
+    FaultSchedule schedule = new FaultSchedule(checked);
     String unreliableRegion = checked.budget.getUnreliableRegion();
     ClusterNode restoredNode =
         unreliableRegion != null && random.nextInt(3) == 0
@@ -111,7 +110,7 @@ final class Simulation {
   /** A snapshot supersedes WAL entries, so the disks are audited just after some are durable. */
   private void auditSnapshots() {
     AtomicInteger auditCount = new AtomicInteger();
-    checked.logs.setGapListener(() -> {
+    checked.logs.addGapListener(() -> {
       if (random.nextBoolean() && auditCount.incrementAndGet() <= MAX_EVENT_AUDIT_COUNT) {
         cluster.scheduler.scheduleMillis(10, checked.audit::auditDisks);
       }
