@@ -28,6 +28,7 @@ import io.stretchlog.transport.netty.NettyEventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -137,6 +138,7 @@ public final class BrokerServer implements AutoCloseable {
     groups.registerHandlers(kafka.getRegistry());
     node.setOffsetsHost(groups);
     agent.addDrainListener(() -> updateRedirection(agent, kafka.getView()));
+    agent.setClientDrainCondition(kafka::isDrained);
     return new Services(node, kafka, groups, new BrokerMonitor(runtime, node, kafka, groups));
   }
 
@@ -205,6 +207,7 @@ public final class BrokerServer implements AutoCloseable {
     try {
       if (!runtime.isTerminated()) {
         runtime.awaitOnLoop(services.node().getAgent()::prepareToStop);
+        runtime.awaitOnLoop(onDrained -> runWhen(services.kafka()::isDrained, onDrained));
         runtime.awaitOnLoop(this::finishWrites);
         runtime.awaitOnLoop(this::closeServices);
         LOG.info("Broker {} has stopped", nodeId);
@@ -225,16 +228,19 @@ public final class BrokerServer implements AutoCloseable {
   private void finishWrites(Runnable onFinished) {
     services.kafka().getListener().stopStartingRequests();
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(tuning.get(Settings.KAFKA_DRAIN_TIMEOUT_MS));
-    awaitWrites(runtime.getLoop().nanoTime() + timeoutNanos, onFinished);
+    long deadlineNanos = runtime.getLoop().nanoTime() + timeoutNanos;
+    runWhen(
+        () ->
+            services.kafka().getStats().produce().pendingRequestCount() == 0
+                || runtime.getLoop().nanoTime() - deadlineNanos >= 0,
+        onFinished);
   }
 
-  private void awaitWrites(long deadlineNanos, Runnable onFinished) {
-    NettyEventLoop loop = runtime.getLoop();
-    if (services.kafka().getStats().produce().pendingRequestCount() == 0
-        || loop.nanoTime() - deadlineNanos >= 0) {
-      onFinished.run();
+  private void runWhen(BooleanSupplier condition, Runnable task) {
+    if (condition.getAsBoolean()) {
+      task.run();
     } else {
-      loop.scheduleMillis(DRAIN_POLL_MILLIS, () -> awaitWrites(deadlineNanos, onFinished));
+      runtime.getLoop().scheduleMillis(DRAIN_POLL_MILLIS, () -> runWhen(condition, task));
     }
   }
 

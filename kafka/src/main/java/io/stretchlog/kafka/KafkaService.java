@@ -131,6 +131,11 @@ public final class KafkaService {
     produceHandler.setLatencyObserver(observer);
   }
 
+  /** Returns whether a draining broker can stop without harm to its producers. */
+  public boolean isDrained() {
+    return produceHandler.isDrained();
+  }
+
   public Stats getStats() {
     return new Stats(listener.getStats(), produceHandler.getStats(), fetchHandler.getStats());
   }

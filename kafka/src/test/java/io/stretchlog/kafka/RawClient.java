@@ -112,10 +112,12 @@ final class RawClient implements AutoCloseable {
   }
 
   void identifyAsJavaClient() {
+    identifyAs("apache-kafka-java", "4.4.0");
+  }
+
+  void identifyAs(String name, String version) {
     exchange(
-        new ApiVersionsRequestData()
-            .setClientSoftwareName("apache-kafka-java")
-            .setClientSoftwareVersion("4.4.0"),
+        new ApiVersionsRequestData().setClientSoftwareName(name).setClientSoftwareVersion(version),
         3);
   }
 

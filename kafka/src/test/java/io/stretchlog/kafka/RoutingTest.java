@@ -28,6 +28,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +37,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RoutingTest {
   @AutoClose private final TestBroker broker = new TestBroker();
   @AutoClose private final RawClient client = broker.connect();
+
+  /** ProducerRedirectionTest covers the clients that are not refused at once. */
+  @BeforeEach
+  void identifyClient() {
+    client.identifyAs("librdkafka", "2.13.2");
+  }
 
   private static MetadataResponseData requestMetadata(RawClient client) {
     return client.exchange(new MetadataRequestData().setTopics(null), 12);
@@ -257,6 +264,7 @@ class RoutingTest {
                     Tuning.DEFAULTS));
     try (var foreign = new TestBroker(addCidr);
         var foreignClient = foreign.connect()) {
+      foreignClient.identifyAs("librdkafka", "2.13.2");
       foreign.createTopic("t", 1);
       foreign.runOnLoop(() -> foreign.liveness.setServing(11));
       assertThat(requestMetadata(foreignClient).brokers())

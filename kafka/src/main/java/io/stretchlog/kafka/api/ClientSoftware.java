@@ -1,12 +1,59 @@
 package io.stretchlog.kafka.api;
 
-/** The client library that a connection's first ApiVersions request named. */
-public record ClientSoftware(String name) implements Connection.Attachment {
-  /** Returns whether the client is Apache Kafka's Java client, which sends its name since 2.4. */
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The client library that a connection has named in an ApiVersions request. */
+public final class ClientSoftware implements Connection.Attachment {
+  /** The libraries that brokers tell apart. */
+  public enum Library {
+    /** Apache Kafka's own client, which sends its name since 2.4. */
+    JAVA,
+    /** Also the confluent-kafka bindings. */
+    LIBRDKAFKA,
+    OTHER
+  }
+
+  /** A binding prefixes its own version, as in {@code 1.7.0-rdkafka-2.0.2}. */
+  private static final Pattern VERSION_PATTERN =
+      Pattern.compile("(?:.{0,40}rdkafka-)?v?(\\d{1,4})\\.(\\d{1,4})");
+
+  private Library library = Library.OTHER;
+  private int majorVersion;
+  private int minorVersion;
+
+  public static ClientSoftware of(Connection connection) {
+    return connection.getAttachment(ClientSoftware.class, ClientSoftware::new);
+  }
+
   public static boolean isJavaClient(Connection connection) {
-    return connection
-        .getAttachment(ClientSoftware.class, () -> new ClientSoftware(""))
-        .name()
-        .equals("apache-kafka-java");
+    return of(connection).library == Library.JAVA;
+  }
+
+  /** The last call counts: the ApiVersions request that precedes SASL has no name. */
+  public void setIdentity(String name, String version) {
+    if (name.equals("apache-kafka-java")) {
+      library = Library.JAVA;
+    } else if (name.equals("librdkafka") || name.startsWith("confluent-kafka-")) {
+      library = Library.LIBRDKAFKA;
+    }
+    Matcher matcher = VERSION_PATTERN.matcher(version);
+    if (matcher.lookingAt()) {
+      majorVersion = Integer.parseInt(matcher.group(1));
+      minorVersion = Integer.parseInt(matcher.group(2));
+    }
+  }
+
+  public Library getLibrary() {
+    return library;
+  }
+
+  public boolean isOlderThan(int major, int minor) {
+    return majorVersion < major || (majorVersion == major && minorVersion < minor);
+  }
+
+  /** Returns whether NOT_LEADER_OR_FOLLOWER is known to cause a Metadata request at once. */
+  public boolean refreshesMetadataOnError() {
+    return library != Library.OTHER;
   }
 }

@@ -1,6 +1,7 @@
 package io.stretchlog.kafka.api;
 
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A client connection as request handlers see it. Confined to the node's event loop. */
 public interface Connection {
@@ -20,6 +21,17 @@ public interface Connection {
 
   /** Starts no further request for {@code millis}. */
   void pause(int millis);
+
+  /**
+   * Ends the stream of responses, which makes the client disconnect and refresh its metadata.
+   * Unlike {@link #close}, it still executes the requests with {@code acks=0} that are sent until
+   * then.
+   *
+   * @param reason logged and counted as a rejection, unless it is null
+   */
+  default void shutdownOutput(@Nullable String reason) {
+    closeQuietly();
+  }
 
   /** Closes the connection after the responses that have already been sent. */
   void close(String reason);

@@ -27,8 +27,8 @@ record ApiVersionsHandler(ApiRegistry registry, String clusterId, int nodeId)
       request.respondWithError(Errors.REBOOTSTRAP_REQUIRED);
       return;
     }
-    ClientSoftware software = new ClientSoftware(body.data().clientSoftwareName());
-    request.getConnection().getAttachment(ClientSoftware.class, () -> software);
+    ClientSoftware.of(request.getConnection())
+        .setIdentity(body.data().clientSoftwareName(), body.data().clientSoftwareVersion());
     ApiVersionsResponseData response = new ApiVersionsResponseData();
     for (ApiRegistry.Api api : registry.getApis()) {
       // Older librdkafka releases disable compression unless Produce version 0 is listed.

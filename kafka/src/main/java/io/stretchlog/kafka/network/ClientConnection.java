@@ -2,6 +2,8 @@ package io.stretchlog.kafka.network;
 
 import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.channel.socket.DuplexChannelConfig;
 import io.stretchlog.kafka.api.ApiRegistry.Ordering;
 import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
@@ -56,6 +58,8 @@ final class ClientConnection implements Connection {
   private @Nullable OvertakingGuard overtakingGuard;
   private boolean hasProduced;
   private boolean isOpen = true;
+  private boolean isInputEnded;
+  private boolean isOutputShutDown;
   private boolean isAdvancing;
   private boolean isPaused;
   private boolean isFlushPending;
@@ -115,6 +119,14 @@ final class ClientConnection implements Connection {
     }
   }
 
+  /** The client has closed a connection with {@code acks=0}, and all its frames have arrived. */
+  void onInputEnded() {
+    runOnLoop(() -> {
+      isInputEnded = true;
+      advance();
+    });
+  }
+
   void onChannelClosed() {
     loop.execute(this::releaseState);
   }
@@ -150,6 +162,9 @@ final class ClientConnection implements Connection {
       while (isOpen && hasAdvanced) {
         hasAdvanced = advanceOldestRequest() || admitFrame();
       }
+      if (isOpen && isInputEnded && waitingFrames.isEmpty()) {
+        closeQuietly();
+      }
     } finally {
       isAdvancing = false;
     }
@@ -167,7 +182,7 @@ final class ClientConnection implements Connection {
       oldest.onSent();
       return true;
     }
-    if (oldest.isStarted() || !channel.isWritable()) {
+    if (oldest.isStarted() || !canRespond()) {
       return false;
     }
     startRequest(oldest);
@@ -176,7 +191,10 @@ final class ClientConnection implements Connection {
 
   private boolean admitFrame() {
     Frame frame = waitingFrames.peek();
-    if (frame == null || isPaused || !listener.isStartingRequests() || !channel.isWritable()) {
+    if (frame == null
+        || isPaused
+        || (!listener.isStartingRequests() && frame.expectsResponse())
+        || !canRespond()) {
       return false;
     }
     ClientRequest oldest = activeRequests.peek();
@@ -268,9 +286,14 @@ final class ClientConnection implements Connection {
     }
   }
 
+  private boolean canRespond() {
+    return channel.isWritable() || isOutputShutDown;
+  }
+
   private void send(Reply reply) {
     hasProgressed = true;
-    channel.write(reply, channel.voidPromise());
+    channel.write(
+        isOutputShutDown ? new Reply.Empty(reply.chargedBytes()) : reply, channel.voidPromise());
     if (!isFlushPending) {
       isFlushPending = true;
       listener.scheduleFlush(this);
@@ -284,7 +307,7 @@ final class ClientConnection implements Connection {
 
   /** Closes the connection if it has been idle or stalled for too long. */
   void checkTimeouts(long elapsedMillis) {
-    long unwritableBytes = channel.bytesBeforeWritable();
+    long unwritableBytes = isOutputShutDown ? 0 : channel.bytesBeforeWritable();
     boolean isSending = unwritableBytes != unwritableBytesAtLastSweep;
     boolean isReceiving = hasIncompleteFrame;
     millisWithoutProgress =
@@ -337,6 +360,25 @@ final class ClientConnection implements Connection {
             isPaused = false;
             advance();
           });
+    }
+  }
+
+  @Override
+  public void shutdownOutput(@Nullable String reason) {
+    if (!isOpen || isOutputShutDown) {
+      return;
+    }
+    isOutputShutDown = true;
+    if (reason != null) {
+      listener.reportRejection(channel, reason);
+    }
+    channel.eventLoop().execute(() -> ((DuplexChannel) channel.flush()).shutdownOutput());
+  }
+
+  /** Disconnects a producer with {@code acks=0} as soon as its queued requests have started. */
+  void onListenerStopping() {
+    if (((DuplexChannelConfig) channel.config()).isAllowHalfClosure()) {
+      onInputEnded();
     }
   }
 

@@ -3,6 +3,7 @@ package io.stretchlog.kafka.network;
 import io.stretchlog.kafka.api.ApiRegistry;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 
 /**
@@ -12,6 +13,13 @@ import org.apache.kafka.common.requests.RequestHeader;
  */
 sealed interface Frame {
   int chargedBytes();
+
+  /** Returns false for a Produce request with {@code acks=0}, which the client never resends. */
+  default boolean expectsResponse() {
+    return !(this instanceof Request request
+        && request.body() instanceof ProduceRequest produce
+        && produce.acks() == 0);
+  }
 
   /** A request of a served API and version. */
   record Request(RequestHeader header, AbstractRequest body, ApiRegistry.Api api, int chargedBytes)

@@ -6,6 +6,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.SocketChannelConfig;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -36,6 +38,7 @@ final class FrameCodec extends ChannelDuplexHandler {
   private boolean hasBudgetTurn;
   private boolean isDecoding;
   private boolean isClosed;
+  private boolean isInputEnded;
 
   FrameCodec(ListenerContext listener, ClientConnection connection) {
     this.listener = listener;
@@ -64,7 +67,7 @@ final class FrameCodec extends ChannelDuplexHandler {
         if (frameSize == NO_FRAME) {
           isBlocked = !startFrame(context);
         } else {
-          finishFrame();
+          finishFrame(context);
         }
       }
     } catch (RuntimeException e) {
@@ -78,7 +81,11 @@ final class FrameCodec extends ChannelDuplexHandler {
     } else {
       releaseInput();
     }
-    context.channel().config().setAutoRead(!isBlocked && !isClosed);
+    // Netty's epoll transport fails if reading is enabled after the end of the input.
+    context.channel().config().setAutoRead(!isBlocked && !isClosed && !isInputEnded);
+    if (isInputEnded && !isBlocked) {
+      connection.onInputEnded();
+    }
   }
 
   private int getRequiredBytes() {
@@ -134,7 +141,7 @@ final class FrameCodec extends ChannelDuplexHandler {
     listener.requestBudget().release(reservedBytes);
   }
 
-  private void finishFrame() {
+  private void finishFrame(ChannelHandlerContext context) {
     int size = frameSize;
     int charge = size + FRAME_OVERHEAD_BYTES;
     Frame frame =
@@ -144,6 +151,13 @@ final class FrameCodec extends ChannelDuplexHandler {
                 input.nioBuffer(input.readerIndex(), size), listener.registry(), charge);
     input.skipBytes(size);
     frameSize = NO_FRAME;
+    if (!frame.expectsResponse()
+        && context.channel().config() instanceof SocketChannelConfig config
+        && !config.isAllowHalfClosure()) {
+      // Queued requests must outlive the client's close. After our close, only a reset makes a
+      // client that never reads fail its next write, and so repeat it elsewhere.
+      config.setAllowHalfClosure(true).setSoLinger(0);
+    }
     connection.onFrame(frame);
   }
 
@@ -190,7 +204,10 @@ final class FrameCodec extends ChannelDuplexHandler {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      isInputEnded = true;
+      decodeFrames(context);
+    } else if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
       try {
         SslHandler tls = context.pipeline().get(SslHandler.class);
         connection.onCertificate(tls.engine().getSession().getPeerPrincipal().getName());

@@ -235,9 +235,13 @@ public final class KafkaListener {
         });
   }
 
-  /** Lets the requests in flight finish, and starts no others. */
+  /** Stops accepting, and starts no further request that its client would resend. */
   public void stopStartingRequests() {
     isStartingRequests = false;
+    if (serverChannel != null) {
+      serverChannel.close();
+    }
+    connections.forEach(ClientConnection::onListenerStopping);
   }
 
   boolean isStartingRequests() {
@@ -250,10 +254,7 @@ public final class KafkaListener {
     if (sweepTimer != null) {
       sweepTimer.cancel();
     }
-    Channel channel = serverChannel;
-    if (channel != null) {
-      channel.close();
-    }
+    stopStartingRequests();
     connections.forEach(ClientConnection::closeQuietly);
   }
 

@@ -56,6 +56,7 @@ public final class ProduceHandler {
   private final Partitions partitions;
   private final ByteRateQuota quota;
   private final BatchValidator validator;
+  private final ProducerRedirector redirector;
   private final SecureRandom producerIdSource = new SecureRandom();
   private long requestCount;
   private long acknowledgedBatchCount;
@@ -71,6 +72,8 @@ public final class ProduceHandler {
     this.partitions = partitions;
     this.quota = new ByteRateQuota(loop, tuning.get(Settings.KAFKA_PRODUCE_QUOTA_BYTES_PER_SECOND));
     this.validator = new BatchValidator(tuning.get(Settings.KAFKA_MAX_DECOMPRESSED_BYTES));
+    this.redirector =
+        new ProducerRedirector(loop, view, tuning.get(Settings.KAFKA_FORWARDING_GRACE_MS));
   }
 
   public void registerHandlers(ApiRegistry registry) {
@@ -81,6 +84,11 @@ public final class ProduceHandler {
 
   public void setLatencyObserver(LongConsumer observer) {
     latencyObserver = observer;
+  }
+
+  /** See {@link ProducerRedirector#isDrained}. */
+  public boolean isDrained() {
+    return redirector.isDrained();
   }
 
   public Stats getStats() {
@@ -137,6 +145,7 @@ public final class ProduceHandler {
     private Errors lastError = Errors.NONE;
     private long sizeBytes;
     private boolean isRetriedOutOfOrder;
+    private boolean isRedirected;
 
     /** Unfinished appends, plus one while {@link #start} runs. */
     private int pendingCount = 1;
@@ -157,6 +166,7 @@ public final class ProduceHandler {
       requestCount++;
       pendingRequestCount++;
       validator.startRequest();
+      redirector.registerProducer(request.getConnection(), body.acks() != 0);
       boolean usesTopicIds = request.getVersion() >= FIRST_TOPIC_ID_VERSION;
       for (TopicProduceData topic : body.data().topicData()) {
         String name = usesTopicIds ? null : topic.name();
@@ -214,11 +224,13 @@ public final class ProduceHandler {
       sizeBytes += bytes.length;
       pendingCount++;
       isRetriedOutOfOrder = body.acks() != 0 && fences.isRetriedOutOfOrder(bytes);
-      // Such a client moves at its next metadata refresh, or by a ProducerHandover.
-      boolean isServedHere = isGateway || isRetriedOutOfOrder;
-      fences.submitBatch(
-          new Batch(
-              route.getGroupId(partition.index()), bytes, logAppendTime, result, isServedHere));
+      long groupId = route.getGroupId(partition.index());
+      boolean isRedirectDue =
+          !isGateway && redirector.isRedirectDue(request.getConnection(), groupId);
+      isRedirected |= isRedirectDue;
+      // A refusal would lose a batch with acks=0, and reorder one that is retried out of order.
+      boolean isServedHere = !isRedirectDue || body.acks() == 0 || isRetriedOutOfOrder;
+      fences.submitBatch(new Batch(groupId, bytes, logAppendTime, result, isServedHere));
     }
 
     private void raiseThrottleTime(int millis) {
@@ -273,9 +285,11 @@ public final class ProduceHandler {
         request.respond(response);
         return;
       }
+      // Without a response, only a closed connection makes the client refresh its metadata.
       if (lastError != Errors.NONE) {
-        // Without a response, only a closed connection makes the client refresh its metadata.
-        request.getConnection().close("Produce with acks=0 failed: " + lastError);
+        request.getConnection().shutdownOutput("Produce with acks=0 failed: " + lastError);
+      } else if (isRedirected) {
+        request.getConnection().shutdownOutput(null);
       }
       request.completeWithoutResponse();
     }
@@ -314,7 +328,7 @@ public final class ProduceHandler {
           return;
         }
         Errors kafkaError = convertError(error);
-        if (kafkaError.exception() instanceof RetriableException) {
+        if (body.acks() != 0 && kafkaError.exception() instanceof RetriableException) {
           fences.recordFailure(this);
         }
         failBatch(result, kafkaError);

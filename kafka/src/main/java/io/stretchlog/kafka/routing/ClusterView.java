@@ -103,6 +103,10 @@ public final class ClusterView implements RoutingView {
     }
   }
 
+  public boolean isDraining() {
+    return isDraining;
+  }
+
   public MetadataImage getImage() {
     return metadata.getImage();
   }

@@ -24,7 +24,7 @@ class FailureFencesTest implements Connection {
   private final List<String> appendedValues = new ArrayList<>();
   private boolean hasBacklog;
   private int throttleMillis;
-  private ClientSoftware software = new ClientSoftware("other");
+  private final ClientSoftware software = new ClientSoftware();
   private FailureFences fences = new FailureFences(scheduler.createLoop(), this);
 
   private final class TestBatch extends ReceivedBatch {
@@ -85,7 +85,7 @@ class FailureFencesTest implements Connection {
   }
 
   private void reconnectAsJavaClient() {
-    software = new ClientSoftware("apache-kafka-java");
+    software.setIdentity("apache-kafka-java", "4.4.0");
     fences = new FailureFences(scheduler.createLoop(), this);
     failFirstBatch();
   }

@@ -248,6 +248,16 @@ public final class Settings {
               false,
               "Whether a Metadata request for an unknown topic creates it."));
 
+  public static final Setting<Integer> KAFKA_FORWARDING_GRACE_MS =
+      register(
+          Setting.ofInt(
+              "kafka.forwarding_grace_ms",
+              6_200,
+              0,
+              600_000,
+              "Time that a former gateway still forwards for producers that cache their"
+                  + " metadata."));
+
   public static final Setting<Integer> KAFKA_DRAIN_TIMEOUT_MS =
       register(
           Setting.ofInt(

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -182,6 +183,11 @@ public final class BrokerAgent {
   /** Returns whether clients must be routed to other brokers. */
   public boolean isDraining() {
     return nodeAgent.isDraining();
+  }
+
+  /** Makes each drain last until {@code condition} holds. */
+  public void setClientDrainCondition(BooleanSupplier condition) {
+    nodeAgent.setClientDrainCondition(condition);
   }
 
   /** Calls {@code listener} whenever {@link #isDraining} has changed. */

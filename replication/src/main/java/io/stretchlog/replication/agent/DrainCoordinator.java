@@ -15,6 +15,7 @@ import io.stretchlog.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,7 @@ final class DrainCoordinator {
   private final long clientDrainNanos;
   private final long shutdownTimeoutNanos;
   private final List<Runnable> listeners = new ArrayList<>();
+  private BooleanSupplier areClientsDrained = () -> true;
   private boolean isDraining;
   private long drainStartNanos;
   private boolean isStopRequested;
@@ -74,6 +76,10 @@ final class DrainCoordinator {
     listeners.add(listener);
   }
 
+  void setClientDrainCondition(BooleanSupplier condition) {
+    areClientsDrained = condition;
+  }
+
   boolean isDraining() {
     return isDraining;
   }
@@ -83,6 +89,7 @@ final class DrainCoordinator {
     int nodeId = transport.getLocalNode().nodeId();
     return isDraining
         && loop.nanoTime() - drainStartNanos >= clientDrainNanos
+        && areClientsDrained.getAsBoolean()
         && replicas.listGroupIds().stream()
             .noneMatch(groupId -> groups.getLeaderNodeId(groupId) == nodeId);
   }

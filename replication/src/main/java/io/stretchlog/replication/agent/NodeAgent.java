@@ -13,6 +13,7 @@ import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -130,6 +131,11 @@ public final class NodeAgent {
 
   public boolean isDraining() {
     return drain.isDraining();
+  }
+
+  /** Makes each drain last until {@code condition} holds. */
+  public void setClientDrainCondition(BooleanSupplier condition) {
+    drain.setClientDrainCondition(condition);
   }
 
   /** Calls {@code listener} whenever {@link #isDraining} has changed. */

@@ -1,0 +1,141 @@
+package io.stretchlog.kafka;
+
+import static io.stretchlog.kafka.RawClient.createBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stretchlog.metadata.NewTopic;
+import io.stretchlog.metadata.config.Settings;
+import io.stretchlog.metadata.config.Tuning;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A former gateway loses no batch with acks=0, and stalls no client that caches its metadata. */
+class ProducerRedirectionTest {
+  private static final Tuning LONG_GRACE =
+      Tuning.DEFAULTS.with(Settings.KAFKA_FORWARDING_GRACE_MS, 600_000);
+
+  @AutoClose private TestBroker broker;
+  @AutoClose private RawClient client;
+  private long groupId;
+
+  private void startBroker(Tuning tuning, int replicaNodeId) {
+    broker = new TestBroker(tuning);
+    client = broker.connect();
+    var topic = new NewTopic("t", -1, -1, List.of(List.of(11, replicaNodeId, 21)), Map.of());
+    groupId = broker.createTopic(topic).getGroupId(0);
+    broker.runOnLoop(() -> broker.liveness.setServing(2));
+  }
+
+  /** Makes broker 2 the gateway, because broker 1 drains or because it was only a substitute. */
+  private void startFormerGateway(Tuning tuning, boolean isDraining) {
+    startBroker(tuning, isDraining ? 1 : 2);
+    broker.runOnLoop(() -> broker.service.getView().setDraining(isDraining));
+  }
+
+  private void sendWithoutAcks(String topic, int valueBytes) {
+    client.sendRequest(
+        RawClient.createProduce(topic, 0, createBatch(valueBytes)).setAcks((short) 0),
+        RawClient.PRODUCE_VERSION);
+  }
+
+  private void waitUntilStored(int recordCount) {
+    broker.waitUntil(() -> broker.partitions.getEndOffset(groupId) == recordCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesBatchesWithoutAcksUntilTheRedirectedClientDisconnects(boolean isDraining)
+      throws Exception {
+    startFormerGateway(Tuning.DEFAULTS, isDraining);
+    client.identifyAs("librdkafka", "2.13.2");
+    sendWithoutAcks("t", 1);
+    assertThat(client.isClosedByBroker()).isTrue();
+    sendWithoutAcks("t", 1);
+    client.close();
+    waitUntilStored(2);
+    broker.waitUntil(() -> broker.service.getStats().listener().connectionCount() == 0);
+  }
+
+  @Test
+  void failedBatchWithoutAcksDoesNotDropItsSuccessors() throws Exception {
+    startBroker(Tuning.DEFAULTS, 1);
+    broker.runOnLoop(() -> broker.partitions.refusesAppends = true);
+    sendWithoutAcks("t", 1);
+    assertThat(client.isClosedByBroker()).isTrue();
+    broker.runOnLoop(() -> broker.partitions.refusesAppends = false);
+    sendWithoutAcks("t", 2);
+    waitUntilStored(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void storesTheQueuedBatchesWithoutAcksOfAClientThatHasDisconnected(int threadCount)
+      throws Exception {
+    startBroker(
+        Tuning.DEFAULTS
+            .with(Settings.KAFKA_NETWORK_THREADS, threadCount)
+            .with(Settings.KAFKA_CONNECTION_BUFFER_BYTES, 64 << 10),
+        1);
+    broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
+    for (int index = 0; index < 200; index++) {
+      sendWithoutAcks("t", 100);
+    }
+    client.close();
+    broker.waitUntil(() -> !broker.partitions.heldAppends.isEmpty());
+    broker.runOnLoop(() -> {
+      assertThat(broker.partitions.heldAppends).hasSizeLessThan(200);
+      broker.partitions.holdsAppends = false;
+      broker.partitions.heldAppends.forEach(broker.partitions::commitAppend);
+    });
+    waitUntilStored(200);
+  }
+
+  @Test
+  void stoppingBrokerFailsTheNextWriteOfAClientThatNeverReads() {
+    startBroker(Tuning.DEFAULTS, 1);
+    sendWithoutAcks("t", 1);
+    waitUntilStored(1);
+    broker.runOnLoop(broker.service.getListener()::stopStartingRequests);
+    broker.waitUntil(() -> broker.service.getStats().listener().connectionCount() == 0);
+    assertThatThrownBy(() -> sendWithoutAcks("t", 1)).isInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(broker::connect).isInstanceOf(UncheckedIOException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forwardsDuringTheGracePeriodForAClientThatCachesMetadata(boolean isDraining)
+      throws Exception {
+    startFormerGateway(LONG_GRACE, isDraining);
+    client.identifyAs("kgo", "1.22.3");
+    assertThat(client.produceBatch("t", 0, createBatch(1)).errorCode()).isZero();
+    assertThat(broker.callOnLoop(broker.service::isDrained)).isEqualTo(!isDraining);
+    client.close();
+    broker.waitUntil(broker.service::isDrained);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAfterTheGracePeriod(boolean isDraining) throws Exception {
+    startFormerGateway(Tuning.DEFAULTS.with(Settings.KAFKA_FORWARDING_GRACE_MS, 50), isDraining);
+    client.produceBatch("t", 0, createBatch(1));
+    Thread.sleep(50);
+    assertThat(client.produceBatch("t", 0, createBatch(2)).errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    broker.waitUntil(broker.service::isDrained);
+  }
+
+  @Test
+  void unhealthyBrokerRefusesWithoutAGracePeriod() {
+    startBroker(LONG_GRACE, 1);
+    broker.runOnLoop(() -> broker.liveness.setSlowDisk(1));
+    assertThat(client.produceBatch("t", 0, createBatch(1)).errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+}
