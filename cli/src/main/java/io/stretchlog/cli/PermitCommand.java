@@ -2,7 +2,10 @@ package io.stretchlog.cli;
 
 import io.stretchlog.controller.api.AdminClient;
 import io.stretchlog.controller.api.PermitInfo;
+import io.stretchlog.local.ClusterAdmin;
+import io.stretchlog.metadata.Permit;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -11,11 +14,12 @@ import picocli.CommandLine.Parameters;
 /** {@code stretchlog permit}. */
 @Command(
     name = "permit",
-    description = "List, acquire and withdraw permits to stop a node.",
+    description = "List, acquire, withdraw and revoke permits to stop a node.",
     subcommands = {
       PermitCommand.ListAll.class,
       PermitCommand.Acquire.class,
-      PermitCommand.Withdraw.class
+      PermitCommand.Withdraw.class,
+      PermitCommand.Revoke.class
     })
 final class PermitCommand {
   private PermitCommand() {}
@@ -90,6 +94,56 @@ final class PermitCommand {
       output.print(
           permit,
           () -> output.printLine("Permit " + permitId + ", " + PermitRequests.describe(permit)));
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description = {
+        "Withdraw a confirmed permit whose node was never stopped.",
+        "Succeeds once the node has confirmed that it runs and has received no SIGTERM."
+      })
+  static final class Revoke extends AdminCommand {
+    private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(15);
+
+    @Parameters(paramLabel = "PERMIT", description = "The permit's id.")
+    private long permitId;
+
+    @Option(
+        names = "--no-pending-stop",
+        description =
+            "Assert that no scheduler, script or person will stop the node under this permit.")
+    private boolean hasNoPendingStop;
+
+    @Override
+    void execute() throws IOException, InterruptedException {
+      if (!hasNoPendingStop) {
+        throw new CommandException(
+            "a stop after the revocation would bypass the gate. Make sure that whoever acquired"
+                + " permit "
+                + permitId
+                + " will not stop the node, then add --no-pending-stop");
+      }
+      try (ClusterAdmin admin = cluster.connect()) {
+        PermitInfo permit = admin.call(client -> client.revokePermit(permitId));
+        Progress progress = new Progress(output, ACKNOWLEDGEMENT_TIMEOUT);
+        while (permit.state() == Permit.State.WITHDRAWING && !progress.isExpired()) {
+          progress.reportAndPause(PermitRequests.describe(permit));
+          permit = admin.call(client -> client.getPermit(permitId));
+        }
+        if (permit.state() != Permit.State.WITHDRAWN) {
+          throw new CommandException(
+              "node "
+                  + permit.nodeId()
+                  + " has not confirmed that it keeps running; permit "
+                  + permitId
+                  + " is "
+                  + permit.state());
+        }
+        output.print(
+            permit,
+            () -> output.printLine("Revoked permit " + permitId + "; the node keeps running."));
+      }
     }
   }
 }

@@ -59,33 +59,48 @@ final class PermitRequests {
       throws IOException, InterruptedException {
     Progress progress = new Progress(output, timeout);
     try (ClusterAdmin admin = cluster.connect()) {
-      PermitInfo permit = recordRequest(admin, request, progress);
-      long permitId = permit.permitId();
-      try (AbortAction abort = new AbortAction(output, () -> withdraw(permitId))) {
-        String state = describe(permit);
-        while (permit.state() != expected && !permit.state().isFinal()) {
-          if (progress.isExpired()) {
-            throw new CommandException(
-                "timed out after " + progress.formatElapsed() + ": " + state);
-          }
-          progress.reportAndPause(state);
-          try {
-            boolean mustConfirm = !request.isRestart() && permit.state() == Permit.State.GRANTED;
-            permit =
-                admin.callOnce(client ->
-                    mustConfirm ? client.confirmPermit(permitId) : client.getPermit(permitId));
-            state = describe(permit);
-          } catch (IOException e) {
-            state = "node " + request.nodeId() + ": " + getRetriableMessage(e);
-          }
+      while (true) {
+        PermitInfo permit =
+            followPermit(admin, recordRequest(admin, request, progress), expected, progress);
+        if (permit.state() == expected) {
+          return permit;
         }
-        abort.disarm();
+        if (!permit.isExpired()) {
+          throw new CommandException(
+              "permit " + permit.permitId() + " ended early: " + describe(permit));
+        }
       }
-      if (permit.state() != expected) {
-        throw new CommandException("permit " + permitId + " ended early: " + describe(permit));
-      }
-      return permit;
     }
+  }
+
+  /** Polls until the permit is final, or until a confirmation makes it {@code expected}. */
+  private PermitInfo followPermit(
+      ClusterAdmin admin, PermitInfo recorded, Permit.State expected, Progress progress)
+      throws IOException, InterruptedException {
+    long permitId = recorded.permitId();
+    PermitInfo permit = recorded;
+    try (AbortAction abort = new AbortAction(output, () -> withdraw(permitId))) {
+      String state = describe(permit);
+      while (!permit.state().isFinal()) {
+        if (progress.isExpired()) {
+          throw new CommandException("timed out after " + progress.formatElapsed() + ": " + state);
+        }
+        progress.reportAndPause(state);
+        try {
+          if (expected == Permit.State.STOPPING
+              && (permit.state() == Permit.State.GRANTED || permit.state() == expected)) {
+            permit = admin.callOnce(client -> client.confirmPermit(permitId));
+            break;
+          }
+          permit = admin.callOnce(client -> client.getPermit(permitId));
+          state = describe(permit);
+        } catch (IOException e) {
+          state = "node " + permit.nodeId() + ": " + getRetriableMessage(e);
+        }
+      }
+      abort.disarm();
+    }
+    return permit;
   }
 
   /** Waits until the controller has recorded {@code request}, and not another requester's. */
@@ -141,9 +156,10 @@ final class PermitRequests {
       if (!e.getError().equals(ControllerError.CONFLICT.name())) {
         throw e;
       }
-      return "The node has already been stopped; permit "
+      return "Permit "
           + permitId
-          + " stays until it is in sync again.";
+          + " has already been confirmed, and stays until the node has restarted and is in sync. If"
+          + " nothing will stop the node, see 'stretchlog permit revoke'.";
     }
   }
 }

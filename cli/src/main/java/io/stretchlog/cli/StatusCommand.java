@@ -52,7 +52,7 @@ final class StatusCommand extends AdminCommand {
                     : "down",
                 region.upBrokerCount() + "/" + region.brokerCount(),
                 region.leaderCount(),
-                region.canBeLost()));
+                status.isStale() ? "unknown" : region.canBeLost()));
     if (!status.partitionsAtRisk().isEmpty()) {
       output.printLine("");
       output.printTable(
@@ -65,7 +65,10 @@ final class StatusCommand extends AdminCommand {
       }
     }
     printBackfill(status);
-    if (!status.permits().isEmpty()) {
+    if (status.isStale()) {
+      output.printLine("");
+      output.printLine("Permits are unknown while this view is stale.");
+    } else if (!status.permits().isEmpty()) {
       output.printLine("");
       PermitCommand.printPermits(output, status.permits());
     }

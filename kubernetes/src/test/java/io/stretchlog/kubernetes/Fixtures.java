@@ -64,7 +64,19 @@ public final class Fixtures {
             ? List.of(new Blocker("broker 301 is unreachable", 301, 1, List.of("events-0")))
             : List.of();
     return new PermitInfo(
-        nodeId, nodeId, "a", INCARNATION, state, false, isRestart, 0, reason, 0, false, blockers);
+        nodeId,
+        nodeId,
+        "a",
+        INCARNATION,
+        state,
+        false,
+        isRestart,
+        0,
+        reason,
+        0,
+        false,
+        false,
+        blockers);
   }
 
   public static NodePod createPod(int nodeId, boolean isRunning) {

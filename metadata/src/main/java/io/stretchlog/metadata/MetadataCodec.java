@@ -250,6 +250,7 @@ public final class MetadataCodec {
         .setReason(permit.reason())
         .setRequestTimeMillis(permit.requestTimeMillis())
         .setIsExempt(permit.isExempt())
+        .setIsExpired(permit.isExpired())
         .build();
   }
 
@@ -265,7 +266,8 @@ public final class MetadataCodec {
         wire.getRollingRestartId(),
         wire.getReason(),
         wire.getRequestTimeMillis(),
-        wire.getIsExempt());
+        wire.getIsExempt(),
+        wire.getIsExpired());
   }
 
   private static <T> int internValue(Map<T, Integer> table, T value) {

@@ -9,6 +9,7 @@ package io.stretchlog.metadata;
  *     stops it
  * @param rollingRestartId the rolling restart that the request belongs to, or 0
  * @param isExempt whether the last check skipped the gate, because the process was dead or hung
+ * @param isExpired whether it was withdrawn because its requester did not renew the lease
  */
 public record Permit(
     long permitId,
@@ -21,7 +22,8 @@ public record Permit(
     long rollingRestartId,
     String reason,
     long requestTimeMillis,
-    boolean isExempt) {
+    boolean isExempt,
+    boolean isExpired) {
 
   /** The ordinals are part of the disk and peer formats. */
   public enum State {
@@ -31,7 +33,7 @@ public record Permit(
     DRAINING,
     /** The gate passed again after the drain. */
     GRANTED,
-    /** The last check before the stop passed. The permit can no longer be withdrawn. */
+    /** A last check has passed, so the process may be stopped at any time. */
     STOPPING,
     /** A new incarnation has registered and is not in sync yet. */
     RECOVERING,
@@ -46,6 +48,10 @@ public record Permit(
       return this == RELEASED || this == WITHDRAWN;
     }
 
+    public boolean isUngranted() {
+      return this == WAITING || this == DRAINING;
+    }
+
     /** Returns whether the gate counts the node as down. */
     public boolean isActive() {
       return this != WAITING && !isFinal();
@@ -57,24 +63,29 @@ public record Permit(
     }
   }
 
-  /** Returns whether the process, if it runs, must pass the gate once more before it stops. */
+  /** Returns whether the permit has been granted, and its process may still stop under it. */
   public boolean needsLastCheck() {
-    return state == State.GRANTED || (state == State.STOPPING && isExempt);
+    return state == State.GRANTED || state == State.STOPPING || state == State.WITHDRAWING;
   }
 
   public Permit withState(State newState) {
-    return copyWith(incarnation, newState, isExempt);
+    return copyWith(incarnation, newState, isExempt, isExpired);
   }
 
   public Permit withIncarnation(long newIncarnation) {
-    return copyWith(newIncarnation, state, isExempt);
+    return copyWith(newIncarnation, state, isExempt, isExpired);
   }
 
   public Permit withExemption(boolean newIsExempt) {
-    return copyWith(incarnation, state, newIsExempt);
+    return copyWith(incarnation, state, newIsExempt, isExpired);
   }
 
-  private Permit copyWith(long newIncarnation, State newState, boolean newIsExempt) {
+  public Permit withExpiry() {
+    return copyWith(incarnation, state, isExempt, true);
+  }
+
+  private Permit copyWith(
+      long newIncarnation, State newState, boolean newIsExempt, boolean newIsExpired) {
     return new Permit(
         permitId,
         nodeId,
@@ -86,6 +97,7 @@ public record Permit(
         rollingRestartId,
         reason,
         requestTimeMillis,
-        newIsExempt);
+        newIsExempt,
+        newIsExpired);
   }
 }

@@ -112,6 +112,7 @@ class MetadataCodecTest {
                 3,
                 "why",
                 4,
+                random.nextBoolean(),
                 random.nextBoolean()));
     return delta.build();
   }

@@ -6,7 +6,6 @@ import io.stretchlog.broker.BrokerNode;
 import io.stretchlog.controller.api.PermitInfo;
 import io.stretchlog.controller.api.PermitRequest;
 import io.stretchlog.metadata.ControllerError;
-import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.Permit.State;
@@ -29,27 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cases that the restart gate must handle, on a cluster under load. */
-class GateTest {
-  /** Far longer than an unblocked permit takes. */
-  private static final long BLOCKED_MILLIS = 12_000;
-
-  private SimulatedCluster cluster;
-  private SimulatedAdmin admin;
-  private SimulatedLoad load;
-
-  private void startCluster(int brokersPerRegion) {
-    startCluster(new SimulatedCluster(2, brokersPerRegion), brokersPerRegion);
-  }
-
-  private void startCluster(SimulatedCluster newCluster, int brokersPerRegion) {
-    cluster = newCluster.startAll();
-    admin = cluster.getAdmin("a");
-    admin.createTopic("orders", 6 * brokersPerRegion);
-    cluster.awaitInSync();
-    load = new SimulatedLoad(cluster, "orders");
-    cluster.scheduler.runForMillis(500);
-  }
-
+class GateTest extends GateFixture {
   @Test
   void grantFollowsTheDrainAndReleaseFollowsTheRestart() {
     startCluster(2);
@@ -230,7 +209,7 @@ class GateTest {
     awaitState(permitId, State.GRANTED);
     load.stop();
     long otherId = admin.requestPermit(2);
-    cluster.scheduler.runForMillis(600_000);
+    pollPermit(otherId, 600_000);
     assertThat(List.of(permitId, otherId))
         .map(this::getState)
         .containsExactly(State.GRANTED, State.WAITING);
@@ -587,43 +566,5 @@ class GateTest {
     SimulatedCluster newCluster = new SimulatedCluster(2, 6);
     newCluster.tuning = newCluster.tuning.with(Settings.CONTROLLER_MAX_STOPPED_PERCENT, 34);
     startCluster(newCluster, 6);
-  }
-
-  private long grantAsHung(int brokerId) {
-    cluster.getProcess(brokerId).node().pause();
-    // Its sessions end first, so that no buffered message tells it of the permit.
-    cluster.scheduler.runForMillis(4_000);
-    long permitId = admin.requestPermit(brokerId);
-    awaitState(permitId, State.GRANTED);
-    return permitId;
-  }
-
-  private void assertKeepsServing(int brokerId) {
-    cluster.scheduler.runForMillis(BLOCKED_MILLIS);
-    assertThat(cluster.isRunning(brokerId)).isTrue();
-    load.awaitWritesToAllPartitions(15_000);
-  }
-
-  private State getState(long permitId) {
-    return cluster.getImage().findPermit(permitId).state();
-  }
-
-  private void awaitState(long permitId, State expected) {
-    cluster.waitUntil(
-        "permit " + permitId + " is " + expected, () -> getState(permitId) == expected, 60_000);
-  }
-
-  private void assertBlocked(long permitId, String expectedReason) {
-    cluster.scheduler.runForMillis(BLOCKED_MILLIS);
-    PermitInfo permit = admin.getPermit(permitId);
-    assertThat(permit.state()).isEqualTo(State.WAITING);
-    assertThat(permit.describeBlockers()).contains(expectedReason);
-  }
-
-  private void restartUnderPermit(long permitId, int nodeId) {
-    assertThat(admin.confirmPermit(permitId).result()).isEqualTo(ControllerResult.SUCCESS);
-    cluster.terminate(nodeId, () -> {});
-    cluster.waitUntil("node " + nodeId + " stops", () -> !cluster.isRunning(nodeId), 5_000);
-    cluster.start(nodeId);
   }
 }

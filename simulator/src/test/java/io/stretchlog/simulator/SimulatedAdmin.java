@@ -117,6 +117,10 @@ public record SimulatedAdmin(SimulatedCluster cluster, String region, String sch
     return call("DELETE", "/v1/permits/" + permitId, null);
   }
 
+  Response revokePermit(long permitId) {
+    return call("POST", "/v1/permits/" + permitId + "/revoke", null);
+  }
+
   Response startMove(String topic, int partitionIndex, int targetBrokerId) {
     return call("POST", "/v1/moves", new MoveInfo.Request(topic, partitionIndex, targetBrokerId));
   }

@@ -314,7 +314,8 @@ public final class SimulatedCluster {
           ClusterStatus status = getProcess(leaderId).controller().getLocalStatus();
           return status.isReady()
               && status.underReplicatedCount() + status.moveCount() + status.driftCount() == 0
-              && status.regions().stream().allMatch(ClusterStatus.RegionStatus::canBeLost)
+              && status.controllers().stream().allMatch(node -> node.outOfSyncReplicaCount() == 0)
+              && status.links().stream().allMatch(link -> link.relayedPeerCount() == 0)
               && Stream.concat(status.brokers().stream(), status.controllers().stream())
                       .filter(node ->
                           node.isUp()

@@ -72,7 +72,9 @@ final class SimulatedSupervisor {
   }
 
   private void advancePermit(PermitInfo permit) {
-    if (permit.state() == Permit.State.GRANTED) {
+    if (permit.state().isUngranted() && permit.rollingRestartId() == 0) {
+      admin.send("GET", "/v1/permits/" + permit.permitId(), null, response -> {});
+    } else if (permit.state() == Permit.State.GRANTED) {
       admin.send("POST", "/v1/permits/" + permit.permitId() + "/confirm", null, response -> {});
     } else if (permit.state() == Permit.State.STOPPING
         && cluster.isRunning(permit.nodeId())

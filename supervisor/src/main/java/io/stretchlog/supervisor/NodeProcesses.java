@@ -42,9 +42,13 @@ final class NodeProcesses {
   private static final class NodeProcess {
     @Nullable ProcessHandle handle;
 
-    /** Set once SIGTERM has been sent. */
+    /** Set once SIGTERM has been sent without a permit. */
     @Nullable Long killDeadlineNs;
 
+    /** The task whose permit was last confirmed for this process, or 0. */
+    long confirmedTaskId;
+
+    long confirmationExpiryNs;
     long startTimeNs = System.nanoTime() - START_TIMEOUT_NS;
     long backoffNs;
   }
@@ -89,14 +93,37 @@ final class NodeProcesses {
         && !Processes.isPaused(process.handle);
   }
 
-  /** Ends a hung process at once. In a graceful stop it could resume and rejoin its quorums. */
-  synchronized void killProcess(int nodeId) {
+  /**
+   * Acts on a confirmation of the task's permit: sends SIGTERM for the first, and SIGKILL for a
+   * later one.
+   *
+   * @param isHung whether to send SIGKILL at once; in a graceful stop, the process could resume and
+   *     rejoin its quorums
+   */
+  synchronized void stopProcess(Task task, boolean isHung) {
+    int nodeId = task.disruption().nodeId();
     NodeProcess process = getProcess(nodeId);
-    if (process.handle != null) {
+    ProcessHandle handle = process.handle;
+    if (handle != null && (isHung || process.confirmedTaskId == task.taskId())) {
       LOG.warn("Node {} hangs; sending SIGKILL", nodeId);
-      process.killDeadlineNs = System.nanoTime();
-      process.handle.destroyForcibly();
+      handle.destroyForcibly();
+    } else if (handle != null) {
+      LOG.info("Stopping node {} with pid {}", nodeId, handle.pid());
+      handle.destroy();
     }
+    process.confirmedTaskId = task.taskId();
+    process.confirmationExpiryNs = System.nanoTime() + getStopTimeoutNs();
+  }
+
+  /**
+   * Returns whether the task's last confirmation still keeps its node down. After that, a running
+   * process may be waiting for the gate, so only a new confirmation may kill it.
+   */
+  synchronized boolean isStopPending(Task task) {
+    NodeProcess process = getProcess(task.disruption().nodeId());
+    return task.phase() == Task.Phase.AWAITING_PERMIT
+        && process.confirmedTaskId == task.taskId()
+        && System.nanoTime() - process.confirmationExpiryNs < 0;
   }
 
   synchronized void reconcile() {
@@ -107,14 +134,16 @@ final class NodeProcesses {
       if (process.handle != null && !Processes.isRunning(process.handle)) {
         recordExit(node, process);
       }
+      Optional<Task> task = state.findOpenTask(node.id());
       boolean mustBeDown =
           state.heldNodeIds.contains(node.id())
-              || state
-                  .findOpenTask(node.id())
-                  .filter(task -> task.phase() == Task.Phase.STOPPING)
-                  .isPresent();
+              || task.filter(open -> open.phase() == Task.Phase.STOPPING).isPresent();
       if (process.handle != null && (mustBeDown || process.killDeadlineNs != null)) {
         stop(node, process, process.handle);
+      } else if (task.filter(this::isStopPending).isPresent()) {
+        if (process.handle != null && Processes.isPaused(process.handle)) {
+          process.handle.destroyForcibly();
+        }
       } else if (process.handle == null
           && !mustBeDown
           && System.nanoTime() - process.startTimeNs >= process.backoffNs) {
@@ -128,7 +157,7 @@ final class NodeProcesses {
   }
 
   private void recordExit(NodeConfig node, NodeProcess process) {
-    boolean wasStopped = process.killDeadlineNs != null;
+    boolean wasStopped = process.killDeadlineNs != null || process.confirmedTaskId != 0;
     if (!wasStopped) {
       LOG.warn("Node {} exited; its log is {}", node.id(), files.getLogFile(node));
     }
@@ -146,9 +175,7 @@ final class NodeProcesses {
   private void stop(NodeConfig node, NodeProcess process, ProcessHandle handle) {
     if (process.killDeadlineNs == null) {
       LOG.info("Stopping node {} with pid {}", node.id(), handle.pid());
-      int timeoutMs =
-          store.getConfig().getTuning(files.region()).get(Settings.SUPERVISOR_STOP_TIMEOUT_MS);
-      process.killDeadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+      process.killDeadlineNs = System.nanoTime() + getStopTimeoutNs();
       handle.destroy();
     } else if (System.nanoTime() - process.killDeadlineNs > 0 || Processes.isPaused(handle)) {
       LOG.warn("Node {} did not exit on SIGTERM; sending SIGKILL", node.id());
@@ -156,7 +183,13 @@ final class NodeProcesses {
     }
   }
 
+  private long getStopTimeoutNs() {
+    return TimeUnit.MILLISECONDS.toNanos(
+        store.getConfig().getTuning(files.region()).get(Settings.SUPERVISOR_STOP_TIMEOUT_MS));
+  }
+
   private void start(NodeConfig node, NodeProcess process, SupervisorState state) {
+    process.confirmedTaskId = 0;
     process.startTimeNs = System.nanoTime();
     process.backoffNs = Math.clamp(process.backoffNs * 2, INITIAL_BACKOFF_NS, MAX_BACKOFF_NS);
     ClusterConfig config = store.getConfig();

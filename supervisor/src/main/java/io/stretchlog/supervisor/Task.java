@@ -16,7 +16,10 @@ public record Task(
     boolean cancelRequested,
     String detail) {
 
-  /** Phases only advance. The node is kept down exactly while its task is {@code STOPPING}. */
+  /**
+   * Phases only advance. The node is kept down while its task is {@code STOPPING}. A task with a
+   * permit enters that phase once the process has exited.
+   */
   public enum Phase {
     DECOMMISSIONING,
     AWAITING_PERMIT,

@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes each {@link Task} through the permit protocol. A task enters {@code STOPPING} only after
- * the controller has confirmed its permit, so any error means waiting. Every step can be repeated
+ * Takes each {@link Task} through the permit protocol. Every signal follows a new confirmation of
+ * its permit, so any error means waiting. No confirmation is persisted. Every step can be repeated
  * after a crash. Runs on its own thread, because calls to the controller can block.
  */
 final class TaskRunner {
@@ -115,7 +115,14 @@ final class TaskRunner {
       requestPermit(task);
       return;
     }
-    Optional<PermitInfo> found = findPermit(task);
+    if (processes.isStopPending(task)) {
+      if (!processes.isRunning(task.disruption().nodeId())) {
+        setPhase(task, Phase.STOPPING);
+      }
+      return;
+    }
+    // A request expires while this supervisor is down or cut off; the task then makes another.
+    Optional<PermitInfo> found = findPermit(task).filter(permit -> !permit.isExpired());
     if (found.isEmpty()) {
       store.update(state ->
           state.updateTask(
@@ -194,14 +201,13 @@ final class TaskRunner {
       setDetail(task, "node " + nodeId + " is already restarting");
       return;
     }
-    PermitInfo confirmed = controller.confirmPermit(task.permitId());
-    setPhase(task, Phase.STOPPING);
-    if (confirmed.isExempt()) {
-      processes.killProcess(nodeId);
-    }
+    processes.stopProcess(task, controller.confirmPermit(task.permitId()).isExempt());
   }
 
-  /** The permitted process crashed. That counts as a restart; other changes need a new permit. */
+  /**
+   * The permitted process has been replaced. That counts as a restart; other changes need a new
+   * permit.
+   */
   private void handleUnplannedRestart(Task task, PermitInfo permit) throws IOException {
     if (task.disruption().equals(Disruption.ofRestart(permit.nodeId()))) {
       setPhase(task, Phase.RECOVERING);

@@ -28,8 +28,10 @@ final class FakeController implements AutoCloseable {
   /** The error with which the last check fails, or null if it passes. */
   volatile String confirmError;
 
+  volatile String confirmErrorAfterSuccess;
   volatile boolean isBrokerUp = true;
   volatile boolean isExempt;
+  volatile boolean isExpired;
 
   final AtomicInteger requestCount = new AtomicInteger();
 
@@ -57,8 +59,13 @@ final class FakeController implements AutoCloseable {
             exchange, 200, request == null || state.isFinal() ? List.of() : List.of(getPermit()));
         return;
       }
-      case "POST /v1/permits" ->
-          request = JSON.readValue(exchange.getRequestBody(), PermitRequest.class);
+      case "POST /v1/permits" -> {
+        request = JSON.readValue(exchange.getRequestBody(), PermitRequest.class);
+        if (isExpired) {
+          isExpired = false;
+          state = Permit.State.WAITING;
+        }
+      }
       case "DELETE /v1/permits/7" -> state = Permit.State.WITHDRAWN;
       case "POST /v1/permits/7/confirm" -> {
         String error = confirmError;
@@ -66,6 +73,7 @@ final class FakeController implements AutoCloseable {
           respond(exchange, 503, new ErrorResponse(error, "the last check failed"));
           return;
         }
+        confirmError = confirmErrorAfterSuccess;
         state = Permit.State.STOPPING;
       }
       default -> {}
@@ -86,6 +94,7 @@ final class FakeController implements AutoCloseable {
         request.reason(),
         0,
         isExempt,
+        isExpired,
         List.of(Blocker.of("region b is down", -1)));
   }
 

@@ -15,6 +15,7 @@ import io.stretchlog.supervisor.process.Processes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -164,15 +165,53 @@ class SupervisorTest {
 
   @Test
   void hungProcessIsKilledWithoutWaitingForItToResume() throws Exception {
-    int peerPort = client.readRegion().brokers().getFirst().peerPort();
-    waitUntil(() -> FreePorts.isListening("127.0.0.1", peerPort));
-    Files.createFile(dataFile.resolveSibling(FakeNode.HUNG_FILE));
+    makeProcessIgnoreSigterm();
     controller.isExempt = true;
     controller.state = Permit.State.GRANTED;
     controller.request = new PermitRequest(BROKER_ID, false, true, "operator");
 
     // Half of supervisor.stop_timeout_ms.
     await().atMost(Duration.ofSeconds(15)).until(() -> !firstProcess.isAlive());
+    awaitProcessOtherThan(firstProcess);
+  }
+
+  @Test
+  void processThatWaitsForTheGateIsKilledAndWipedOnlyAfterANewConfirmation() throws Exception {
+    Files.writeString(
+        configFile, "tuning: {supervisor: {stop_timeout_ms: 200}}\n", StandardOpenOption.APPEND);
+    restartSupervisor();
+    makeProcessIgnoreSigterm();
+    controller.confirmErrorAfterSuccess = "BLOCKED";
+    controller.state = Permit.State.GRANTED;
+    String requestId =
+        client.send(new Request.Disrupt(new Disruption(BROKER_ID, false, true, false)));
+
+    waitUntil(() -> controller.state == Permit.State.STOPPING);
+    awaitPolls();
+    restartSupervisor();
+    awaitPolls();
+    assertThat(firstProcess.isAlive()).isTrue();
+    assertThat(dataFile).exists();
+    awaitDetail(requestId, "the last check failed");
+
+    controller.confirmErrorAfterSuccess = null;
+    controller.confirmError = null;
+    awaitPhase(requestId, Phase.RECOVERING);
+    assertThat(dataFile).doesNotExist();
+  }
+
+  @Test
+  void expiredRequestIsRepeated() throws Exception {
+    String requestId = client.send(new Request.Disrupt(Disruption.ofRestart(BROKER_ID)));
+    awaitDetail(requestId, "region b is down");
+    supervisor.close();
+    controller.isExpired = true;
+    controller.state = Permit.State.WITHDRAWN;
+
+    restartSupervisor();
+
+    waitUntil(() -> controller.state == Permit.State.WAITING);
+    controller.state = Permit.State.GRANTED;
     awaitProcessOtherThan(firstProcess);
   }
 
@@ -214,6 +253,12 @@ class SupervisorTest {
     assertThat(draw.apply(new Policy.Churn(1, 0, false))).noneMatch(Disruption::wipesDisk);
     assertThat(draw.apply(new Policy(true, new Policy.Churn(1, 0, true)).getEffectiveChurn()))
         .noneMatch(Disruption::wipesDisk);
+  }
+
+  private void makeProcessIgnoreSigterm() throws IOException {
+    int peerPort = client.readRegion().brokers().getFirst().peerPort();
+    waitUntil(() -> FreePorts.isListening("127.0.0.1", peerPort));
+    Files.createFile(dataFile.resolveSibling(FakeNode.HUNG_FILE));
   }
 
   private void restartSupervisor() throws IOException {

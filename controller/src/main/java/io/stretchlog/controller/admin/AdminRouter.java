@@ -142,7 +142,13 @@ public final class AdminRouter {
         "GET",
         "/v1/permits",
         call -> call.respond(StatusBuilder.listOpenPermits(getImage(), permits::getBlockers)));
-    addRoute("GET", "/v1/permits/ID", call -> call.respond(describePermit(call.getNumber(0))));
+    addRoute(
+        "GET",
+        "/v1/permits/ID",
+        call -> {
+          permits.renewLease(call.getNumber(0));
+          call.respond(describePermit(call.getNumber(0)));
+        });
     addRoute("POST", "/v1/permits", this::requestPermit);
     addRoute(
         "POST",
@@ -159,6 +165,14 @@ public final class AdminRouter {
           writer.update(
               (image, delta) -> PermitChanges.withdrawPermit(image, delta, permitId),
               call.respondAfterCommit(() -> describePermit(permitId)));
+        });
+    addRoute(
+        "POST",
+        "/v1/permits/ID/revoke",
+        call -> {
+          call.requireAuthority(null);
+          long permitId = call.getNumber(0);
+          permits.revokePermit(permitId, call.respondAfterCommit(() -> describePermit(permitId)));
         });
     addRoute("POST", "/v1/rolling-restarts", this::startRollingRestart);
     addRoute(
@@ -302,7 +316,16 @@ public final class AdminRouter {
         (image, delta) ->
             permitId.set(
                 PermitChanges.requestPermit(image, delta, request, loop.currentTimeMillis())),
-        call.respondAfterCommit(() -> describePermit(permitId.get())));
+        call.respondAfterCommit(() -> {
+          permits.renewLease(permitId.get());
+          Permit permit = PermitChanges.requirePermit(getImage(), permitId.get());
+          // An earlier confirmation says nothing about the present: this requester needs its own.
+          return StatusBuilder.describePermit(
+              permit.state() == Permit.State.STOPPING
+                  ? permit.withState(Permit.State.GRANTED)
+                  : permit,
+              permits::getBlockers);
+        }));
   }
 
   private void startRollingRestart(AdminCall call) {

@@ -27,9 +27,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -63,7 +65,7 @@ public final class StatusBuilder {
     List<LinkStatus> links = describeLinks(image, current);
     List<RegionStatus> regions =
         image.getRegions().stream()
-            .map(region -> describeRegion(region, brokers, links, totals))
+            .map(region -> describeRegion(region, brokers, links, totals, isStale))
             .toList();
     boolean isReady =
         !isStale
@@ -153,6 +155,7 @@ public final class StatusBuilder {
         permit.reason(),
         permit.requestTimeMillis(),
         permit.isExempt(),
+        permit.isExpired(),
         permit.state().isFinal() ? List.of() : blockers.apply(permit.permitId()));
   }
 
@@ -188,7 +191,11 @@ public final class StatusBuilder {
   }
 
   private static RegionStatus describeRegion(
-      String region, List<NodeStatus> allBrokers, List<LinkStatus> links, Totals totals) {
+      String region,
+      List<NodeStatus> allBrokers,
+      List<LinkStatus> links,
+      Totals totals,
+      boolean isStale) {
     List<NodeStatus> brokers =
         allBrokers.stream()
             .filter(broker ->
@@ -210,7 +217,7 @@ public final class StatusBuilder {
         brokers.size(),
         (int) brokers.stream().filter(NodeStatus::isUp).count(),
         brokers.stream().mapToInt(NodeStatus::leaderCount).sum(),
-        dependentCount == 0,
+        !isStale && dependentCount == 0,
         dependentCount);
   }
 
@@ -263,6 +270,7 @@ public final class StatusBuilder {
   private static final class Totals {
     final MetadataImage image;
     final ReportedHealth health;
+    final Set<Integer> permittedNodeIds;
     final Map<Integer, Integer> replicaCounts = new HashMap<>();
     final Map<Integer, Integer> outOfSyncCounts = new HashMap<>();
     final Map<String, Integer> dependentCounts = new HashMap<>();
@@ -274,13 +282,26 @@ public final class StatusBuilder {
     Totals(MetadataImage image, ReportedHealth health) {
       this.image = image;
       this.health = health;
+      permittedNodeIds =
+          image.getOpenPermits().stream()
+              .filter(permit -> permit.state().isActive())
+              .map(Permit::nodeId)
+              .collect(Collectors.toSet());
     }
 
     void addGroup(Partition partition) {
       List<ReplicaId> outOfSync = health.listOutOfSyncReplicas(partition);
+      // As in the gate, a node with an active permit counts as down.
+      List<ReplicaId> unavailable =
+          permittedNodeIds.isEmpty()
+              ? outOfSync
+              : partition.replicas().stream()
+                  .filter(replica ->
+                      outOfSync.contains(replica) || permittedNodeIds.contains(replica.nodeId()))
+                  .toList();
       for (ReplicaId replica : partition.replicas()) {
         replicaCounts.merge(replica.nodeId(), 1, Integer::sum);
-        if (outOfSync.size() > (outOfSync.contains(replica) ? 1 : 0)) {
+        if (unavailable.size() > (unavailable.contains(replica) ? 1 : 0)) {
           dependentCounts.merge(replica.region(), 1, Integer::sum);
         }
       }

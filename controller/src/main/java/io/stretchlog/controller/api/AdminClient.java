@@ -135,6 +135,7 @@ public final class AdminClient implements AutoCloseable {
     return send("POST", "/v1/permits", request, PermitInfo.class);
   }
 
+  /** Also renews the request's lease; see {@link PermitRequest#LEASE_DURATION}. */
   public PermitInfo getPermit(long permitId) throws IOException {
     return send("GET", "/v1/permits/" + permitId, null, PermitInfo.class);
   }
@@ -147,8 +148,8 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /**
-   * Runs the last check of a {@code GRANTED} permit, and returns it as {@code STOPPING}.
-   * Idempotent.
+   * Runs the last check of a granted permit, and returns it as {@code STOPPING}. Every call checks
+   * again.
    *
    * @throws AdminException {@code BLOCKED} if the node must not stop yet; {@code CONFLICT} if the
    *     permit was withdrawn or its process has been replaced
@@ -164,6 +165,15 @@ public final class AdminClient implements AutoCloseable {
    */
   public PermitInfo withdrawPermit(long permitId) throws IOException {
     return send("DELETE", "/v1/permits/" + permitId, null, PermitInfo.class);
+  }
+
+  /**
+   * Withdraws a {@code STOPPING} permit. The caller asserts that no scheduler will act on it.
+   *
+   * @throws AdminException {@code CONFLICT} if its process is unreachable or has been replaced
+   */
+  public PermitInfo revokePermit(long permitId) throws IOException {
+    return send("POST", "/v1/permits/" + permitId + "/revoke", null, PermitInfo.class);
   }
 
   /** Requests a restart of every node of {@code region}, or of all regions if it is null. */

@@ -44,7 +44,8 @@ public record ClusterStatus(
    * One region.
    *
    * @param canBeLost whether every partition and the controller group are in sync in both other
-   *     regions, and those reach each other without relaying through this one
+   *     regions, on nodes without an active permit, and those reach each other without relaying
+   *     through this one; false in a stale status
    * @param dependentGroupCount the groups that would lose their in-sync majority with this region
    */
   public record RegionStatus(

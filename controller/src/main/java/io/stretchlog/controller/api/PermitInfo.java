@@ -21,6 +21,7 @@ public record PermitInfo(
     String reason,
     long requestTimeMillis,
     boolean isExempt,
+    boolean isExpired,
     List<Blocker> blockers) {
 
   /** Returns the messages of the blockers on one line. */

@@ -1,5 +1,6 @@
 package io.stretchlog.controller.api;
 
+import java.time.Duration;
 import java.util.Objects;
 
 /**
@@ -10,6 +11,9 @@ import java.util.Objects;
  *     it
  */
 public record PermitRequest(int nodeId, boolean wipesDisk, boolean isRestart, String reason) {
+  /** A request expires if its requester does not poll or repeat it for this long. */
+  public static final Duration LEASE_DURATION = Duration.ofSeconds(30);
+
   public PermitRequest {
     reason = Objects.requireNonNullElse(reason, "");
   }

@@ -40,6 +40,13 @@ public final class Evidence {
     return responses.get(nodeId);
   }
 
+  /** Returns whether the node answered, or has a session with one that did. */
+  boolean showsAlive(int nodeId) {
+    return responses.containsKey(nodeId)
+        || responses.values().stream()
+            .anyMatch(response -> response.getConnectedNodeIdsList().contains(nodeId));
+  }
+
   public List<Answer> getAnswers(long groupId) {
     return answersByGroupId.getOrDefault(groupId, List.of());
   }

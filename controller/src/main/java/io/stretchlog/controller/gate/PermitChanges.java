@@ -84,6 +84,7 @@ public final class PermitChanges {
             0,
             request.reason(),
             nowMillis,
+            false,
             false));
     pruneFinalPermits(image, delta);
     return permitId;
@@ -125,6 +126,7 @@ public final class PermitChanges {
                 rollingRestartId,
                 "rolling restart",
                 nowMillis,
+                false,
                 false));
       } else if (open.rollingRestartId() != 0) {
         throw new RequestException(
@@ -172,8 +174,51 @@ public final class PermitChanges {
     if (hasStopBegun(permit)) {
       throw new RequestException(
           ControllerError.CONFLICT,
-          "permit " + permitId + " is " + permit.state() + " and can no longer be withdrawn");
+          permit.state() == Permit.State.STOPPING
+              ? "permit "
+                  + permitId
+                  + " is STOPPING: a scheduler has been told to stop node "
+                  + permit.nodeId()
+                  + ". If none will, use 'stretchlog permit revoke "
+                  + permitId
+                  + "'"
+              : "permit " + permitId + " is " + permit.state() + " and can no longer be withdrawn");
     }
+    recordWithdrawal(delta, permit);
+  }
+
+  /**
+   * Withdraws even a confirmed permit, on the operator's assertion that no scheduler will act on
+   * it.
+   *
+   * @param process the node's connected process, or null
+   */
+  static void revokePermit(MetadataDelta.Builder delta, Permit permit, @Nullable NodeInfo process) {
+    if (permit.state() == Permit.State.WITHDRAWING || permit.state() == Permit.State.WITHDRAWN) {
+      return;
+    }
+    if (permit.state() != Permit.State.STOPPING) {
+      throw new RequestException(
+          ControllerError.CONFLICT,
+          "permit "
+              + permit.permitId()
+              + " is "
+              + permit.state()
+              + "; only a STOPPING permit can be revoked");
+    }
+    if (process == null || process.incarnation() != permit.incarnation()) {
+      throw new RequestException(
+          ControllerError.CONFLICT,
+          "the process that permit "
+              + permit.permitId()
+              + " names is unreachable and may have stopped; the permit ends when node "
+              + permit.nodeId()
+              + " has restarted and is in sync");
+    }
+    delta.putPermit(permit.withState(Permit.State.WITHDRAWING));
+  }
+
+  static void recordWithdrawal(MetadataDelta.Builder delta, Permit permit) {
     if (permit.state() == Permit.State.GRANTED) {
       delta.putPermit(permit.withState(Permit.State.WITHDRAWING));
     } else if (permit.state() == Permit.State.WAITING || permit.state() == Permit.State.DRAINING) {

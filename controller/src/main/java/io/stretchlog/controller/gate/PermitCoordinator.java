@@ -6,7 +6,6 @@ import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.controller.state.RequestException;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
-import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
@@ -14,6 +13,7 @@ import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.metadata.wire.Wire;
+import io.stretchlog.replication.Groups;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * Moves permits through the gate, on the controller leader. Each round selects permits from the
  * committed image and starts a probe of each one's groups; the decision is made on the pending
  * image when that probe ends. Evidence is therefore newer than the request, and each decision
- * counts all earlier ones. Everything that it must remember is in the log, so a successor simply
+ * counts all earlier ones. Everything that safety depends on is in the log, so a successor simply
  * continues.
  *
  * <p>A permit that is queued behind others costs no work per group, and no task handles the
@@ -59,6 +59,7 @@ public final class PermitCoordinator {
   private final NodeReports reports;
   private final Prober prober;
   private final StopGate gate;
+  private final PermitLeases leases;
   private final Map<Long, List<Blocker>> blockersByPermitId = new HashMap<>();
   private final Map<Long, Long> drainBlockedSinceNanos = new HashMap<>();
 
@@ -80,6 +81,7 @@ public final class PermitCoordinator {
     this.writer = writer;
     this.reports = reports;
     this.prober = prober;
+    leases = new PermitLeases(loop);
     gate = new StopGate(reports, tuning.get(Settings.CONTROLLER_MAX_STOPPED_PERCENT));
   }
 
@@ -89,6 +91,21 @@ public final class PermitCoordinator {
 
   public List<Blocker> getBlockers(long permitId) {
     return blockersByPermitId.getOrDefault(permitId, List.of());
+  }
+
+  /** Records that the permit's requester has polled or repeated its request. */
+  public void renewLease(long permitId) {
+    leases.renewLease(PermitChanges.requirePermit(writer.getCommittedImage(), permitId));
+  }
+
+  /** See {@link PermitChanges#revokePermit}. */
+  public void revokePermit(long permitId, Consumer<ControllerResult> callback) {
+    writer.update(
+        (image, delta) -> {
+          Permit permit = PermitChanges.requirePermit(image, permitId);
+          PermitChanges.revokePermit(delta, permit, reports.findProcess(permit.nodeId()));
+        },
+        callback);
   }
 
   /**
@@ -105,8 +122,9 @@ public final class PermitCoordinator {
           && !isReadOnly
           && permit != null
           && permit.incarnation() == process.incarnation()
-          && (permit.state() == Permit.State.GRANTED || permit.state() == Permit.State.STOPPING)) {
-        confirmPermit(permit.permitId(), callback);
+          && permit.needsLastCheck()) {
+        // A process that has received SIGTERM never acknowledges a withdrawal.
+        runLastCheck(permit, true, callback);
       } else {
         callback.accept(result);
       }
@@ -114,59 +132,59 @@ public final class PermitCoordinator {
   }
 
   /**
-   * Runs the last check of a granted permit on new evidence, and makes it {@code STOPPING}. An
-   * exemption holds only while the node is dead, so each call checks it again.
+   * Runs the last check of a granted permit, and makes it {@code STOPPING}. Success tells the
+   * caller to stop the node now, so every call is decided on new evidence.
    */
   public void confirmPermit(long permitId, Consumer<ControllerResult> callback) {
-    MetadataImage image = writer.getCommittedImage();
-    Permit granted = image.findPermit(permitId);
-    Consumer<Evidence> confirm =
+    Permit permit = PermitChanges.requirePermit(writer.getCommittedImage(), permitId);
+    leases.renewLease(permit);
+    requireGrant(permit, false);
+    runLastCheck(permit, false, callback);
+  }
+
+  private void runLastCheck(
+      Permit granted, boolean overridesWithdrawal, Consumer<ControllerResult> callback) {
+    probeNode(
+        writer.getCommittedImage(),
+        granted.nodeId(),
         evidence ->
             writer.update(
-                (pending, delta) -> confirmPermit(pending, delta, permitId, evidence), callback);
-    if (granted != null && granted.needsLastCheck() && !gate.isExempt(image, granted)) {
-      probeNode(image, granted.nodeId(), confirm);
-    } else {
-      confirm.accept(new Evidence());
+                (image, delta) -> {
+                  Permit permit = PermitChanges.requirePermit(image, granted.permitId());
+                  requireGrant(permit, overridesWithdrawal);
+                  delta.putPermit(decideLastCheck(image, permit, evidence));
+                },
+                callback));
+  }
+
+  private static void requireGrant(Permit permit, boolean overridesWithdrawal) {
+    String description = "permit " + permit.permitId() + " is " + permit.state();
+    if (permit.state().isUngranted()) {
+      throw new RequestException(ControllerError.BLOCKED, description + ", not GRANTED");
+    }
+    if (!permit.needsLastCheck()
+        || (permit.state() == Permit.State.WITHDRAWING && !overridesWithdrawal)) {
+      throw new RequestException(
+          ControllerError.CONFLICT, description + "; the node must not be stopped under it");
     }
   }
 
-  private void confirmPermit(
-      MetadataImage image, MetadataDelta.Builder delta, long permitId, Evidence evidence) {
-    Permit permit = PermitChanges.requirePermit(image, permitId);
+  private Permit decideLastCheck(MetadataImage image, Permit permit, Evidence evidence) {
     BlockerList blockers = new BlockerList(image);
-    switch (permit.state()) {
-      case WAITING, DRAINING ->
-          throw new RequestException(
-              ControllerError.BLOCKED,
-              "permit " + permitId + " is " + permit.state() + ", not GRANTED");
-      case GRANTED, STOPPING -> {
-        if (!permit.needsLastCheck()) {
-          return;
-        }
-        boolean isExempt = gate.isExempt(image, permit);
-        if (!isExempt) {
-          gate.checkOtherRegions(image, permit, blockers);
-          gate.checkEvidence(
-              image,
-              permit,
-              pendingPlacements.getNodeGroups(image, permit.nodeId()).groups(),
-              evidence,
-              blockers);
-        }
-        blockersByPermitId.put(permitId, blockers.toList());
-        blockers.throwIfBlocked();
-        delta.putPermit(permit.withState(Permit.State.STOPPING).withExemption(isExempt));
-      }
-      default ->
-          throw new RequestException(
-              ControllerError.CONFLICT,
-              "permit "
-                  + permitId
-                  + " is "
-                  + permit.state()
-                  + "; the node must not be stopped under it");
+    // The reports may be older than the resumption of a hung process.
+    boolean isExempt = gate.isExempt(image, permit) && !evidence.showsAlive(permit.nodeId());
+    if (!isExempt) {
+      gate.checkOtherRegions(image, permit, blockers);
+      gate.checkEvidence(
+          image,
+          permit,
+          pendingPlacements.getNodeGroups(image, permit.nodeId()).groups(),
+          evidence,
+          blockers);
     }
+    blockersByPermitId.put(permit.permitId(), blockers.toList());
+    blockers.throwIfBlocked();
+    return permit.withState(Permit.State.STOPPING).withExemption(isExempt);
   }
 
   private void runRound() {
@@ -179,6 +197,7 @@ public final class PermitCoordinator {
         image.getOpenPermits().stream().map(Permit::permitId).collect(Collectors.toSet());
     Stream.of(blockersByPermitId, drainBlockedSinceNanos, blockedRounds)
         .forEach(map -> map.keySet().retainAll(openIds));
+    leases.retainLeases(openIds);
     if (roundCount == 1
         || image.getOpenPermits().stream().noneMatch(permit -> permit.state().isActive())) {
       gate.startBatch(image);
@@ -205,9 +224,15 @@ public final class PermitCoordinator {
     List<Permit> admissible = new ArrayList<>();
     for (Permit permit : image.getOpenPermits()) {
       Node node = image.getNode(permit.nodeId());
-      boolean isUngranted =
-          permit.state() == Permit.State.WAITING || permit.state() == Permit.State.DRAINING;
-      if (isUngranted && gate.isExempt(image, permit)) {
+      boolean isUngranted = permit.state().isUngranted();
+      leases.adoptRequest(permit);
+      if (isAbandoned(permit)) {
+        expireRequest(permit);
+      } else if (permit.state() == Permit.State.WAITING && leases.needsRenewal(permit)) {
+        blockersByPermitId.put(
+            permit.permitId(),
+            List.of(Blocker.of("its requester has not polled it", Groups.NO_NODE)));
+      } else if (isUngranted && gate.isExempt(image, permit)) {
         changeState(permit, Permit.State.GRANTED);
       } else if (!isUngranted
           && node.state() == Node.State.DECOMMISSIONED
@@ -222,6 +247,27 @@ public final class PermitCoordinator {
     }
     selected.addAll(chooseWaitingPermits(image, admissible));
     return selected;
+  }
+
+  /**
+   * An unreachable node could not acknowledge the withdrawal of a grant, nor get another permit.
+   */
+  private boolean isAbandoned(Permit permit) {
+    return leases.isExpired(permit)
+        && (permit.state().isUngranted()
+            || (permit.state() == Permit.State.GRANTED && reports.isReachable(permit.nodeId())));
+  }
+
+  private void expireRequest(Permit permit) {
+    writer.update((image, delta) -> {
+      if (permit.equals(image.findPermit(permit.permitId()))) {
+        LOGGER.info(
+            "Permit {} of node {} expires: its requester has stopped polling",
+            permit.permitId(),
+            permit.nodeId());
+        PermitChanges.recordWithdrawal(delta, permit.withExpiry());
+      }
+    });
   }
 
   /** Returns whether the new process reports that it serves; otherwise records that blocker. */

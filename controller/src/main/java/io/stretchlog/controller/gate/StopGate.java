@@ -118,18 +118,24 @@ final class StopGate {
   }
 
   /**
-   * Two regions both hold grants only if one was for a dead node that has revived. Of two that
-   * still need a last check, the one whose scheduler is already stopping it goes first, and
-   * otherwise the older.
+   * Two regions both hold grants only if one was for a dead node that has revived. A permit that
+   * has passed its last check goes first, then one whose scheduler is stopping it as exempt, then
+   * the older.
    */
   private static boolean hasPrecedence(Permit permit, Permit other) {
     if (!permit.needsLastCheck()
+        || hasPassedGate(other)
         || !(other.needsLastCheck() || other.state() == Permit.State.DRAINING)) {
       return false;
     }
-    return permit.isExempt() == other.isExempt()
-        ? permit.permitId() < other.permitId()
-        : permit.isExempt();
+    return hasPassedGate(permit)
+        || (permit.isExempt() == other.isExempt()
+            ? permit.permitId() < other.permitId()
+            : permit.isExempt());
+  }
+
+  private static boolean hasPassedGate(Permit permit) {
+    return permit.state() == Permit.State.STOPPING && !permit.isExempt();
   }
 
   /** Finds, without a probe, the nodes that could not answer one. */

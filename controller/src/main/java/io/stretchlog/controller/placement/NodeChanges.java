@@ -60,12 +60,10 @@ public final class NodeChanges {
     if (permit != null
         && permit.incarnation() != node.incarnation()
         && permit.state() != Permit.State.RECOVERING) {
-      boolean wasGranted =
-          permit.state() != Permit.State.WAITING && permit.state() != Permit.State.DRAINING;
       delta.putPermit(
-          wasGranted
-              ? permit.withState(Permit.State.RECOVERING)
-              : permit.withState(Permit.State.WAITING).withIncarnation(node.incarnation()));
+          permit.state().isUngranted()
+              ? permit.withState(Permit.State.WAITING).withIncarnation(node.incarnation())
+              : permit.withState(Permit.State.RECOVERING));
     }
   }
 

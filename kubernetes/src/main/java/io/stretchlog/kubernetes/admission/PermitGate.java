@@ -10,7 +10,6 @@ import io.stretchlog.kubernetes.resource.NodePod;
 import io.stretchlog.kubernetes.resource.PermitReasons;
 import io.stretchlog.kubernetes.resource.Role;
 import io.stretchlog.metadata.Node;
-import io.stretchlog.metadata.Permit;
 import java.io.IOException;
 import java.time.Duration;
 
@@ -79,7 +78,7 @@ public final class PermitGate {
   private Verdict acquirePermit(PermitRequest request) throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + maxWait.toNanos();
     PermitInfo permit = controller.requestPermit(request);
-    while (permit.state() == Permit.State.WAITING || permit.state() == Permit.State.DRAINING) {
+    while (permit.state().isUngranted()) {
       if (System.nanoTime() - deadlineNanos >= 0) {
         return Verdict.requireRetry(
             "permit %d of node %d is %s%s"
@@ -92,7 +91,7 @@ public final class PermitGate {
       Thread.sleep(POLL_INTERVAL);
       permit = controller.getPermit(permit.permitId());
     }
-    // Throws unless the permit is STOPPING afterwards.
+    // Throws unless the gate passes now, whatever an earlier request was told.
     controller.confirmPermit(permit.permitId());
     return Verdict.ALLOWED;
   }

@@ -211,17 +211,21 @@ public final class Reconciler {
             executeCall(
                 "request a permit for node " + request.nodeId(),
                 () -> controller.requestPermit(request));
+        case StopPlanner.RenewLease(long permitId) ->
+            executeCall(
+                "renew the lease of permit " + permitId, () -> controller.getPermit(permitId));
         case StopPlanner.WithdrawPermit(long permitId) ->
             executeCall("withdraw permit " + permitId, () -> controller.withdrawPermit(permitId));
         case StopPlanner.DeleteStoppedPod(NodePod pod) ->
-            executeCall("delete stopped pod " + pod.getName(), () -> workloads.deletePod(pod));
+            executeCall(
+                "delete stopped pod " + pod.getName(), () -> workloads.deletePod(pod, false));
         case StopPlanner.ConfirmAndDelete(long permitId, NodePod pod) ->
             executeCall(
                 "delete pod " + pod.getName() + " under permit " + permitId,
                 () -> {
                   // The webhook confirms too, but the reconciler must be safe without it.
-                  controller.confirmPermit(permitId);
-                  workloads.deletePod(pod);
+                  boolean isHung = controller.confirmPermit(permitId).isExempt();
+                  workloads.deletePod(pod, isHung);
                 });
       }
     }

@@ -18,8 +18,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which pods to delete and which permits to request or withdraw. Its only state is how long
- * it has seen each permit unchanged; losing that delays clean-up and nothing else.
+ * Decides which pods to delete and which permits to request or withdraw. Its only state is timers;
+ * losing that delays clean-up and nothing else.
  */
 final class StopPlanner {
   /**
@@ -28,13 +28,17 @@ final class StopPlanner {
    */
   static final Duration ABANDONED_GRANT_TIMEOUT = Duration.ofSeconds(30);
 
-  /** An admitted request can still fail, and its confirmed permit can no longer be withdrawn. */
+  /** An admitted request can still fail, and its confirmed permit blocks the other regions. */
   static final Duration UNFINISHED_STOP_TIMEOUT = Duration.ofSeconds(15);
+
+  static final Duration RENEWAL_INTERVAL = PermitRequest.LEASE_DURATION.dividedBy(6);
 
   /** One call to the controller or the API server. */
   sealed interface Action {}
 
   record RequestPermit(PermitRequest request) implements Action {}
+
+  record RenewLease(long permitId) implements Action {}
 
   record WithdrawPermit(long permitId) implements Action {}
 
@@ -46,6 +50,7 @@ final class StopPlanner {
   private record PermitPhase(long permitId, Permit.State state) {}
 
   private final Map<PermitPhase, Long> firstSeenNanos = new HashMap<>();
+  private final Map<PermitPhase, Long> renewalNanos = new HashMap<>();
 
   /**
    * Returns the next actions.
@@ -66,6 +71,7 @@ final class StopPlanner {
     Set<PermitPhase> phases =
         permits.stream().map(StopPlanner::getPhase).collect(Collectors.toSet());
     firstSeenNanos.keySet().retainAll(phases);
+    renewalNanos.keySet().retainAll(phases);
     phases.forEach(phase -> firstSeenNanos.putIfAbsent(phase, nowNanos));
 
     List<Action> actions = new ArrayList<>();
@@ -74,6 +80,13 @@ final class StopPlanner {
       Optional<PermitInfo> permit =
           permits.stream().filter(open -> open.nodeId() == pod.nodeId()).findFirst();
       if (pod.isTerminating()) {
+        // Shortens the grace period of a hung process whose eviction the webhook has admitted.
+        permit
+            .filter(open ->
+                open.state() == Permit.State.STOPPING
+                    && open.isExempt()
+                    && !hasLasted(open, UNFINISHED_STOP_TIMEOUT, nowNanos))
+            .ifPresent(open -> actions.add(new ConfirmAndDelete(open.permitId(), pod)));
         continue;
       }
       if (reason != null && pod.isStopped(status)) {
@@ -81,6 +94,8 @@ final class StopPlanner {
       } else if (status != null && permit.isPresent()) {
         if (isStopDue(pod, permit.get(), reason != null, status, nowNanos)) {
           actions.add(new ConfirmAndDelete(permit.get().permitId(), pod));
+        } else if (reason != null && startRenewal(permit.get(), nowNanos)) {
+          actions.add(new RenewLease(permit.get().permitId()));
         }
       } else if (status != null
           && reason != null
@@ -112,6 +127,16 @@ final class StopPlanner {
     return permit.state() == Permit.State.STOPPING
         && (mustStop
             || (isPermittedProcessUp && hasLasted(permit, UNFINISHED_STOP_TIMEOUT, nowNanos)));
+  }
+
+  /** Returns whether the request's lease is due for renewal, and if so restarts the interval. */
+  private boolean startRenewal(PermitInfo permit, long nowNanos) {
+    long lastNanos = renewalNanos.computeIfAbsent(getPhase(permit), _ -> nowNanos);
+    if (!permit.state().isUngranted() || nowNanos - lastNanos < RENEWAL_INTERVAL.toNanos()) {
+      return false;
+    }
+    renewalNanos.put(getPhase(permit), nowNanos);
+    return true;
   }
 
   private boolean isAbandoned(PermitInfo permit, long nowNanos) {

@@ -87,12 +87,16 @@ final class Workloads {
 
   /**
    * Deletes exactly this pod, and never its replacement. The typed client has no such precondition.
+   *
+   * @param isHung whether to kill the process before it can resume and rejoin its quorums
    */
-  void deletePod(NodePod pod) {
+  void deletePod(NodePod pod, boolean isHung) {
     client.raw(
         "/api/v1/namespaces/" + client.getNamespace() + "/pods/" + pod.getName(),
         "DELETE",
         new DeleteOptionsBuilder()
+            // With 0, the replacement could start before the process has ended.
+            .withGracePeriodSeconds(isHung ? Long.valueOf(1) : null)
             .withNewPreconditions()
             .withUid(pod.uid())
             .endPreconditions()

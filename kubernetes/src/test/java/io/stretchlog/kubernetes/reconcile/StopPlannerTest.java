@@ -17,6 +17,7 @@ import io.stretchlog.kubernetes.reconcile.StopPlanner.DeleteStoppedPod;
 import io.stretchlog.kubernetes.reconcile.StopPlanner.RequestPermit;
 import io.stretchlog.kubernetes.reconcile.StopPlanner.WithdrawPermit;
 import io.stretchlog.kubernetes.resource.NodePod;
+import io.stretchlog.kubernetes.resource.Role;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit.State;
 import java.util.List;
@@ -101,6 +102,31 @@ class StopPlannerTest {
 
     nodes = List.of(Fixtures.createNode(101, Node.State.ACTIVE, false));
     assertThat(planActions(Map.of(), permit)).isEmpty();
+  }
+
+  @Test
+  void onlyTheReconcilersOwnRequestIsRenewed() {
+    PermitInfo[] permits = {
+      createPermit(101, State.WAITING, ROLLOUT, false),
+      createPermit(102, State.WAITING, EVICTION, false)
+    };
+    for (int round = 0; round < 2; round++) {
+      assertThat(planActions(Map.of(101, ROLLOUT), permits)).isEmpty();
+      nowNanos += StopPlanner.RENEWAL_INTERVAL.toNanos();
+      assertThat(planActions(Map.of(101, ROLLOUT), permits))
+          .containsExactly(new StopPlanner.RenewLease(101));
+    }
+  }
+
+  @Test
+  void terminatingPodIsDeletedAgainOnlyIfItsProcessHangs() {
+    pods = List.of(new NodePod(Role.BROKER, 101, "uid", "revision", true, true, true, false));
+    assertThat(planActions(Map.of(), createPermit(101, State.STOPPING, EVICTION, false))).isEmpty();
+    PermitInfo exempt =
+        new PermitInfo(
+            7, 101, "a", 1, State.STOPPING, false, false, 0, EVICTION, 0, true, false, List.of());
+    assertThat(planActions(Map.of(), exempt))
+        .containsExactly(new ConfirmAndDelete(7, pods.getFirst()));
   }
 
   @Test

@@ -31,12 +31,21 @@ final class DrainCoordinator {
   private static final long RETRY_DELAY_MILLIS = 500;
   private static final long UNKNOWN_VERSION = Long.MAX_VALUE;
 
+  /**
+   * A process without a permit stops after this many unanswered requests. A deadline instead could
+   * pass during a pause, before the process has noticed that its sessions have ended.
+   */
+  private static final int OPTIONAL_ATTEMPT_COUNT = 3;
+
+  private static final long OPTIONAL_ATTEMPT_MILLIS = 1_000;
+
   private final EventLoop loop;
   private final Transport transport;
   private final Groups groups;
   private final LocalReplicas replicas;
   private final MetadataSource metadata;
   private final ControllerChannel controllers;
+  private final AbsenceDetector detector;
   private final long clientDrainNanos;
   private final long shutdownTimeoutNanos;
   private final List<Runnable> listeners = new ArrayList<>();
@@ -67,7 +76,7 @@ final class DrainCoordinator {
     this.controllers = controllers;
     this.clientDrainNanos = TimeUnit.MILLISECONDS.toNanos(clientDrainMillis);
     this.shutdownTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(shutdownTimeoutMillis);
-    AbsenceDetector detector = new AbsenceDetector(loop, () -> requiredVersion = UNKNOWN_VERSION);
+    detector = new AbsenceDetector(loop, () -> requiredVersion = UNKNOWN_VERSION);
     transport.getPeers().forEach(detector::onSessionUp);
     transport.addSessionListener(detector);
   }
@@ -115,13 +124,14 @@ final class DrainCoordinator {
           REQUEST_TIMEOUT_MILLIS,
           response -> isAcknowledging = false);
     }
-    if (requiredVersion == UNKNOWN_VERSION && !isReadingVersion) {
+    if ((requiredVersion == UNKNOWN_VERSION || detector.needsRead()) && !isReadingVersion) {
       readCurrentVersion();
     }
   }
 
   private void readCurrentVersion() {
     isReadingVersion = true;
+    Runnable onRead = detector.startRead();
     controllers.callLeader(
         Wire.ControllerRequest.newBuilder().setConfirmStop(true).setValidateOnly(true).build(),
         REQUEST_TIMEOUT_MILLIS,
@@ -129,6 +139,7 @@ final class DrainCoordinator {
           isReadingVersion = false;
           if (MetadataCodec.decodeResult(response).isSuccess()) {
             requiredVersion = response.getVersion();
+            onRead.run();
           }
         });
   }
@@ -138,45 +149,50 @@ final class DrainCoordinator {
     isStopRequested = true;
     update();
     long deadlineNanos = loop.nanoTime() + shutdownTimeoutNanos;
-    confirmStop(deadlineNanos, () -> awaitDrain(deadlineNanos, onReady));
+    confirmStop(0, deadlineNanos, () -> awaitDrain(deadlineNanos, onReady));
   }
 
-  /** Asks the controller until {@code deadlineNanos}, and beyond it while a permit requires it. */
-  private void confirmStop(long deadlineNanos, Runnable onConfirmed) {
+  /** Asks the controller leader, without limit while a permit may require the last check. */
+  private void confirmStop(int unansweredCount, long deadlineNanos, Runnable onConfirmed) {
     Permit permit = findOwnPermit();
-    boolean hasPassed =
-        permit != null && permit.state() == Permit.State.STOPPING && !permit.isExempt();
     boolean isRequired =
         (permit != null && permit.needsLastCheck()) || mayServeUnderUnknownPermit();
-    long timeoutMillis =
-        isRequired
-            ? REQUEST_TIMEOUT_MILLIS
-            : TimeUnit.NANOSECONDS.toMillis(deadlineNanos - loop.nanoTime());
-    if (hasPassed || timeoutMillis <= 0) {
+    boolean hasTimedOut =
+        hasRemotePeer()
+            ? unansweredCount >= OPTIONAL_ATTEMPT_COUNT
+            : unansweredCount > 0 && loop.nanoTime() - deadlineNanos >= 0;
+    if (!isRequired && hasTimedOut) {
       onConfirmed.run();
       return;
     }
+    long startNanos = loop.nanoTime();
     controllers.callLeader(
         Wire.ControllerRequest.newBuilder().setConfirmStop(true).build(),
-        timeoutMillis,
+        isRequired ? REQUEST_TIMEOUT_MILLIS : OPTIONAL_ATTEMPT_MILLIS,
         response -> {
           ControllerResult result = MetadataCodec.decodeResult(response);
-          if (result.error() == ControllerError.BLOCKED
-              || result.error() == ControllerError.UNAVAILABLE) {
-            LOGGER.warn("The last check before the stop has not passed: {}", result.message());
-            loop.scheduleMillis(
-                isRequired ? RETRY_DELAY_MILLIS : POLL_INTERVAL_MILLIS,
-                () -> confirmStop(deadlineNanos, onConfirmed));
-          } else {
+          if (result.isSuccess()) {
             onConfirmed.run();
+            return;
           }
+          LOGGER.warn("The last check before the stop has not passed: {}", result.message());
+          int nextCount = result.error() == ControllerError.BLOCKED ? 0 : unansweredCount + 1;
+          long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNanos);
+          loop.scheduleMillis(
+              isRequired
+                  ? RETRY_DELAY_MILLIS
+                  : Math.max(0, OPTIONAL_ATTEMPT_MILLIS - elapsedMillis),
+              () -> confirmStop(nextCount, deadlineNanos, onConfirmed));
         });
   }
 
   private boolean mayServeUnderUnknownPermit() {
+    return metadata.getImage().getVersion() < requiredVersion && hasRemotePeer();
+  }
+
+  private boolean hasRemotePeer() {
     String region = transport.getLocalNode().region();
-    return metadata.getImage().getVersion() < requiredVersion
-        && transport.getPeers().stream().anyMatch(peer -> !peer.region().equals(region));
+    return transport.getPeers().stream().anyMatch(peer -> !peer.region().equals(region));
   }
 
   private void awaitDrain(long deadlineNanos, Runnable onReady) {

@@ -215,6 +215,7 @@ public final class NodeAgent {
     if (request.getNeedsMetadata()) {
       response.setMetadata(MetadataCodec.encodeSnapshot(metadata.getImage()));
     }
+    transport.getPeers().forEach(peer -> response.addConnectedNodeIds(peer.nodeId()));
     return response
         .setIncarnation(self.incarnation())
         .setDiskId(self.diskId())

@@ -101,6 +101,9 @@ final class ModelSupervisor {
       }
       if (permit.state() == Permit.State.GRANTED || permit.state() == Permit.State.STOPPING) {
         confirmPermit(permit);
+      } else if (permit.state().isUngranted()) {
+        cluster.sendAdminRequest(
+            region, "GET", "/v1/permits/" + permit.permitId(), null, result -> {});
       }
     }
   }

@@ -47,6 +47,7 @@ class StatusPageTest {
   private static Browser browser;
   private AdminHttpServer server;
   private URI uri;
+  private volatile boolean isStale;
 
   @BeforeAll
   static void startBrowser() {
@@ -124,6 +125,16 @@ class StatusPageTest {
     server.close();
     browser.waitForText("#verdict", "Unknown: the controller does not answer");
     browser.waitForText("#freshness", "Stale");
+    browser.waitForText("#permits", "Unknown");
+  }
+
+  @Test
+  void staleStatusSaysNothingAboutPermitsAndMoves() {
+    openPage();
+    isStale = true;
+    browser.waitForText("#verdict", "Unknown: this view is stale");
+    browser.waitForText("#permits", "Unknown");
+    browser.waitForText("#moves", "Unknown");
   }
 
   private void openPage() {
@@ -131,7 +142,7 @@ class StatusPageTest {
     browser.waitForText("#verdict", "Only region us-west");
   }
 
-  private static ClusterStatus createStatus() {
+  private ClusterStatus createStatus() {
     String backfilling = REGIONS.getLast();
     List<RegionStatus> regions =
         REGIONS.stream()
@@ -181,13 +192,14 @@ class StatusPageTest {
                     MARKUP,
                     System.currentTimeMillis(),
                     false,
+                    false,
                     BLOCKERS))
             .toList();
     return new ClusterStatus(
         "synthetic",
         1001,
         1001,
-        false,
+        isStale,
         true,
         1,
         150,

@@ -85,6 +85,9 @@ function renderFailure(error) {
   main.hidden = false;
   main.classList.add("outdated");
   setContent("freshness", createBadge({ tone: "bad", label: "Stale" }));
+  for (const panel of ["permits", "risks", "moves"]) {
+    setContent(panel, panels.createStaleNote());
+  }
   const age = lastAnswerTime ? `The figures below are from ${lastAnswerTime.toLocaleTimeString()}. ` : "";
   renderVerdict({
     tone: "unknown",

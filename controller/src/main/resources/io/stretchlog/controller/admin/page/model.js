@@ -3,7 +3,6 @@
 import { formatList, formatQuantity, formatState } from "./format.js";
 
 const LATENCY_COUNTER = /^produceLatencyMillis\.(\d+)-(\d+)$/;
-const ADMITTED_PERMIT_STATES = ["DRAINING", "GRANTED", "STOPPING"];
 
 export function listBrokers(status, regionName) {
   return status.brokers.filter((broker) => broker.region === regionName && broker.state !== "DECOMMISSIONED");
@@ -98,6 +97,10 @@ export function describeLink(status, first, second) {
     : { tone: "good", label: roundTrip };
 }
 
+function listActivePermits(status) {
+  return status.permits.filter((permit) => permit.state !== "WAITING");
+}
+
 function explainDeficit(region, status) {
   const brokers = listBrokers(status, region.name);
   const controller = findController(status, region.name);
@@ -107,7 +110,9 @@ function explainDeficit(region, status) {
   }
   const gapCount = brokers.reduce((total, broker) => total + broker.gapReplicaCount, 0);
   const laggingCount = brokers.reduce((total, broker) => total + (broker.isUp ? broker.outOfSyncReplicaCount : 0), 0) - gapCount;
+  const permitCount = listActivePermits(status).filter((permit) => permit.region === region.name).length;
   const findings = [
+    permitCount > 0 && `${formatQuantity(permitCount, "node")} with a permit to stop`,
     downCount > 0 && `${formatQuantity(downCount, "broker")} down`,
     gapCount > 0 && `${formatQuantity(gapCount, "replica")} backfilling`,
     laggingCount > 0 && status.leaderlessCount === 0 && `${formatQuantity(laggingCount, "replica")} behind`,
@@ -121,6 +126,9 @@ function explainConsequence(status) {
   const relayed = status.links.find((link) => link.relayedPeerCount > 0);
   if (relayed) {
     return `Regions ${relayed.fromRegion} and ${relayed.toRegion} reach each other through the third region. Losing that one could stop all writes.`;
+  }
+  if (listActivePermits(status).some((permit) => status.brokers.some((broker) => broker.id === permit.nodeId))) {
+    return "Losing another region could stop the partitions of a broker that has a permit.";
   }
   if (status.underReplicatedCount === 0) {
     return "Losing another region would stop topic changes and permits, but not reads or writes.";
@@ -157,14 +165,6 @@ export function computeVerdict(status) {
       tone: names.length === 0 ? "bad" : "warning",
       headline: names.length === 0 ? "No" : `Only region ${names.join(" or ")}`,
       explanation: [...deficits, explainConsequence(status)].join(" "),
-    };
-  }
-  const admitted = status.permits.find((permit) => ADMITTED_PERMIT_STATES.includes(permit.state));
-  if (admitted) {
-    return {
-      tone: "warning",
-      headline: `Only region ${admitted.region}`,
-      explanation: `Every partition is in sync, but node ${admitted.nodeId} of region ${admitted.region} is about to stop under a permit.`,
     };
   }
   return { tone: "good", headline: "Yes, any one region", explanation: "Every partition has a leader and is in sync in all three regions." };

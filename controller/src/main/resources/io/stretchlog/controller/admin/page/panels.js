@@ -11,6 +11,10 @@ function createRemainderNote(totalCount, shownCount) {
   return totalCount > shownCount ? [createNote(`and ${formatCount(totalCount - shownCount)} more`)] : [];
 }
 
+export function createStaleNote() {
+  return createNote("Unknown while this view is stale.");
+}
+
 export function createTotals(status) {
   const createProblem = (label, count, tone) =>
     status.isStale ? createFigure(label, MISSING) : createFigure(label, formatCount(count), count > 0 ? tone : "");
@@ -70,6 +74,9 @@ function createBlockers(blockers) {
 }
 
 export function createPermits(status, nowMillis) {
+  if (status.isStale) {
+    return createStaleNote();
+  }
   if (status.permits.length === 0) {
     return createNote("No node is waiting to stop or recovering from a stop.");
   }
@@ -111,7 +118,7 @@ export function createBackfill(status) {
 
 export function createRisks(status) {
   if (status.isStale) {
-    return createNote("Unknown while this view is stale.");
+    return createStaleNote();
   }
   if (status.partitionsAtRisk.length === 0) {
     return createNote("Every partition has three replicas in sync.");
@@ -126,6 +133,9 @@ export function createRisks(status) {
 
 /** `moves` is empty if the controller could not list them. */
 export function createMoves(status, moves) {
+  if (status.isStale) {
+    return createStaleNote();
+  }
   if (moves.length === 0) {
     return createNote(status.moveCount === 0 ? "No replica is moving." : `${formatQuantity(status.moveCount, "move")} in progress.`);
   }
