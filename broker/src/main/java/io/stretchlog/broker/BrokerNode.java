@@ -49,7 +49,6 @@ public final class BrokerNode {
       BackfillConfig backfillConfig,
       Consumer<Throwable> onFatalError)
       throws IOException {
-    FeatureLevelTracker featureLevel = new FeatureLevelTracker(transport, storage);
     groups =
         new ReplicationHost(
             loop, transport, storage, this::getReplicaNodeIds, options, onFatalError);
@@ -73,7 +72,9 @@ public final class BrokerNode {
                             partitions.listStoredPartitionIds().stream())
                         .toList(),
                 message -> onFatalError.accept(new IOException(message))));
+    FeatureLevelTracker featureLevel = new FeatureLevelTracker(transport, storage);
     featureLevel.subscribeTo(agent.getMetadata());
+    agent.addReportSource(featureLevel::extendReport);
     agent.addCounterSource(
         counters -> addCounters(counters, storage.getStats(), transport.getStats()));
   }

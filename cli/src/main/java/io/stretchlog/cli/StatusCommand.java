@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 
 /** {@code stretchlog status}. */
@@ -17,10 +18,16 @@ final class StatusCommand extends AdminCommand {
   @Override
   void execute() throws IOException, InterruptedException {
     ClusterStatus status = cluster.getStatus();
-    output.print(status, () -> printStatus(status));
+    String releases =
+        (status.upgrade() == null
+                ? UpgradeCommand.findStatus(cluster)
+                : Optional.of(status.upgrade()))
+            .map(UpgradeCommand::formatSummary)
+            .orElse("Feature level 0: " + UpgradeCommand.NO_UPGRADED_CONTROLLER);
+    output.print(status, () -> printStatus(status, releases));
   }
 
-  private void printStatus(ClusterStatus status) {
+  private void printStatus(ClusterStatus status, String releases) {
     output.printLine(
         "Cluster "
             + status.clusterId()
@@ -29,6 +36,7 @@ final class StatusCommand extends AdminCommand {
                     + status.controllerId()
                     + " cannot reach a leader and reports its own view"
                 : ", led by controller " + status.leaderControllerId()));
+    output.printLine(releases);
     output.printLine(
         String.format(
             Locale.ROOT,

@@ -1,5 +1,6 @@
 package io.stretchlog.cli;
 
+import io.stretchlog.controller.api.UpgradeStatus;
 import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.supervisor.Disruption;
 import io.stretchlog.supervisor.Policy;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -107,6 +109,9 @@ final class SupervisorCommand {
 
     @Override
     void execute() throws IOException, InterruptedException {
+      if (libDirectory != null) {
+        checkRelease(libDirectory);
+      }
       new SupervisorRequests(cluster, output)
           .runRequest(
               region,
@@ -114,6 +119,20 @@ final class SupervisorCommand {
                   libDirectory == null ? null : libDirectory.toRealPath().toString()),
               timeout);
       output.printMessage("Restarted every node of region " + region + ".");
+    }
+
+    private void checkRelease(Path directory) throws IOException, InterruptedException {
+      Optional<UpgradeStatus> status;
+      try {
+        status = UpgradeCommand.findStatus(cluster);
+      } catch (IOException e) {
+        // This command also replaces a release whose controller does not start.
+        output.printNotice("Cannot check the feature level: " + e.getMessage());
+        return;
+      }
+      if (status.isPresent()) {
+        UpgradeCommand.checkRelease(directory, status.get());
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.stretchlog.controller;
 import io.stretchlog.controller.admin.AdminRouter;
 import io.stretchlog.controller.admin.ControllerRecovery;
 import io.stretchlog.controller.admin.StatusBuilder;
+import io.stretchlog.controller.admin.UpgradeFinalizer;
 import io.stretchlog.controller.gate.PermitChanges;
 import io.stretchlog.controller.gate.PermitCoordinator;
 import io.stretchlog.controller.gate.Prober;
@@ -29,6 +30,7 @@ import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.Release;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -41,6 +43,7 @@ final class ControllerLeader {
 
   private final EventLoop loop;
   private final ControllerOptions options;
+  private final Release release;
   private final MetadataWriter writer;
   private final TopicChanges topics;
   private final PermitCoordinator permits;
@@ -54,6 +57,7 @@ final class ControllerLeader {
   ControllerLeader(
       EventLoop loop,
       ControllerOptions options,
+      Release release,
       MetadataWriter writer,
       NodeReports reports,
       Prober prober,
@@ -61,6 +65,7 @@ final class ControllerLeader {
       ControllerRecovery recovery) {
     this.loop = loop;
     this.options = options;
+    this.release = release;
     this.writer = writer;
     this.recovery = recovery;
     Tuning tuning = options.agent().tuning();
@@ -77,6 +82,7 @@ final class ControllerLeader {
             permits,
             moves,
             new SingleCopyRecovery(writer, reports, prober),
+            new UpgradeFinalizer(loop, writer, reports),
             status);
   }
 
@@ -193,7 +199,8 @@ final class ControllerLeader {
     }
     writer.update((image, delta) -> {
       if (image.getRegions().isEmpty()) {
-        NodeChanges.bootstrapCluster(delta, options.listInitialControllers());
+        NodeChanges.bootstrapCluster(
+            delta, options.listInitialControllers(), release.maxFeatureLevel());
       } else if (image.findTopic(Topic.CONSUMER_OFFSETS) == null && haveBrokersRegistered(image)) {
         topics.createOffsetsTopic(image, delta);
       }

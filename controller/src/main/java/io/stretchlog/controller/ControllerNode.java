@@ -1,11 +1,14 @@
 package io.stretchlog.controller;
 
+import io.stretchlog.controller.admin.AdminCall;
 import io.stretchlog.controller.admin.AdminRouter;
 import io.stretchlog.controller.admin.CoalescedRead;
 import io.stretchlog.controller.admin.ControllerRecovery;
 import io.stretchlog.controller.admin.StatusBuilder;
+import io.stretchlog.controller.admin.UpgradeFinalizer;
 import io.stretchlog.controller.api.ClusterStatus;
 import io.stretchlog.controller.api.ControllerRecoveryInfo;
+import io.stretchlog.controller.api.UpgradeStatus;
 import io.stretchlog.controller.gate.Prober;
 import io.stretchlog.controller.state.MetadataPublisher;
 import io.stretchlog.controller.state.MetadataStateMachine;
@@ -29,6 +32,7 @@ import io.stretchlog.replication.agent.NodeAgent;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.Release;
 import io.stretchlog.transport.Transport;
 import java.io.IOException;
 import java.util.List;
@@ -52,6 +56,7 @@ public final class ControllerNode {
   private final EventLoop loop;
   private final ControllerOptions options;
   private final ReplicaId self;
+  private final Release release;
   private final ReplicationHost groups;
   private final MetadataStateMachine state;
   private final MetadataPublisher publisher;
@@ -77,11 +82,11 @@ public final class ControllerNode {
     this.loop = loop;
     this.options = options;
     this.onFatalError = onFatalError;
+    release = transport.getRelease();
     NodeInfo local = transport.getLocalNode();
     self = new ReplicaId(local.nodeId(), local.diskId(), local.region(), 0);
     List<Integer> controllerIds =
         options.listInitialControllers().stream().map(Node::nodeId).toList();
-    FeatureLevelTracker featureLevel = new FeatureLevelTracker(transport, storage);
     groups =
         new ReplicationHost(
             loop,
@@ -92,6 +97,7 @@ public final class ControllerNode {
             onFatalError);
     Callbacks callbacks = new Callbacks();
     state = new MetadataStateMachine(callbacks);
+    FeatureLevelTracker featureLevel = new FeatureLevelTracker(transport, storage);
     featureLevel.subscribeTo(state);
     publisher = new MetadataPublisher(loop, state);
     reports = new NodeReports(loop, transport);
@@ -103,6 +109,7 @@ public final class ControllerNode {
     agent =
         new NodeAgent(
             loop, transport, groups, callbacks, state, controllers, options.agent(), callbacks);
+    agent.addReportSource(featureLevel::extendReport);
     recovery =
         new ControllerRecovery(
             loop, groups, reports, agent.getAgentRpc(), options.listInitialVoters());
@@ -172,6 +179,13 @@ public final class ControllerNode {
       return;
     }
     boolean isRead = request.getMethod().equals("GET");
+    if (isRead && request.getPath().equals(UpgradeStatus.PATH)) {
+      // Answered locally, because the leader may run the previous release.
+      callback.accept(
+          AdminCall.encodeSuccess(UpgradeFinalizer.describeUpgrade(state.getImage(), reports))
+              .build());
+      return;
+    }
     boolean isStatus = isRead && request.getPath().equals(AdminRouter.STATUS_PATH);
     controllers.callLeader(
         Wire.ControllerRequest.newBuilder().setAdmin(request).build(),
@@ -253,6 +267,7 @@ public final class ControllerNode {
           new ControllerLeader(
               loop,
               options,
+              release,
               new MetadataWriter(loop, groups, state, term),
               reports,
               new Prober(loop, agent.getAgentRpc()),

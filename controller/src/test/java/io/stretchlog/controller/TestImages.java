@@ -4,6 +4,7 @@ import io.stretchlog.controller.placement.NodeChanges;
 import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
+import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.PeerAddress;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -28,7 +29,8 @@ public final class TestImages {
                     delta,
                     Stream.of(1001, 1002, 1003)
                         .map(id -> createNode(Node.Role.CONTROLLER, id))
-                        .toList()));
+                        .toList(),
+                    FeatureLevel.MAX_SUPPORTED));
     return applyChange(
         image,
         (base, delta) ->

@@ -125,6 +125,10 @@ public record MetadataDelta(
       return putSetting(MetadataImage.FEATURE_LEVEL_KEY, Integer.toString(level));
     }
 
+    public Builder setTargetFeatureLevel(int level) {
+      return putSetting(MetadataImage.TARGET_FEATURE_LEVEL_KEY, Integer.toString(level));
+    }
+
     public Builder putSetting(String key, String value) {
       settings.put(key, value);
       return this;

@@ -23,8 +23,9 @@ import org.pcollections.TreePMap;
 public final class MetadataImage {
   public static final MetadataImage EMPTY = new MetadataImage();
 
-  /** The setting that holds the feature level. Every release preserves unknown settings. */
-  public static final String FEATURE_LEVEL_KEY = "cluster/feature_level";
+  // Settings, because every release preserves those that it does not know.
+  static final String FEATURE_LEVEL_KEY = "cluster/feature_level";
+  static final String TARGET_FEATURE_LEVEL_KEY = "cluster/target_feature_level";
 
   private final long version;
   private final long nextGroupId;
@@ -235,6 +236,15 @@ public final class MetadataImage {
   public int getFeatureLevel() {
     String level = settings.get(FEATURE_LEVEL_KEY);
     return level == null ? FeatureLevel.INITIAL : Integer.parseInt(level);
+  }
+
+  /**
+   * Returns the level for which nodes must prepare their data directories. It exceeds {@link
+   * #getFeatureLevel} while an upgrade is being finalized.
+   */
+  public int getTargetFeatureLevel() {
+    String level = settings.get(TARGET_FEATURE_LEVEL_KEY);
+    return level == null ? getFeatureLevel() : Integer.parseInt(level);
   }
 
   /** Returns the replicated settings. Each user owns a key prefix, such as {@code acl/}. */

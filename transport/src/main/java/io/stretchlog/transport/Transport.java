@@ -21,10 +21,16 @@ public interface Transport {
 
   NodeInfo getLocalNode();
 
+  /** Returns the release that this node runs. */
+  Release getRelease();
+
   /** Returns the cluster's {@link FeatureLevel}, as far as this node knows it. Thread-safe. */
   int getFeatureLevel();
 
-  /** Records that the cluster has reached {@code level}. A lower level is ignored. */
+  /**
+   * Records that the cluster has reached {@code level}, and from then on has no session with a peer
+   * that does not support it. A lower level is ignored.
+   */
   void raiseFeatureLevel(int level);
 
   /**

@@ -35,6 +35,7 @@ public final class SimulatedNetwork {
   private final Set<Integer> isolatedNodeIds = new LinkedHashSet<>();
   private SessionOptions options = SessionOptions.DEFAULT;
   private String clusterId = "simulated";
+  private Release release = Release.CURRENT;
   private int featureLevel = FeatureLevel.MAX_SUPPORTED;
 
   public SimulatedNetwork(SimulatedScheduler scheduler) {
@@ -72,6 +73,15 @@ public final class SimulatedNetwork {
 
   public int getFeatureLevel() {
     return featureLevel;
+  }
+
+  /** Sets the release that the nodes started from now on report. */
+  public void setRelease(Release release) {
+    this.release = release;
+  }
+
+  Release getRelease() {
+    return release;
   }
 
   /** Sets the options of the nodes started from now on. */

@@ -24,6 +24,7 @@ public final class SimulatedNode {
         new SessionTransport(
             network.getClusterId(),
             info,
+            network.getRelease(),
             network.getOptions(),
             (route, kind) -> SimulatedConnection.dial(network, this, route, kind),
             loop,

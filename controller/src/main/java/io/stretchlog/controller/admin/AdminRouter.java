@@ -6,6 +6,7 @@ import io.stretchlog.controller.api.PermitRequest;
 import io.stretchlog.controller.api.RecoveryInfo;
 import io.stretchlog.controller.api.RollingRestartInfo;
 import io.stretchlog.controller.api.TopicInfo;
+import io.stretchlog.controller.api.UpgradeStatus;
 import io.stretchlog.controller.gate.PermitChanges;
 import io.stretchlog.controller.gate.PermitCoordinator;
 import io.stretchlog.controller.move.MoveChanges;
@@ -59,6 +60,7 @@ public final class AdminRouter {
       PermitCoordinator permits,
       MoveCoordinator moves,
       SingleCopyRecovery recovery,
+      UpgradeFinalizer upgrade,
       StatusBuilder status) {
     this.loop = loop;
     this.writer = writer;
@@ -77,6 +79,7 @@ public final class AdminRouter {
         call ->
             call.respond(
                 status.describeLiveness(PermitChanges.requireNode(getImage(), call.getNumber(0)))));
+    addRoute("POST", UpgradeStatus.FINALIZE_PATH, upgrade::finalizeUpgrade);
     addTopicRoutes();
     addPermitRoutes();
     addMoveRoutes();

@@ -93,7 +93,8 @@ public final class StatusBuilder {
         Stream.concat(totals.leaderless.stream(), totals.underReplicated.stream())
             .limit(MAX_LISTED_PARTITIONS)
             .toList(),
-        listOpenPermits(image, blockers));
+        listOpenPermits(image, blockers),
+        UpgradeFinalizer.describeUpgrade(image, reports));
   }
 
   ClusterStatus buildLeaderStatus(LongFunction<List<Blocker>> blockers) {

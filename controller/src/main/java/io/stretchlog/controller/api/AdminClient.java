@@ -232,6 +232,20 @@ public final class AdminClient implements AutoCloseable {
     return send("POST", "/v1/recoveries", request, RecoveryInfo.class);
   }
 
+  /** Returns this controller's own view, which needs no leader. */
+  public UpgradeStatus getUpgradeStatus() throws IOException {
+    return send("GET", UpgradeStatus.PATH, null, UpgradeStatus.class);
+  }
+
+  /**
+   * Raises the feature level. Idempotent.
+   *
+   * @throws AdminException {@code BLOCKED} unless every node supports the level
+   */
+  public UpgradeStatus finalizeUpgrade() throws IOException {
+    return send("POST", UpgradeStatus.FINALIZE_PATH, null, UpgradeStatus.class);
+  }
+
   @Override
   public void close() {
     http.shutdownNow();

@@ -3,6 +3,7 @@ package io.stretchlog.controller.api;
 import io.stretchlog.metadata.Node;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The response of {@code GET /v1/status}. It is built from the brokers' periodic reports, so it may
@@ -18,6 +19,7 @@ import java.util.Map;
  * @param driftCount groups whose real Raft configuration differs from the metadata
  * @param partitionsAtRisk the first under-replicated partitions, leaderless ones first
  * @param permits the permits that are not final
+ * @param upgrade null if the status comes from a controller of release 0.1.0
  */
 public record ClusterStatus(
     String clusterId,
@@ -38,7 +40,8 @@ public record ClusterStatus(
     List<NodeStatus> brokers,
     List<NodeStatus> controllers,
     List<PartitionRisk> partitionsAtRisk,
-    List<PermitInfo> permits) {
+    List<PermitInfo> permits,
+    @Nullable UpgradeStatus upgrade) {
 
   /**
    * One region.

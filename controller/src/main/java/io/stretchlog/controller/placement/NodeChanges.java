@@ -8,7 +8,6 @@ import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Permit;
-import io.stretchlog.transport.FeatureLevel;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -20,8 +19,9 @@ public final class NodeChanges {
   private NodeChanges() {}
 
   /** Records the controllers that {@code init} fixed, as the first change of a new cluster. */
-  public static void bootstrapCluster(MetadataDelta.Builder delta, List<Node> controllers) {
-    delta.setFeatureLevel(FeatureLevel.MAX_SUPPORTED);
+  public static void bootstrapCluster(
+      MetadataDelta.Builder delta, List<Node> controllers, int featureLevel) {
+    delta.setFeatureLevel(featureLevel);
     controllers.forEach(delta::putNode);
     delta.putPartition(
         Partition.create(

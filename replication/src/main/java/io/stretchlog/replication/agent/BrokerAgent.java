@@ -109,20 +109,21 @@ public final class BrokerAgent {
               }
 
               @Override
-              public void extendReport(Wire.NodeReport.Builder report) {
-                addLinksAndCounters(report);
-              }
-
-              @Override
               public void onRejected(String message) {
                 environment.onRejected().accept(message);
               }
             });
+    nodeAgent.addReportSource(this::addLinksAndCounters);
   }
 
   /** Sets the host of {@link Topic#CONSUMER_OFFSETS}. Call it before {@link #start}. */
   public void setOffsetsHost(ReplicaHost host) {
     replicas.setOffsetsHost(host);
+  }
+
+  /** See {@link NodeAgent#addReportSource}. */
+  public void addReportSource(Consumer<Wire.NodeReport.Builder> source) {
+    nodeAgent.addReportSource(source);
   }
 
   /** Adds a source of named counters for the cluster status. It is called about once a second. */

@@ -1,40 +1,56 @@
 package io.stretchlog.replication.agent;
 
+import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.MetadataSource;
+import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.storage.DataDirectory;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.transport.FeatureLevel;
+import io.stretchlog.transport.Release;
 import io.stretchlog.transport.Transport;
 
-/** Applies the cluster's feature level to a node's transport and storage. Runs on the core loop. */
+/**
+ * A node's part in an upgrade: it raises the format version for the metadata's target level, and
+ * passes the feature level to the transport. Runs on the core loop.
+ */
 public final class FeatureLevelTracker {
   private final Transport transport;
   private final Storage storage;
-  private boolean isFormatRaised;
+  private final Release release;
+  private boolean isRaisingFormat;
 
-  /**
-   * Restores the level that the directory's format version proves. Create it before any service.
-   */
   public FeatureLevelTracker(Transport transport, Storage storage) {
     this.transport = transport;
     this.storage = storage;
-    isFormatRaised = storage.getFormatVersion() == DataDirectory.MAX_FORMAT_VERSION;
-    if (isFormatRaised) {
-      transport.raiseFeatureLevel(FeatureLevel.LEVEL_1);
-    }
+    release = transport.getRelease();
   }
 
-  /** Applies the level of the current image and of every later one. */
+  /** Applies the levels of the current image and of every later one. */
   public void subscribeTo(MetadataSource metadata) {
-    applyLevel(metadata.getImage().getFeatureLevel());
-    metadata.addListener((previous, image, delta) -> applyLevel(image.getFeatureLevel()));
+    applyLevels(metadata.getImage());
+    metadata.addListener((previous, image, delta) -> applyLevels(image));
   }
 
-  private void applyLevel(int level) {
-    transport.raiseFeatureLevel(level);
-    if (level >= FeatureLevel.LEVEL_1 && !isFormatRaised) {
-      isFormatRaised = true;
-      storage.raiseFormatVersion(() -> {});
+  public void extendReport(Wire.NodeReport.Builder report) {
+    report.setRelease(
+        Wire.ReleaseReport.newBuilder()
+            .setVersion(release.version())
+            .setMaxFeatureLevel(release.maxFeatureLevel())
+            .setPreparedFeatureLevel(getPreparedLevel()));
+  }
+
+  private int getPreparedLevel() {
+    return storage.getFormatVersion() == DataDirectory.INITIAL_FORMAT_VERSION
+        ? FeatureLevel.INITIAL
+        : FeatureLevel.LEVEL_1;
+  }
+
+  private void applyLevels(MetadataImage image) {
+    transport.raiseFeatureLevel(image.getFeatureLevel());
+    int targetLevel = Math.min(image.getTargetFeatureLevel(), release.maxFeatureLevel());
+    if (targetLevel > getPreparedLevel() && !isRaisingFormat) {
+      isRaisingFormat = true;
+      storage.raiseFormatVersion(() -> isRaisingFormat = false);
     }
   }
 }

@@ -13,7 +13,10 @@ import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,9 +37,6 @@ public final class NodeAgent {
     /** Returns whether the node has finished starting. */
     boolean isServing();
 
-    /** Adds links and counters to a report. */
-    default void extendReport(Wire.NodeReport.Builder report) {}
-
     /** The cluster has refused this node, which must stop. */
     void onRejected(String message);
   }
@@ -51,6 +51,7 @@ public final class NodeAgent {
   private final DrainCoordinator drain;
   private final GroupScanner scanner;
   private final LoopbackRpc<Wire.AgentRequest, Wire.AgentResponse> agentRpc;
+  private final List<Consumer<Wire.NodeReport.Builder>> reportSources = new ArrayList<>();
   private long reportCount;
   private boolean isRegistering;
   private boolean isClosed;
@@ -105,6 +106,11 @@ public final class NodeAgent {
             Wire.AgentRequest.parser(),
             Wire.AgentResponse.parser());
     agentRpc.setHandler(new ProbeResponder(loop, groups, replicas, this::createProbeResponse));
+  }
+
+  /** Has {@code source} add its fields to every report. */
+  public void addReportSource(Consumer<Wire.NodeReport.Builder> source) {
+    reportSources.add(source);
   }
 
   public void start() {
@@ -205,7 +211,7 @@ public final class NodeAgent {
         .setIsDraining(drain.isDraining())
         .setIsServing(owner.isServing());
     transport.getPeers().forEach(peer -> report.addConnectedNodeIds(peer.nodeId()));
-    owner.extendReport(report);
+    reportSources.forEach(source -> source.accept(report));
     controllers.callAll(
         Wire.ControllerRequest.newBuilder().setReport(report).build(), REQUEST_TIMEOUT_MILLIS);
   }

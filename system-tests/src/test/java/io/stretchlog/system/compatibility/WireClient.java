@@ -38,7 +38,7 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.utils.Utils;
 
 /** A blocking Kafka connection whose requests and responses are JSON with the schema's fields. */
-final class WireClient implements AutoCloseable {
+public final class WireClient implements AutoCloseable {
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
           .setVisibility(PropertyAccessor.ALL, Visibility.NONE)
@@ -55,13 +55,13 @@ final class WireClient implements AutoCloseable {
   private Socket socket;
 
   /** Connects on first use, from {@code sourceAddress} unless it is null. */
-  WireClient(InetSocketAddress address, InetAddress sourceAddress) {
+  public WireClient(InetSocketAddress address, InetAddress sourceAddress) {
     this.address = address;
     this.sourceAddress = sourceAddress;
   }
 
   /** Returns the response, or {@code {"connection": "closed"}}. */
-  JsonNode exchange(String apiName, int version, String body) throws IOException {
+  public JsonNode exchange(String apiName, int version, String body) throws IOException {
     ApiKeys api = ApiKeys.valueOf(apiName);
     ApiMessage request = MAPPER.readerForUpdating(api.messageType.newRequest()).readValue(body);
     RequestHeader header = new RequestHeader(api, (short) version, "wire", 1);

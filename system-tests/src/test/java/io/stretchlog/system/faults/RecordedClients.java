@@ -104,7 +104,8 @@ final class RecordedClients implements AutoCloseable {
     // Recorded as not idempotent, because it has no order relative to the region's other producer.
     Send send = history.addSend(region, false, 0);
     try (var producer =
-        new KafkaProducer<>(createConfig(region), new StringSerializer(), new StringSerializer())) {
+        new KafkaProducer<>(
+            createConfig(cluster, region), new StringSerializer(), new StringSerializer())) {
       history.addAck(
           send,
           producer.send(new ProducerRecord<>(topic, 0, null, send.formatValue())).get().offset());
@@ -164,7 +165,7 @@ final class RecordedClients implements AutoCloseable {
   }
 
   /** The longer timeouts keep a slow machine from failing a request that would succeed. */
-  private Map<String, Object> createConfig(String region) throws IOException {
+  static Map<String, Object> createConfig(LocalCluster cluster, String region) throws IOException {
     int timeoutMs = (int) TIMEOUT.toMillis();
     return new HashMap<>(
         Map.of(
@@ -176,7 +177,7 @@ final class RecordedClients implements AutoCloseable {
 
   private Void produceRecords(String region, boolean isIdempotent)
       throws IOException, InterruptedException {
-    Map<String, Object> config = createConfig(region);
+    Map<String, Object> config = createConfig(cluster, region);
     if (!isIdempotent) {
       config.putAll(Map.of("enable.idempotence", false, "retries", 0, "acks", "1"));
     }
@@ -202,7 +203,7 @@ final class RecordedClients implements AutoCloseable {
 
   private KafkaConsumer<String, String> openConsumer(String region, boolean isInGroup)
       throws IOException {
-    Map<String, Object> config = createConfig(region);
+    Map<String, Object> config = createConfig(cluster, region);
     if (isInGroup) {
       config.putAll(Map.of("group.id", topic, "auto.offset.reset", "earliest"));
     } else {

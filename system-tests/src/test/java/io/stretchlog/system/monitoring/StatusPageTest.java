@@ -214,7 +214,8 @@ class StatusPageTest {
         brokers,
         controllers,
         risks,
-        permits);
+        permits,
+        null);
   }
 
   private static NodeStatus createNode(int id, String region, int gapCount) {

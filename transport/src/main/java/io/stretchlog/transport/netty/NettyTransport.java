@@ -6,6 +6,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.PeerAddress;
+import io.stretchlog.transport.Release;
 import io.stretchlog.transport.Transport;
 import io.stretchlog.transport.session.SessionTransport;
 import io.stretchlog.transport.tls.PeerTls;
@@ -42,6 +43,7 @@ public final class NettyTransport implements AutoCloseable {
         new SessionTransport(
             config.clusterId(),
             new NodeInfo(address, config.diskId(), new SecureRandom().nextLong()),
+            Release.CURRENT,
             config.sessionOptions(),
             new NettyNetwork(loops, dialer, tls),
             loops.core(),

@@ -3,6 +3,7 @@ package io.stretchlog.transport.session;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.PeerAddress;
 import io.stretchlog.transport.PeerInterest;
+import io.stretchlog.transport.Release;
 import io.stretchlog.transport.Timer;
 import io.stretchlog.transport.proto.Hello;
 import java.io.IOException;
@@ -29,6 +30,11 @@ final class ControlPlane {
   private final RunningClock clock;
   private final Map<Integer, PeerControl> peers = new TreeMap<>();
   private final RegionSilenceDetector regionSilence;
+
+  /** By node id, the highest feature level of the peer's last accepted hello. */
+  private final Map<Integer, Integer> peerFeatureLevels = new TreeMap<>();
+
+  private int enforcedFeatureLevel;
   private @Nullable String unavailableReason = STOPPED;
   private @Nullable Timer tickTimer;
   private int localFlags;
@@ -53,6 +59,7 @@ final class ControlPlane {
       LOG.warn("Node {} ends its sessions until it is healthy: {}", context.nodeId(), problem);
     }
     setUnavailableReason(problem);
+    disconnectOlderPeers();
     regionSilence.tick();
     for (PeerControl peer : peers.values()) {
       ControlSession session = peer.getSession();
@@ -130,6 +137,7 @@ final class ControlPlane {
         .setFlags(localFlags)
         .setTargetNodeId(targetNodeId)
         .setRelayed(relayed)
+        .setMaxFeatureLevel(context.release().maxFeatureLevel())
         .build();
   }
 
@@ -161,10 +169,34 @@ final class ControlPlane {
           "node %d claims region '%s', but is registered in region '%s'"
               .formatted(peerId, hello.getRegion(), declaredRegion));
     }
+    int featureLevel = context.featureLevel().get();
+    if (hello.getMaxFeatureLevel() < featureLevel) {
+      throw new IOException(describeRequiredRelease(peerId, featureLevel));
+    }
     if (unavailableReason != null) {
       throw new IOException("node " + context.nodeId() + " is unavailable: " + unavailableReason);
     }
+    peerFeatureLevels.put(peerId, hello.getMaxFeatureLevel());
     return PeerFrames.toNodeInfo(hello);
+  }
+
+  /** Ends the sessions and handshakes that a raised feature level no longer allows. */
+  private void disconnectOlderPeers() {
+    int featureLevel = context.featureLevel().get();
+    if (featureLevel == enforcedFeatureLevel) {
+      return;
+    }
+    enforcedFeatureLevel = featureLevel;
+    peers.forEach((nodeId, peer) -> {
+      if (peerFeatureLevels.getOrDefault(nodeId, featureLevel) < featureLevel) {
+        peer.disconnect(describeRequiredRelease(nodeId, featureLevel));
+      }
+    });
+  }
+
+  private static String describeRequiredRelease(int nodeId, int featureLevel) {
+    return "the cluster is at feature level %d, so node %d needs release %s or later"
+        .formatted(featureLevel, nodeId, Release.getMinVersion(featureLevel));
   }
 
   boolean isMissingRegion() {

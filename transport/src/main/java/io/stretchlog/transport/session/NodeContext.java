@@ -2,6 +2,7 @@ package io.stretchlog.transport.session;
 
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.Release;
 import io.stretchlog.transport.SessionOptions;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -9,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 record NodeContext(
     String clusterId,
     NodeInfo localNode,
+    Release release,
     SessionOptions options,
     Network network,
     PeerDirectory directory,

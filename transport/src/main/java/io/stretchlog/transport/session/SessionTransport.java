@@ -9,6 +9,7 @@ import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.Payload;
 import io.stretchlog.transport.PeerAddress;
 import io.stretchlog.transport.PeerInterest;
+import io.stretchlog.transport.Release;
 import io.stretchlog.transport.RoundTripTime;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SessionListener;
@@ -44,6 +45,7 @@ public final class SessionTransport implements Transport {
   public SessionTransport(
       String clusterId,
       NodeInfo localNode,
+      Release release,
       SessionOptions options,
       Network network,
       EventLoop coreLoop,
@@ -52,6 +54,7 @@ public final class SessionTransport implements Transport {
         new NodeContext(
             clusterId,
             localNode,
+            release,
             options,
             network,
             new PeerDirectory(),
@@ -111,6 +114,11 @@ public final class SessionTransport implements Transport {
   @Override
   public NodeInfo getLocalNode() {
     return context.localNode();
+  }
+
+  @Override
+  public Release getRelease() {
+    return context.release();
   }
 
   @Override

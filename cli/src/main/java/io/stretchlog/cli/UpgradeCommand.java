@@ -1,0 +1,110 @@
+package io.stretchlog.cli;
+
+import io.stretchlog.controller.api.AdminClient;
+import io.stretchlog.controller.api.AdminException;
+import io.stretchlog.controller.api.UpgradeStatus;
+import io.stretchlog.local.ClusterAdmin;
+import io.stretchlog.transport.Release;
+import java.io.IOException;
+import java.lang.module.ModuleDescriptor.Version;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+
+/** {@code stretchlog upgrade}. */
+@Command(
+    name = "upgrade",
+    description = "Show the nodes' releases, and finalize an upgrade.",
+    subcommands = {UpgradeCommand.Status.class, UpgradeCommand.Finalize.class})
+final class UpgradeCommand {
+  static final String NO_UPGRADED_CONTROLLER =
+      "every reachable controller runs release " + Release.FIRST.version();
+
+  private static final String JAR_PREFIX = "stretchlog-cli-";
+
+  private UpgradeCommand() {}
+
+  static Optional<UpgradeStatus> findStatus(ClusterOptions cluster)
+      throws IOException, InterruptedException {
+    try (ClusterAdmin admin = cluster.connect()) {
+      return admin.findUpgradeStatus();
+    }
+  }
+
+  static String formatSummary(UpgradeStatus status) {
+    String releases =
+        status.nodeIdsByRelease().entrySet().stream()
+            .map(entry ->
+                ", release " + entry.getKey() + " on " + entry.getValue().size() + " nodes")
+            .collect(Collectors.joining());
+    String advice =
+        switch (status.state()) {
+          case IN_PROGRESS -> ": an upgrade is in progress";
+          case READY_TO_FINALIZE -> ": run 'stretchlog upgrade finalize' to end the upgrade";
+          case FINALIZING -> ": 'stretchlog upgrade finalize' has not completed";
+          case FINALIZED -> "";
+        };
+    return "Feature level " + status.featureLevel() + releases + advice;
+  }
+
+  /** Refuses a release that cannot open the directories of the cluster's nodes. */
+  static void checkRelease(Path libDirectory, UpgradeStatus status) throws IOException {
+    try (DirectoryStream<Path> jars =
+        Files.newDirectoryStream(libDirectory, JAR_PREFIX + "*.jar")) {
+      for (Path jar : jars) {
+        String version = jar.getFileName().toString().replace(JAR_PREFIX, "").replace(".jar", "");
+        if (Version.parse(version).compareTo(Version.parse(status.minRelease())) < 0) {
+          throw new CommandException(
+              "%s holds release %s, but since 'upgrade finalize' the cluster needs release %s or later"
+                  .formatted(libDirectory, version, status.minRelease()));
+        }
+      }
+    }
+  }
+
+  @Command(name = "status", description = "Show each node's release, and what blocks finalizing.")
+  static final class Status extends AdminCommand {
+    @Override
+    void execute() throws IOException, InterruptedException {
+      UpgradeStatus status =
+          findStatus(cluster).orElseThrow(() -> new CommandException(NO_UPGRADED_CONTROLLER));
+      output.print(
+          status,
+          () -> {
+            output.printLine(formatSummary(status));
+            output.printTable(
+                "RELEASE NODES",
+                status.nodeIdsByRelease().entrySet(),
+                entry -> List.of(entry.getKey(), entry.getValue()));
+            status.blockers().forEach(blocker -> output.printLine("Blocked: " + blocker));
+          });
+    }
+  }
+
+  @Command(
+      name = "finalize",
+      description = {
+        "Enable the features of the release that all nodes run.",
+        "Afterwards no node can return to the previous release."
+      })
+  static final class Finalize extends AdminCommand {
+    @Override
+    void execute() throws IOException, InterruptedException {
+      try {
+        UpgradeStatus status = cluster.call(AdminClient::finalizeUpgrade);
+        output.print(status, () -> output.printLine(formatSummary(status)));
+      } catch (AdminException e) {
+        if (e.getHttpStatus() == 404) {
+          throw new CommandException(
+              "cannot finalize the upgrade: the leading controller runs release "
+                  + Release.FIRST.version());
+        }
+        throw e;
+      }
+    }
+  }
+}

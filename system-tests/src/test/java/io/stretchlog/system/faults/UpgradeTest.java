@@ -1,0 +1,197 @@
+package io.stretchlog.system.faults;
+
+import static io.stretchlog.local.LocalCluster.REGIONS;
+import static io.stretchlog.system.faults.RecordedClients.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.stretchlog.controller.api.UpgradeStatus;
+import io.stretchlog.local.ClusterAdmin;
+import io.stretchlog.local.LocalCluster;
+import io.stretchlog.local.LocalOptions;
+import io.stretchlog.metadata.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Upgrades a cluster that the previous release created, under recorded load: with cuts and empty
+ * disks while the releases are mixed, a rollback, and a crash of all nodes after finalizing.
+ */
+@EnabledIfSystemProperty(
+    named = "upgrade",
+    matches = "true",
+    disabledReason = "run system-tests/build-previous-release, and pass -Dupgrade")
+@Timeout(value = 30, unit = TimeUnit.MINUTES)
+class UpgradeTest {
+  private static final Logger LOG = LoggerFactory.getLogger(UpgradeTest.class);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
+  private InstalledRelease previous;
+  private InstalledRelease current;
+  private LocalCluster cluster;
+  private DurableState state;
+  private RecordedClients clients;
+
+  @Test
+  void upgradeAndRollbackUnderLoadLoseNothing() throws Throwable {
+    previous = InstalledRelease.findPrevious();
+    current = InstalledRelease.installCurrent(directory.resolve("lib"));
+    runCommand(
+        previous,
+        "local up --brokers-per-region 1 --jvm-option=-XX:TieredStopAtLevel=1 --jvm-option=-Xmx256m"
+            + " --set controller.offsets_partition_count=3 --set"
+            + " transport.heartbeat_timeout_ms=1500");
+    try (LocalCluster running = LocalCluster.open(directory)) {
+      cluster = running;
+      // Broker 6 exists only in the supervisor's state.
+      runCommand(previous, "supervisor scale --region a --brokers 2");
+      state = new DurableState(cluster);
+      state.createState();
+      try (RecordedClients load = new RecordedClients(cluster, "load")) {
+        clients = load;
+        clients.startClients();
+        clients.awaitProgress(REGIONS);
+        runMixedReleases();
+        rollBackRegions();
+        upgradeAndFinalize();
+        refusePreviousRelease();
+        cluster.killAll();
+        LocalCluster.start(directory, new LocalOptions());
+        verifyCluster("after a crash of all nodes");
+        clients.verifyHistory();
+      }
+      state.verifyAccessControl();
+    }
+  }
+
+  private void runMixedReleases() throws Exception {
+    runCommand(previous, formatRollingUpgrade("a", current));
+    awaitReleases(Map.of("0.1.0", List.of(2, 3, 1002, 1003), "0.2.0", List.of(1, 6, 1001)));
+    assertThat(runCommand(current, "status"))
+        .contains("Feature level 0", "release 0.1.0 on", "release 0.2.0 on");
+    // Every quorum now spans both releases.
+    isolateRegion("b", List.of("a", "c"));
+    isolateRegion("a", List.of("b", "c"));
+    wipeDisks("a");
+    verifyCluster("after the current release copied from the previous one");
+
+    crashRegion("b", current);
+    wipeDisks("c");
+    verifyCluster("after the previous release copied from the current one");
+    assertThat(current.runCommand(1, "upgrade finalize --dir " + directory))
+        .contains("release 0.1.0");
+  }
+
+  private void rollBackRegions() throws Exception {
+    state.extendState("b");
+    crashRegion("b", previous);
+    runCommand(current, formatRollingUpgrade("a", previous));
+    assertThat(runCommand(current, "status"))
+        .contains("every reachable controller runs release 0.1.0");
+    verifyCluster("after the rollback");
+  }
+
+  private void upgradeAndFinalize() throws Exception {
+    for (String region : REGIONS) {
+      runCommand(current, formatRollingUpgrade(region, current));
+      state.extendState(region);
+    }
+    awaitReleases(Map.of("0.2.0", List.of(1, 2, 3, 6, 1001, 1002, 1003)));
+    await("the advice to finalize")
+        .atMost(TIMEOUT)
+        .until(() -> runCommand(current, "status").contains("run 'stretchlog upgrade finalize'"));
+    assertThat(runCommand(current, "upgrade finalize")).contains("Feature level 1");
+    verifyCluster("after finalizing");
+    state.extendState("c");
+    // Scripts and supervisors may be upgraded later than the nodes.
+    assertThat(runCommand(previous, "status")).contains("0 misplaced");
+    runCommand(previous, "broker restart 6");
+  }
+
+  private void refusePreviousRelease() throws Exception {
+    assertThat(current.runCommand(1, formatRollingUpgrade("b", previous) + " --dir " + directory))
+        .contains("needs release 0.2.0 or later");
+    cluster.getNode(2).killAndHold();
+    assertThat(previous.runCommand(1, "run broker --id 2 --config " + cluster.getConfigFile()))
+        .contains("has format version 2");
+
+    // On an empty disk the previous release starts, and its peers refuse it.
+    cluster.getNode(2).wipeDisk();
+    cluster.killRegion("b");
+    // The state would make the supervisor start the current release.
+    Files.delete(directory.resolve("b/supervisor/state.json"));
+    runCommand(previous, "local start-region b");
+    Path logFile = cluster.getNode(2).getLogFile();
+    await("a refusal in " + logFile)
+        .atMost(TIMEOUT)
+        .until(() -> Files.readString(logFile).contains("node 2 needs release 0.2.0 or later"));
+    crashRegion("b", current);
+  }
+
+  private String runCommand(InstalledRelease release, String arguments)
+      throws IOException, InterruptedException {
+    LOG.info("Running '{}' from {}", arguments, release.libDirectory());
+    return release.runCommand(0, arguments + " --dir " + directory);
+  }
+
+  private static String formatRollingUpgrade(String region, InstalledRelease release) {
+    return "supervisor upgrade --region " + region + " --lib " + release.libDirectory();
+  }
+
+  /** Kills the region and starts it on {@code release}, which must replay the other's WAL. */
+  private void crashRegion(String region, InstalledRelease release) throws Exception {
+    cluster.killRegion(region);
+    runCommand(release, "local start-region " + region);
+    cluster.awaitInSync(TIMEOUT);
+  }
+
+  private void isolateRegion(String region, List<String> otherRegions) throws Exception {
+    cluster.isolate(region);
+    clients.awaitProgress(otherRegions);
+    state.extendState(otherRegions.getFirst());
+    clients.awaitGroupProgress();
+    cluster.heal();
+    cluster.awaitInSync(TIMEOUT);
+  }
+
+  private void wipeDisks(String region) throws Exception {
+    for (NodeConfig node : cluster.readConfig().getRegion(region).getNodes()) {
+      cluster.getNode(node.id()).wipeDisk();
+    }
+    clients.awaitProgress(REGIONS);
+    cluster.awaitInSync(TIMEOUT);
+  }
+
+  private void awaitReleases(Map<String, List<Integer>> expected) throws IOException {
+    try (ClusterAdmin admin = cluster.createAdmin()) {
+      await("the nodes' releases")
+          .atMost(TIMEOUT)
+          .untilAsserted(() ->
+              assertThat(admin.findUpgradeStatus().map(UpgradeStatus::nodeIdsByRelease))
+                  .contains(expected));
+    }
+  }
+
+  private void verifyCluster(String phase) throws Exception {
+    LOG.info("Verifying the cluster {}", phase);
+    cluster.awaitInSync(TIMEOUT);
+    clients.awaitProgress(REGIONS);
+    state.verifyData();
+    for (String region : REGIONS) {
+      clients.verifyAcksAreReadable(region);
+    }
+  }
+}
