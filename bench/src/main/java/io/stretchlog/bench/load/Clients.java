@@ -6,6 +6,7 @@ import io.stretchlog.bench.client.JavaProducer;
 import io.stretchlog.bench.client.LibrdkafkaGroupMember;
 import io.stretchlog.bench.client.LibrdkafkaProducer;
 import io.stretchlog.bench.client.LoadProducer;
+import io.stretchlog.bench.light.ClientLoop;
 import io.stretchlog.bench.workload.Key;
 import io.stretchlog.bench.workload.OverrideScope;
 import io.stretchlog.bench.workload.Workload;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -20,7 +22,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
- * Creates the stock Kafka clients of one region.
+ * Creates the Kafka clients of one region.
  *
  * @param bootstrapServers called for each new client, because brokers can change their addresses
  */
@@ -34,6 +36,16 @@ public record Clients(Workload workload, String region, Supplier<String> bootstr
           "request.timeout.ms", "10000",
           "max.poll.records", "10000",
           "fetch.max.bytes", "16777216");
+
+  /** Returns the loops of one shard's light clients; none if the workload uses stock clients. */
+  List<ClientLoop> createLightLoops() {
+    return Stream.generate(() -> new ClientLoop(addCommonSettings(Map.of())))
+        .limit(
+            workload.getString(Key.CLIENT_LIBRARY).equals("light")
+                ? workload.getInt(Key.LIGHT_THREADS)
+                : 0)
+        .toList();
+  }
 
   LoadProducer createLoadProducer() {
     Map<String, String> settings = workload.getOverrides(OverrideScope.PRODUCER, region);

@@ -1,49 +1,36 @@
 package io.stretchlog.bench.load;
 
-import io.stretchlog.bench.check.AckDigest;
-import io.stretchlog.bench.check.DeliveredRange;
 import io.stretchlog.bench.client.GroupMember;
 import io.stretchlog.bench.workload.Key;
-import io.stretchlog.bench.workload.Topology;
 import io.stretchlog.bench.workload.Workload;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntToLongFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.WakeupException;
-import org.jspecify.annotations.Nullable;
 
 /** Polls one member of a consumer group, on its own thread. */
-final class ConsumerTask implements Runnable {
+final class ConsumerTask extends MemberTask {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
   private static final long COMMIT_SAMPLE_INTERVAL_MICROS = 5_000_000;
 
-  private final ShardContext context;
   private final RunClock clock;
-  private final int group;
-  private final boolean isReplay;
   private final boolean isSyncCommit;
-  private final DeliveryRecorder recorder;
   private final GroupMember consumer;
 
   private long nextCommitSampleMicros;
-  private volatile @Nullable Map<Integer, AckDigest> finalAcks;
-  private volatile boolean isCaughtUp;
   private volatile boolean isStopping;
 
   ConsumerTask(ShardContext context, int group) {
-    this.context = context;
-    this.group = group;
+    super(context, group);
     clock = context.clock();
     nextCommitSampleMicros = clock.getWindowStartMicros();
     Workload workload = context.workload();
-    isReplay = group >= workload.getInt(Key.GROUPS);
     isSyncCommit = workload.getString(Key.COMMIT).equals("sync");
-    recorder = new DeliveryRecorder(context, group, isReplay);
     String protocol = workload.getString(Key.GROUP_PROTOCOL);
     if (protocol.equals("mixed")) {
       protocol = group % 2 == 0 ? "classic" : "consumer";
@@ -66,27 +53,7 @@ final class ConsumerTask implements Runnable {
                 listener);
   }
 
-  int getGroup() {
-    return group;
-  }
-
-  List<DeliveredRange> listRanges() {
-    return recorder.listRanges();
-  }
-
-  void recordLateFirstDeliveries(List<DeliveredRange> groupRanges) {
-    recorder.recordLateFirstDeliveries(groupRanges);
-  }
-
-  /** Sets the acknowledgements of all shards, by partition index, that this member must reach. */
-  void setFinalAcks(Map<Integer, AckDigest> acks) {
-    finalAcks = acks;
-  }
-
-  boolean isCaughtUp() {
-    return isCaughtUp;
-  }
-
+  @Override
   void requestStop() {
     if (!isStopping) {
       isStopping = true;
@@ -96,13 +63,10 @@ final class ConsumerTask implements Runnable {
 
   @Override
   public void run() {
-    long replayMicros =
-        clock.getWindowStartMicros() + context.workload().getMicros(Key.REPLAY_AT_S);
-    while (isReplay && !isStopping && clock.getMicros() < replayMicros) {
+    while (!isStopping && !isStartDue()) {
       LockSupport.parkNanos(10_000_000);
     }
-    Topology topology = context.topology();
-    consumer.subscribeTopic(topology.getTopicName(topology.getGroupTopic(group)), recorder);
+    consumer.subscribeTopic(topic, recorder);
     while (!isStopping) {
       try {
         pollRecords();
@@ -132,8 +96,7 @@ final class ConsumerTask implements Runnable {
       nextCommitSampleMicros = nowMicros + COMMIT_SAMPLE_INTERVAL_MICROS;
       sampleAutoCommitLatency(nowMicros);
     }
-    Map<Integer, AckDigest> acks = finalAcks;
-    isCaughtUp = acks != null && hasReachedOffsets(acks);
+    updateCaughtUp();
   }
 
   /** The client does not time automatic commits individually; this samples its windowed average. */
@@ -147,18 +110,15 @@ final class ConsumerTask implements Runnable {
                 .recordLatency(nowMicros, nowMicros + (long) (millis * 1000)));
   }
 
-  private boolean hasReachedOffsets(Map<Integer, AckDigest> acks) {
+  @Override
+  boolean hasReachedOffsets(IntToLongFunction endOffsets) {
     Set<TopicPartition> assignment = consumer.getAssignment();
     if (assignment.isEmpty()) {
       return context.workload().getInt(Key.MEMBERS_PER_GROUP)
           > context.workload().getInt(Key.PARTITIONS_PER_TOPIC);
     }
     return assignment.stream()
-        .allMatch(partition -> {
-          int partitionIndex =
-              context.topology().getPartitionIndex(partition.topic(), partition.partition());
-          return consumer.hasReachedOffset(
-              partition, acks.getOrDefault(partitionIndex, AckDigest.EMPTY).endOffset());
-        });
+        .allMatch(partition ->
+            consumer.hasReachedOffset(partition, endOffsets.applyAsLong(partition.partition())));
   }
 }

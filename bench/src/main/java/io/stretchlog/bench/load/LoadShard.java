@@ -6,16 +6,17 @@ import io.stretchlog.bench.check.Findings;
 import io.stretchlog.bench.check.GroupProgress;
 import io.stretchlog.bench.check.LogChecker;
 import io.stretchlog.bench.check.Payload;
+import io.stretchlog.bench.light.ClientLoop;
+import io.stretchlog.bench.light.LightProducer;
 import io.stretchlog.bench.workload.Key;
 import io.stretchlog.bench.workload.ProducerPlan;
 import io.stretchlog.bench.workload.Topology;
 import io.stretchlog.bench.workload.Workload;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,8 +43,10 @@ public final class LoadShard implements AutoCloseable {
 
   private final ShardContext context;
   private final RunClock clock;
-  private final Map<ProducerTask, Thread> producers = new LinkedHashMap<>();
-  private final Map<ConsumerTask, Thread> consumers = new LinkedHashMap<>();
+  private final List<ProducerTask> producers = new ArrayList<>();
+  private final List<MemberTask> consumers = new ArrayList<>();
+  private final List<ClientLoop> lightLoops = new ArrayList<>();
+  private final List<Thread> threads = new ArrayList<>();
   private final List<String> incompleteReasons = new CopyOnWriteArrayList<>();
 
   private @Nullable Thread commitMonitor;
@@ -71,6 +74,8 @@ public final class LoadShard implements AutoCloseable {
 
   /** Creates the clients, which can take many seconds on a busy machine. It sends no load. */
   public void createClients() {
+    lightLoops.addAll(context.clients().createLightLoops());
+    lightLoops.forEach(loop -> threads.add(createThread("light-clients", loop)));
     createConsumers();
     createProducers();
   }
@@ -80,17 +85,18 @@ public final class LoadShard implements AutoCloseable {
    * marked incomplete; it preserves the measurements in case the verification never ends.
    */
   public ShardOutput generateLoad() throws InterruptedException {
-    List<Integer> groups =
-        consumers.keySet().stream().map(ConsumerTask::getGroup).distinct().toList();
+    List<Integer> groups = consumers.stream().map(MemberTask::getGroup).distinct().toList();
     commitMonitor = createThread("commit-monitor", new CommitMonitor(context, groups));
     commitMonitor.start();
-    startThreads(consumers.values());
-    startThreads(producers.values());
+    startThreads();
     if (clock.getMicros() > clock.getWindowStartMicros()) {
       addIncompleteReason("started after the end of the warm-up: increase warmup.s");
     }
     clock.sleepUntil(clock.getWindowEndMicros());
-    joinThreads(producers.values(), context.getSendDeadlineMicros() + JOIN_MARGIN_MICROS);
+    for (ProducerTask task : producers) {
+      task.awaitCompletion(
+          clock.getTimeUntil(context.getSendDeadlineMicros() + JOIN_MARGIN_MICROS));
+    }
     return context
         .metrics()
         .createOutput(
@@ -132,7 +138,7 @@ public final class LoadShard implements AutoCloseable {
     }
     Map<Integer, List<DeliveredRange>> rangesByGroup =
         ranges.stream().collect(Collectors.groupingBy(DeliveredRange::group));
-    for (ConsumerTask task : consumers.keySet()) {
+    for (MemberTask task : consumers) {
       task.recordLateFirstDeliveries(rangesByGroup.getOrDefault(task.getGroup(), List.of()));
     }
     return context.metrics().createOutput(context.id(), context.findings(), incompleteReasons);
@@ -146,9 +152,9 @@ public final class LoadShard implements AutoCloseable {
   @Override
   public void close() {
     requestConsumerStop();
+    producers.forEach(ProducerTask::abort);
     // Only its own thread may close a consumer.
-    startThreads(consumers.values());
-    producers.keySet().forEach(ProducerTask::abort);
+    startThreads();
   }
 
   private void createConsumers() {
@@ -157,8 +163,7 @@ public final class LoadShard implements AutoCloseable {
       for (int member = 0; member < context.workload().getInt(Key.MEMBERS_PER_GROUP); member++) {
         if (Topology.getMemberRegion(group, member) == context.id().getRegionIndex()
             && memberCount++ % context.id().shardsPerRegion() == context.id().index()) {
-          ConsumerTask task = new ConsumerTask(context, group);
-          consumers.put(task, createThread("consumer-" + group + "-" + member, task));
+          addConsumer(group, member);
         }
       }
     }
@@ -173,26 +178,46 @@ public final class LoadShard implements AutoCloseable {
     for (ProducerPlan plan : ProducerPlan.listPlans(workload)) {
       if (context.id().ownsIndex(plan.id())) {
         double[] topicRates = ratesByRegion[Topology.getProducerRegion(plan.role())];
-        ProducerTask task =
-            new ProducerTask(
-                context, new MessageSource(workload, clock, plan, topicRates, keySampler));
-        producers.put(task, createThread("producer-" + plan.id(), task));
+        addProducer(new MessageSource(workload, clock, plan, topicRates, keySampler));
       }
+    }
+  }
+
+  private void addConsumer(int group, int member) {
+    if (lightLoops.isEmpty()) {
+      consumers.add(new ConsumerTask(context, group));
+      threads.add(createThread("consumer-" + group + "-" + member, consumers.getLast()));
+    } else {
+      ClientLoop loop = lightLoops.get(consumers.size() % lightLoops.size());
+      consumers.add(new LightConsumerTask(context, group, member, loop));
+      loop.addClient(consumers.getLast());
+    }
+  }
+
+  private void addProducer(MessageSource source) {
+    if (lightLoops.isEmpty()) {
+      producers.add(new ProducerTask(context, source, context.clients().createLoadProducer()));
+      threads.add(
+          createThread("producer-" + source.getProducerId(), producers.getLast()::runOnThread));
+    } else {
+      ClientLoop loop = lightLoops.get(producers.size() % lightLoops.size());
+      LightProducer producer = new LightProducer(loop);
+      producers.add(new ProducerTask(context, source, producer));
+      loop.addClient(producers.getLast().createLoopStep(producer));
     }
   }
 
   private Produced sealProducers() {
     Map<Integer, byte[]> unknownSequences = new TreeMap<>();
-    producers
-        .keySet()
-        .forEach(task -> unknownSequences.put(task.getProducerId(), task.sealUnknownSequences()));
+    producers.forEach(
+        task -> unknownSequences.put(task.getProducerId(), task.sealUnknownSequences()));
     return new Produced(context.acks(), unknownSequences);
   }
 
   private void drainConsumers(Map<Integer, AckDigest> acks) throws InterruptedException {
-    consumers.keySet().forEach(task -> task.setFinalAcks(acks));
+    consumers.forEach(task -> task.setFinalAcks(acks));
     long deadlineMicros = clock.getMicros() + context.workload().getMicros(Key.DRAIN_TIMEOUT_S);
-    while (!consumers.keySet().stream().allMatch(ConsumerTask::isCaughtUp)) {
+    while (!consumers.stream().allMatch(MemberTask::isCaughtUp)) {
       if (clock.getMicros() > deadlineMicros) {
         addIncompleteReason("consumers did not reach the final offsets within drain.timeout.s");
         return;
@@ -203,16 +228,16 @@ public final class LoadShard implements AutoCloseable {
 
   private Consumed stopConsumers() throws InterruptedException {
     requestConsumerStop();
-    joinThreads(consumers.values(), clock.getMicros() + JOIN_MARGIN_MICROS);
-    return new Consumed(
-        consumers.keySet().stream().flatMap(task -> task.listRanges().stream()).toList());
+    joinThreads(clock.getMicros() + JOIN_MARGIN_MICROS);
+    return new Consumed(consumers.stream().flatMap(task -> task.listRanges().stream()).toList());
   }
 
   private void requestConsumerStop() {
     if (commitMonitor != null) {
       commitMonitor.interrupt();
     }
-    consumers.keySet().forEach(ConsumerTask::requestStop);
+    consumers.forEach(MemberTask::requestStop);
+    lightLoops.forEach(ClientLoop::requestStop);
   }
 
   private Thread createThread(String name, Runnable task) {
@@ -224,12 +249,11 @@ public final class LoadShard implements AutoCloseable {
         .unstarted(task);
   }
 
-  private static void startThreads(Collection<Thread> threads) {
+  private void startThreads() {
     threads.stream().filter(thread -> thread.getState() == Thread.State.NEW).forEach(Thread::start);
   }
 
-  private void joinThreads(Collection<Thread> threads, long deadlineMicros)
-      throws InterruptedException {
+  private void joinThreads(long deadlineMicros) throws InterruptedException {
     for (Thread thread : threads) {
       thread.join(clock.getTimeUntil(deadlineMicros));
     }

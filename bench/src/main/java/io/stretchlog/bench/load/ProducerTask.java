@@ -4,16 +4,21 @@ import io.stretchlog.bench.check.AckDigest;
 import io.stretchlog.bench.check.Payload;
 import io.stretchlog.bench.check.SendProgress;
 import io.stretchlog.bench.client.LoadProducer;
+import io.stretchlog.bench.light.LightProducer;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the messages of one producer on schedule, on its own thread. */
-final class ProducerTask implements Runnable {
+/** Sends the messages of one producer on schedule. */
+final class ProducerTask {
   private final ShardContext context;
   private final RunClock clock;
+  private final long deadlineMicros;
   private final Metrics metrics;
   private final MessageSource source;
   private final LoadProducer producer;
@@ -24,14 +29,19 @@ final class ProducerTask implements Runnable {
   /** Null for an idempotent producer. Guarded by this. */
   private final @Nullable SendProgress progress;
 
+  private final CountDownLatch completion = new CountDownLatch(1);
+  private MessageSource.@Nullable Message nextMessage;
+  private boolean hasStarted;
+  private boolean isSending;
   private volatile boolean isSealed;
 
-  ProducerTask(ShardContext context, MessageSource source) {
+  ProducerTask(ShardContext context, MessageSource source, LoadProducer producer) {
     this.context = context;
     this.source = source;
     clock = context.clock();
+    deadlineMicros = context.getSendDeadlineMicros();
     metrics = context.metrics();
-    producer = context.clients().createLoadProducer();
+    this.producer = producer;
     progress = context.clients().isIdempotenceDisabled() ? SendProgress.createEmpty() : null;
   }
 
@@ -39,25 +49,32 @@ final class ProducerTask implements Runnable {
     return source.getProducerId();
   }
 
-  @Override
-  public void run() {
+  /** Sends every message, and blocks in between. */
+  void runOnThread() {
     try {
-      source.getTopicNames().forEach(producer::prepareTopic);
-    } catch (RuntimeException e) {
-      metrics.recordError("metadata", e);
+      sendWhile(_ -> true);
+      producer.close(clock.getTimeUntil(deadlineMicros));
+    } finally {
+      completion.countDown();
     }
-    long deadlineMicros = context.getSendDeadlineMicros();
-    for (MessageSource.Message message = source.createNextMessage();
-        message != null && !isSealed;
-        message = source.createNextMessage()) {
-      metrics.recordOffer(message.scheduledMicros());
-      if (clock.getMicros() > deadlineMicros) {
-        metrics.getCounter("not_sent").increment();
-      } else {
-        sendWhenDue(message);
+  }
+
+  /** Returns a step that never blocks. {@code client} is this task's producer. */
+  Runnable createLoopStep(LightProducer client) {
+    return () -> {
+      long nowMicros = clock.getMicros();
+      sendWhile(message ->
+          message.scheduledMicros() <= nowMicros
+              && (client.acceptsRecords() || nowMicros > deadlineMicros));
+      client.sendRequests();
+      if (nextMessage == null && !client.hasOutstandingRecords()) {
+        completion.countDown();
       }
-    }
-    producer.close(clock.getTimeUntil(deadlineMicros));
+    };
+  }
+
+  void awaitCompletion(Duration timeout) throws InterruptedException {
+    completion.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /** Ignores all later completions, and returns the bit set of sequences of unknown outcome. */
@@ -74,6 +91,31 @@ final class ProducerTask implements Runnable {
   void abort() {
     isSealed = true;
     producer.close(Duration.ZERO);
+  }
+
+  private void sendWhile(Predicate<MessageSource.Message> condition) {
+    if (!hasStarted) {
+      hasStarted = true;
+      prepareTopics();
+      nextMessage = source.createNextMessage();
+    }
+    while (nextMessage != null && !isSealed && condition.test(nextMessage)) {
+      metrics.recordOffer(nextMessage.scheduledMicros());
+      if (clock.getMicros() > deadlineMicros) {
+        metrics.getCounter("not_sent").increment();
+      } else {
+        sendWhenDue(nextMessage);
+      }
+      nextMessage = source.createNextMessage();
+    }
+  }
+
+  private void prepareTopics() {
+    try {
+      source.getTopicNames().forEach(producer::prepareTopic);
+    } catch (RuntimeException e) {
+      metrics.recordError("metadata", e);
+    }
   }
 
   private void sendWhenDue(MessageSource.Message message) {
@@ -99,6 +141,7 @@ final class ProducerTask implements Runnable {
         progress.recordSend(Payload.getSequence(send.id()), clock.toEpochMs(nowMicros));
       }
     }
+    isSending = true;
     try {
       producer.sendRecord(
           message.record(),
@@ -113,6 +156,7 @@ final class ProducerTask implements Runnable {
     } catch (RuntimeException e) {
       handleFailure(send, e);
     }
+    isSending = false;
   }
 
   private record Send(
@@ -148,8 +192,9 @@ final class ProducerTask implements Runnable {
     if (isSealed) {
       return;
     }
-    // A failure on the sending thread occurred before buffering: the record must not be in the log.
-    if (Thread.currentThread().equals(send.thread())) {
+    // A failure within the sending call occurred before buffering: the record must not be in the
+    // log.
+    if (Thread.currentThread().equals(send.thread()) && isSending) {
       unknownSequences.clear(Payload.getSequence(send.id()));
     }
     metrics.recordError("send", error);

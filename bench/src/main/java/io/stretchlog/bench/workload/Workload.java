@@ -136,6 +136,14 @@ public final class Workload {
     checkAtMost(Key.BURST_LENGTH_S, Key.BURST_EVERY_S);
     checkAtMost(Key.REPLAY_AT_S, Key.DURATION_S);
     checkAtMost(Key.SIZE_MEDIAN, Key.SIZE_MAX);
+    if (getString(Key.CLIENT_LIBRARY).equals("light")
+        && !(getOverrides(OverrideScope.PRODUCER, "").isEmpty()
+            && getOverrides(OverrideScope.CONSUMER, "").isEmpty()
+            && getString(Key.COMMIT).equals("auto"))) {
+      throw new IllegalArgumentException(
+          "client.library=light has fixed settings; expected commit=auto and no producer.config.*"
+              + " or consumer.config.*");
+    }
     long readerCount =
         Math.max(getLong(Key.TOPICS), getLong(Key.GROUPS) + getLong(Key.REPLAY_GROUPS));
     if (readerCount * getLong(Key.PARTITIONS_PER_TOPIC) > MAX_PARTITION_COUNT) {

@@ -1,0 +1,121 @@
+package io.stretchlog.bench.light;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.jspecify.annotations.Nullable;
+
+/** A light producer's unacknowledged batches for one partition, in sequence order. */
+final class BatchQueue {
+  static final int MAX_BATCH_BYTES = 16_384;
+  private static final long LINGER_MILLIS = 5;
+
+  private final TopicPartition partition;
+  private final Deque<Batch> batches = new ArrayDeque<>();
+  private int nextSequence;
+
+  final class Batch {
+    private final int baseSequence = nextSequence;
+    private final List<SimpleRecord> records = new ArrayList<>(1);
+    private final List<Callback> callbacks = new ArrayList<>(1);
+    private int byteCount;
+    private long dueMillis;
+    private boolean isInFlight;
+    private boolean hasFailed;
+
+    TopicPartition getPartition() {
+      return partition;
+    }
+
+    int getByteCount() {
+      return byteCount;
+    }
+
+    boolean isDue(long nowMillis) {
+      return nowMillis >= dueMillis;
+    }
+
+    MemoryRecords startAttempt(InitProducerIdResponseData producer) {
+      isInFlight = true;
+      return MemoryRecords.withIdempotentRecords(
+          Compression.NONE,
+          producer.producerId(),
+          producer.producerEpoch(),
+          baseSequence,
+          records.toArray(SimpleRecord[]::new));
+    }
+
+    /** A batch is out of order by itself only if no earlier one awaits a retry. */
+    boolean isRetriable(Errors error) {
+      return error.exception() instanceof RetriableException
+          || (error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER && !equals(batches.peekFirst()));
+    }
+
+    void scheduleRetry(long nowMillis) {
+      isInFlight = false;
+      hasFailed = true;
+      dueMillis = nowMillis + ClientLoop.RETRY_BACKOFF_MILLIS;
+    }
+
+    void complete(long baseOffset, Errors error) {
+      batches.remove(this);
+      for (int index = 0; index < callbacks.size(); index++) {
+        callbacks
+            .get(index)
+            .onCompletion(
+                new RecordMetadata(partition, baseOffset, index, -1, -1, -1), error.exception());
+      }
+    }
+  }
+
+  BatchQueue(TopicPartition partition) {
+    this.partition = partition;
+  }
+
+  boolean isEmpty() {
+    return batches.isEmpty();
+  }
+
+  void appendRecord(byte @Nullable [] key, byte[] value, Callback callback, long nowMillis) {
+    Batch batch = batches.peekLast();
+    if (batch == null || batch.isInFlight || batch.hasFailed) {
+      batch = addBatch(nowMillis);
+    } else if (batch.byteCount + value.length > MAX_BATCH_BYTES) {
+      batch.dueMillis = nowMillis;
+      batch = addBatch(nowMillis);
+    }
+    batch.records.add(new SimpleRecord(nowMillis, key, value));
+    batch.callbacks.add(callback);
+    batch.byteCount += value.length;
+    nextSequence++;
+  }
+
+  /** Returns the next batch to send, due or not. Nothing follows a retry until it has succeeded. */
+  @Nullable Batch findUnsentBatch(long nowMillis) {
+    for (Batch batch : batches) {
+      if (batch.hasFailed) {
+        return !batch.isInFlight && batch.isDue(nowMillis) ? batch : null;
+      } else if (!batch.isInFlight) {
+        return batch;
+      }
+    }
+    return null;
+  }
+
+  private Batch addBatch(long nowMillis) {
+    Batch batch = new Batch();
+    batch.dueMillis = nowMillis + LINGER_MILLIS;
+    batches.add(batch);
+    return batch;
+  }
+}
