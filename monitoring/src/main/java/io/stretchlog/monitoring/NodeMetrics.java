@@ -118,6 +118,10 @@ public final class NodeMetrics {
         "wal_retained_bytes",
         "WAL bytes that no checkpoint has released.",
         stats.walRetainedBytes());
+    writer.addGauge(
+        "storage_pressure",
+        "Backlog of disk writes, from 0 to its limit of 1.",
+        storage.getWal().getPressure());
     writer.addCounter("checkpoints", "Completed checkpoints.", stats.checkpointCount());
     writer.addCounter(
         "segment_written_bytes", "Bytes written to segments.", stats.segmentWrittenBytes());

@@ -43,6 +43,7 @@ public final class Storage {
   private final List<Runnable> closeCallbacks = new ArrayList<>();
   private @Nullable WalListener listener;
   private long nextCheckpointNanos;
+  private long timedCheckpointCount;
   private State state = State.OPEN;
   private volatile int formatVersion;
 
@@ -186,7 +187,6 @@ public final class Storage {
   public void runMaintenance() {
     io.freeSpace().measure();
     walQueue.retry();
-    wal.getCheckpointer().startWaitingSlice();
     if (io.background().isBlocked()) {
       segments.reclaimSpace();
     }
@@ -194,9 +194,12 @@ public final class Storage {
     if (listener != null && nowNanos - nextCheckpointNanos >= 0) {
       nextCheckpointNanos = nowNanos + MAX_CHECKPOINT_INTERVAL_NANOS;
       Checkpointer checkpointer = wal.getCheckpointer();
-      if (checkpointer.getRetainedBytes() > 0 && !checkpointer.isRunning()) {
-        checkpoint(() -> {});
+      // A busy WAL paces its own checkpoints.
+      if (checkpointer.getRetainedBytes() > 0
+          && checkpointer.getCheckpointCount() == timedCheckpointCount) {
+        checkpoint(() -> timedCheckpointCount = checkpointer.getCheckpointCount());
       }
+      timedCheckpointCount = checkpointer.getCheckpointCount();
     }
   }
 

@@ -4,7 +4,7 @@ package io.stretchlog.storage;
  * Sizes and limits of one node's storage.
  *
  * @param walFileBytes size of one preallocated WAL file, a multiple of 4096
- * @param checkpointWalBytes WAL bytes written after which a checkpoint starts
+ * @param checkpointWalBytes WAL bytes written between two checkpoints of a group
  * @param segmentBytes size at which a segment file is closed
  * @param indexIntervalBytes distance between sparse index entries
  * @param tailCacheBytes node-wide memory for the most recent batches
@@ -54,6 +54,14 @@ public record StorageConfig(
         heapBytes / 8,
         Math.min(heapBytes / 16, 256 * MIB),
         512 * MIB);
+  }
+
+  /**
+   * Returns the limit to which large snapshots raise {@code checkpointWalBytes}. Recovery loads the
+   * WAL while the tail cache is empty, so it can use that memory.
+   */
+  public long getMaxCheckpointWalBytes() {
+    return Math.clamp(tailCacheBytes, checkpointWalBytes, 4 * checkpointWalBytes);
   }
 
   private static void requirePositive(String name, long value) {

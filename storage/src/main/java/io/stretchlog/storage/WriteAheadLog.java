@@ -45,8 +45,15 @@ public interface WriteAheadLog {
   long getPendingBytes();
 
   /**
-   * Returns whether WAL writes, segment writes or checkpoints lag so far that the caller must stop
-   * accepting new commands, to keep memory and recovery time bounded.
+   * Returns the largest backlog of WAL writes, segment writes and checkpoints, as a fraction of its
+   * limit: near 0 while the disk keeps up, and at most 1. It measures load, and says nothing about
+   * the disk's health. Callers should slow the sources of writes as it rises.
+   */
+  double getPressure();
+
+  /**
+   * Returns whether the caller must hold back new commands, to keep memory and recovery time
+   * bounded. That happens only at a pressure of 1, and each step of the backlog admits more.
    */
   boolean isBackpressured();
 

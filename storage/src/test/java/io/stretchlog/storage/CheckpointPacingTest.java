@@ -4,64 +4,131 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A checkpoint that the WAL's size has started is spread out, but always finishes. */
+/** Checkpoints are spread over the growth of the WAL, and push back one slice at a time. */
 class CheckpointPacingTest {
-  private static final int GROUP_COUNT = 100;
-  private static final long TERM = 7;
+  private static final int GROUP_COUNT = 200;
+  private static final int SLICE_GROUP_COUNT = 20;
+  private static final int INTERVAL_BYTES = 1 << 20;
 
   private final TestNode node = new TestNode(1);
+  private byte[] snapshot = new byte[0];
+  private long term;
+  private int captureCount;
 
   @BeforeEach
-  void startCheckpoint() throws IOException {
-    node.open();
-    for (long groupId = 0; groupId < GROUP_COUNT; groupId++) {
-      node.wal.saveHardState(groupId, TERM, null);
-      node.openGroups.put(groupId, new GroupState(TERM, null, 0, new byte[0], List.of(), 0));
+  void openStorage() throws IOException {
+    node.config = new StorageConfig(64 << 10, INTERVAL_BYTES, 8192, 1024, 1 << 30, 16384, 1 << 18);
+    node.open(groupId -> {
+      captureCount++;
+      return new GroupState(term, null, 0, snapshot, List.of(), 0);
+    });
+  }
+
+  @Test
+  void capturesEachGroupOncePerIntervalAndRetainsOneInterval() {
+    while (getWrittenIntervals() < 5) {
+      int previousCount = captureCount;
+      writeAllGroups();
+      assertThat(captureCount - previousCount).isLessThanOrEqualTo(SLICE_GROUP_COUNT);
+      assertThat(getRetainedIntervals()).isLessThanOrEqualTo(1);
+      assertThat(node.wal.getPressure()).isZero();
     }
-    growWalTo(1);
-    assertThat(node.storage.getStats().checkpointCount()).isZero();
+    assertThat(captureCount).isBetween(4 * GROUP_COUNT, 6 * GROUP_COUNT);
   }
 
   @Test
-  void finishesAsTheWalGrowsAndBeforeItPushesBack() {
-    growWalTo(1.25);
-    assertThat(node.storage.getStats().checkpointCount()).isZero();
-    growWalTo(1.5);
-    assertThat(node.storage.getStats().checkpointCount()).isOne();
+  void capturesLargeSnapshotsLessOften() {
+    snapshot = new byte[INTERVAL_BYTES / 2 / GROUP_COUNT];
+    while (getWrittenIntervals() < 20) {
+      writeAllGroups();
+      assertThat(node.wal.getPressure()).isZero();
+    }
+    assertThat(captureCount).isLessThanOrEqualTo(6 * GROUP_COUNT);
   }
 
   @Test
-  void finishesOnAnIdleNode() {
-    for (int i = 0; i < GROUP_COUNT; i++) {
+  void raisesPressureGraduallyAndAdmitsWritesAfterEachSlice() {
+    node.isBackgroundHeld = true;
+    while (!node.wal.isBackpressured()) {
+      double previousPressure = node.wal.getPressure();
+      writeAllGroups();
+      assertThat(node.wal.getPressure() - previousPressure).isBetween(0.0, 0.02);
+    }
+    assertThat(node.wal.getPressure()).isOne();
+
+    for (int sliceCount = 0; sliceCount < 30; sliceCount++) {
+      int previousCount = captureCount;
+      while (node.wal.isBackpressured()) {
+        node.runHeldBackgroundTask();
+      }
+      assertThat(captureCount - previousCount).isLessThanOrEqualTo(SLICE_GROUP_COUNT);
+      while (!node.wal.isBackpressured()) {
+        writeAllGroups();
+      }
+      assertThat(getRetainedIntervals()).isLessThan(2.6);
+    }
+  }
+
+  @Test
+  void releasesWalOfAnIdleNode() {
+    for (int periodCount = 0; periodCount < 2; periodCount++) {
+      writeAllGroups();
+      node.nowNanos += TimeUnit.MINUTES.toNanos(5);
       node.storage.runMaintenance();
       node.runUntilIdle();
+      assertThat(getRetainedIntervals()).isZero();
     }
-    assertThat(node.storage.getStats().checkpointCount()).isOne();
   }
 
   @Test
   void doesNotDelayARequestedCheckpoint() {
+    writeAllGroups();
     node.awaitCompletion(node.storage::checkpoint);
-    assertThat(node.storage.getStats().walRetainedBytes()).isZero();
+    assertThat(getRetainedIntervals()).isZero();
   }
 
   @Test
   void powerLossBetweenSlicesLosesNoGroup() throws IOException {
-    growWalTo(1.25);
+    while (getWrittenIntervals() < 1.5) {
+      writeAllGroups();
+    }
     assertThat(node.restartAfterPowerLoss().groups().values())
         .hasSize(GROUP_COUNT)
-        .allMatch(group -> group.term() == TERM);
+        .allMatch(group -> group.term() == term);
   }
 
-  private void growWalTo(double checkpointSizeFactor) {
-    while (node.storage.getStats().walWrittenBytes()
-        < checkpointSizeFactor * node.config.checkpointWalBytes()) {
-      node.wal.putNodeValue("filler", new byte[1]);
-      node.flush();
-      assertThat(node.wal.isBackpressured()).isFalse();
+  @Test
+  void commitsNoCaptureBeforeItsWalRecordsAreDurable() throws IOException {
+    writeAllGroups();
+    node.isWalHeld = true;
+    writeAllGroups();
+    node.storage.checkpoint(() -> {});
+    node.runUntilIdle();
+    assertThat(captureCount).isPositive();
+
+    Recovery recovery = node.restartAfterPowerLoss();
+
+    assertThat(recovery.damaged()).isFalse();
+    assertThat(recovery.groups().values()).allMatch(group -> group.term() == 1);
+  }
+
+  private void writeAllGroups() {
+    term++;
+    for (long groupId = 0; groupId < GROUP_COUNT; groupId++) {
+      node.wal.saveHardState(groupId, term, null);
     }
+    node.flush();
+  }
+
+  private double getWrittenIntervals() {
+    return (double) node.storage.getStats().walWrittenBytes() / INTERVAL_BYTES;
+  }
+
+  private double getRetainedIntervals() {
+    return (double) node.storage.getStats().walRetainedBytes() / INTERVAL_BYTES;
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** Runs one {@link Storage} on a {@link SimulatedDisk}, with a seeded order of I/O tasks. */
@@ -23,9 +24,15 @@ final class TestNode implements WalListener {
   long durablePosition;
   long nowNanos;
 
+  /** While set, the executor's tasks wait; WAL writes do so until the process ends. */
+  boolean isWalHeld;
+
+  boolean isBackgroundHeld;
+
   private final Random random;
   private final ArrayDeque<Runnable> loopTasks = new ArrayDeque<>();
   private final List<Runnable> ioTasks = new ArrayList<>();
+  private final ArrayDeque<Runnable> heldBackgroundTasks = new ArrayDeque<>();
 
   TestNode(long seed) {
     disk = new SimulatedDisk(seed);
@@ -43,12 +50,33 @@ final class TestNode implements WalListener {
     openGroups.clear();
     DataDirectory.initialize(disk, "cluster", 1, "a", random);
     TestDirectories.raiseFormatVersion(disk, formatVersion);
-    StorageExecutors executors = disk.createExecutors(loopTasks::add, ioTasks::add);
     storage = Storage.open(disk, config, executors, () -> nowNanos, random);
+    storage = Storage.open(disk, config, createExecutors(), () -> nowNanos, random);
     storage.start(this, source);
     wal = storage.getWal();
     durablePosition = storage.getRecovery().endPosition();
     return storage.getRecovery();
+  }
+
+  private StorageExecutors createExecutors() {
+    isWalHeld = false;
+    isBackgroundHeld = false;
+    heldBackgroundTasks.clear();
+    Executor io = disk.wrapExecutor(ioTasks::add);
+    Executor walExecutor =
+        task -> {
+          if (!isWalHeld) {
+            io.execute(task);
+          }
+        };
+    Executor held = heldBackgroundTasks::add;
+    return new StorageExecutors(
+        loopTasks::add, walExecutor, task -> (isBackgroundHeld ? held : io).execute(task), io);
+  }
+
+  void runHeldBackgroundTask() {
+    heldBackgroundTasks.remove().run();
+    runUntilIdle();
   }
 
   Recovery restartAfterPowerLoss() throws IOException {

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -17,13 +18,22 @@ import java.nio.file.StandardCopyOption;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 
 /** A {@link Disk} on a directory of the local file system. */
 public final class FileSystemDisk implements Disk {
   /** POSIX locks belong to the process: closing a second channel would release the first's lock. */
   private static final Set<Path> LOCKED_ROOTS = ConcurrentHashMap.newKeySet();
+
+  /** Concurrent syncs share a journal commit and a device flush. Callers bound their number. */
+  private static final Executor SYNC_EXECUTOR =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().daemon().name("storage-sync-", 0).factory());
 
   private final Path root;
   private final FileStore fileStore;
@@ -114,12 +124,24 @@ public final class FileSystemDisk implements Disk {
 
   @Override
   public void syncFiles(Collection<String> paths) throws IOException {
-    for (String path : paths) {
-      try {
-        syncPath(root.resolve(path), false);
-      } catch (NoSuchFileException deleted) {
-        continue;
-      }
+    CompletableFuture<?>[] syncs =
+        paths.stream()
+            .map(path -> CompletableFuture.runAsync(() -> syncIfPresent(path), SYNC_EXECUTOR))
+            .toArray(CompletableFuture<?>[]::new);
+    try {
+      CompletableFuture.allOf(syncs).join();
+    } catch (CompletionException e) {
+      throw new IOException("A sync in " + root + " failed", e.getCause());
+    }
+  }
+
+  private void syncIfPresent(String path) {
+    try {
+      syncPath(root.resolve(path), false);
+    } catch (NoSuchFileException deleted) {
+      return;
+    } catch (IOException e) {
+      throw new UncheckedIOException(path, e);
     }
   }
 

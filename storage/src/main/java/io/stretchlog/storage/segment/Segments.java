@@ -164,9 +164,9 @@ public final class Segments implements SegmentStore {
     context.syncer.reclaimSpace();
   }
 
-  /** Returns whether unwritten batches exceed their memory limit. */
-  public boolean isLagging() {
-    return context.writeBuffer.isLagging();
+  /** Returns the backlog of unwritten batches: at most 0 normally, and 1 at the memory limit. */
+  public double getPressure() {
+    return context.writeBuffer.getPressure();
   }
 
   public long getWrittenBytes() {

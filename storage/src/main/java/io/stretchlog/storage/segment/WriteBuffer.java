@@ -96,8 +96,8 @@ final class WriteBuffer {
     }
   }
 
-  boolean isLagging() {
-    return getUnwrittenBytes() > maxBytes;
+  double getPressure() {
+    return 2.0 * getUnwrittenBytes() / maxBytes - 1;
   }
 
   long getUnwrittenBytes() {

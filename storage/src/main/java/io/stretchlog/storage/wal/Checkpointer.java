@@ -9,21 +9,23 @@ import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.disk.IoContext;
 import io.stretchlog.storage.proto.Mutation;
 import io.stretchlog.storage.segment.Segments;
+import io.stretchlog.storage.wal.DirtyState.Capture;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the state of dirty groups into the checkpoint file, then releases the WAL. Loop-owned.
+ * Releases the WAL continuously: each slice moves the state of the groups with the oldest records
+ * into the checkpoint file, and advances the replay start to the next group's. The growth of the
+ * WAL paces the slices, so that every dirty group is captured once per interval. Loop-owned. See
+ * journal/segment-layout.md.
  *
- * <p>Groups are captured in slices. A slice is committed only after the WAL is durable up to the
- * capture, so that no checkpoint is ahead of the WAL, and after the groups' segments are durable,
- * because the captured state no longer contains the applied entries.
- *
- * <p>Unless a caller waits for the checkpoint, the growth of the WAL paces the slices, so that
- * their captures and syncs do not delay commits in one burst. See journal/cpu-per-message.md.
+ * <p>A slice is committed only after the WAL is durable up to the capture, so that no checkpoint is
+ * ahead of the WAL, and after the groups' segments are durable, because the captured state no
+ * longer contains the applied entries.
  */
 public final class Checkpointer {
   private static final int TARGET_SLICE_COUNT = 24;
@@ -31,11 +33,14 @@ public final class Checkpointer {
   private static final int MAX_SLICE_GROUP_COUNT = 256;
   private static final int MAX_SLICE_BYTES = 2 << 20;
 
-  /** The WAL may grow to this multiple of {@code checkpointWalBytes} before it pushes back. */
-  private static final int MAX_LAG_FACTOR = 2;
+  /** Large snapshots lengthen the interval to this multiple of their size. */
+  private static final int WAL_BYTES_PER_SNAPSHOT_BYTE = 8;
 
-  /** A paced checkpoint lasts for this fraction of {@code checkpointWalBytes}. */
-  private static final double PACED_WAL_FRACTION = 0.5;
+  /** The retained WAL, in intervals, at which the pressure starts to rise and reaches 1. */
+  private static final double MIN_PRESSURE_INTERVALS = 1.25;
+
+  private static final double MAX_PRESSURE_INTERVALS = 2;
+  private static final int MAX_FREE_INTERVALS = 2;
 
   private final IoContext io;
   private final StorageConfig config;
@@ -44,27 +49,28 @@ public final class Checkpointer {
   private final WalFiles files;
   private final CheckpointFile checkpointFile;
   private final Segments segments;
-  private final List<Runnable> nextCallbacks = new ArrayList<>();
+  private final ArrayDeque<Request> requests = new ArrayDeque<>();
   private @Nullable CheckpointSource source;
-  private boolean isRunning;
-  private @Nullable Slice waitingSlice;
-  private long retainedBytes;
+  private boolean isSliceRunning;
+  private long startedSliceCount;
+
+  /** The WAL's size at the replay start, and when the last slice started and completed. */
+  private long releasedWalBytes;
+
+  private long sliceStartWalBytes;
+  private long sliceEndWalBytes;
+
+  /** The count rises when the replay start passes the end that the WAL had at the last rise. */
   private long checkpointCount;
 
-  /** One checkpoint, which makes the WAL up to {@code position} obsolete. */
-  private record Run(
-      long position,
-      long stamp,
-      long walBytes,
-      long[] groupIds,
-      List<Mutation> nodeValues,
-      List<Runnable> callbacks) {}
+  private long nextCountedPosition;
 
-  /** The groups of {@code run} from {@code firstIndex} on, as far as the slice limits allow. */
-  private record Slice(Run run, int firstIndex) {}
+  /** Completes with a slice numbered above {@code sliceNumber} that releases {@code position}. */
+  private record Request(long position, long sliceNumber, Runnable onComplete) {}
 
-  /** A group's state at a capture; null if it is deleted. */
-  private record Capture(long groupId, @Nullable GroupState state) {}
+  /** Groups as of WAL {@code position}; with them, recovery can begin at {@code replayStart}. */
+  private record Slice(
+      List<Capture> captures, List<Mutation> nodeValues, long position, WalMark replayStart) {}
 
   Checkpointer(
       IoContext io,
@@ -73,8 +79,7 @@ public final class Checkpointer {
       DirtyState dirty,
       WalFiles files,
       CheckpointFile checkpointFile,
-      Segments segments,
-      long replayedBytes) {
+      Segments segments) {
     this.io = io;
     this.config = config;
     this.wal = wal;
@@ -82,106 +87,101 @@ public final class Checkpointer {
     this.files = files;
     this.checkpointFile = checkpointFile;
     this.segments = segments;
-    this.retainedBytes = replayedBytes;
   }
 
   void setSource(CheckpointSource source) {
     this.source = source;
   }
 
-  void countWalBytes(long byteCount) {
-    retainedBytes += byteCount;
-    startIfDue();
-  }
-
-  boolean isLagging() {
-    return retainedBytes > MAX_LAG_FACTOR * config.checkpointWalBytes();
-  }
-
-  /** Calls {@code onComplete} after a checkpoint that starts no earlier than this call. */
+  /** Calls {@code onComplete} once all records written so far are checkpointed, without pacing. */
   public void requestCheckpoint(Runnable onComplete) {
-    nextCallbacks.add(onComplete);
-    startIfDue();
-  }
-
-  public boolean isRunning() {
-    return isRunning;
+    requests.add(new Request(wal.getLastPosition(), startedSliceCount, onComplete));
+    startSliceIfDue();
   }
 
   /** Returns the size of the WAL that recovery would replay. */
   public long getRetainedBytes() {
-    return retainedBytes;
+    return wal.getTotalBytes() - releasedWalBytes;
   }
 
   public long getCheckpointCount() {
     return checkpointCount;
   }
 
-  /** Starts the slice that waits for the WAL to grow, so that an idle node finishes its run. */
-  public void startWaitingSlice() {
-    Slice slice = waitingSlice;
-    if (slice != null) {
-      waitingSlice = null;
-      io.scheduler().defer(() -> captureSlice(slice.run(), slice.firstIndex()));
+  /** Returns how far the slices are behind: at most 0 when on schedule, and 1 at the limit. */
+  double getPressure() {
+    return ((double) getRetainedBytes() / getIntervalBytes() - MIN_PRESSURE_INTERVALS)
+        / (MAX_PRESSURE_INTERVALS - MIN_PRESSURE_INTERVALS);
+  }
+
+  /**
+   * At the limit, each completed slice admits half of its share, whether or not it released WAL. So
+   * writes continue at the pace of the slices, and exceed the limit by at most half an interval.
+   */
+  boolean isLagging() {
+    return getPressure() >= 1 && wal.getTotalBytes() - sliceEndWalBytes > getSliceWalBytes() / 2;
+  }
+
+  private long getIntervalBytes() {
+    return Math.clamp(
+        WAL_BYTES_PER_SNAPSHOT_BYTE * dirty.getSnapshotBytes(),
+        config.checkpointWalBytes(),
+        config.getMaxCheckpointWalBytes());
+  }
+
+  private int getSliceGroupCount() {
+    return Math.clamp(
+        dirty.getGroupCount() / TARGET_SLICE_COUNT, MIN_SLICE_GROUP_COUNT, MAX_SLICE_GROUP_COUNT);
+  }
+
+  /** Returns one slice's share of the interval. */
+  private long getSliceWalBytes() {
+    double sliceCount =
+        Math.max(
+            (double) dirty.getGroupCount() / getSliceGroupCount(),
+            (double) dirty.getSnapshotBytes() / MAX_SLICE_BYTES);
+    return (long) (getIntervalBytes() / Math.max(1, sliceCount));
+  }
+
+  void startSliceIfDue() {
+    if (isSliceRunning) {
+      return;
+    }
+    long newBytes = wal.getTotalBytes() - sliceStartWalBytes;
+    if (!requests.isEmpty()
+        || newBytes >= getSliceWalBytes()
+        || getRetainedBytes() >= getIntervalBytes()) {
+      isSliceRunning = true;
+      io.scheduler().defer(this::runSlice);
     }
   }
 
-  private boolean isDue(Slice slice) {
-    Run run = slice.run();
-    double progress = (double) slice.firstIndex() / run.groupIds().length;
-    return !run.callbacks().isEmpty()
-        || !nextCallbacks.isEmpty()
-        || retainedBytes >= config.checkpointWalBytes() * (1 + PACED_WAL_FRACTION * progress);
-  }
-
-  private void startIfDue() {
-    if (waitingSlice != null && isDue(waitingSlice)) {
-      startWaitingSlice();
-    }
-    if (!isRunning && (retainedBytes >= config.checkpointWalBytes() || !nextCallbacks.isEmpty())) {
-      isRunning = true;
-      io.scheduler().defer(this::startRun);
-    }
-  }
-
-  private void startRun() {
-    Run run =
-        new Run(
-            wal.getLastPosition(),
-            wal.getActiveStamp(),
-            retainedBytes,
-            dirty.getGroupIds(),
-            dirty.captureNodeValues(),
-            List.copyOf(nextCallbacks));
-    nextCallbacks.clear();
-    captureSlice(run, 0);
-  }
-
-  private void captureSlice(Run run, int firstIndex) {
+  private void runSlice() {
+    startedSliceCount++;
+    sliceStartWalBytes = wal.getTotalBytes();
     List<Capture> captures;
     try {
-      captures = captureGroups(run.groupIds(), firstIndex);
+      captures = captureGroups();
     } catch (RuntimeException e) {
       io.scheduler().fail(e);
       return;
     }
-    long position = wal.getLastPosition();
+    WalMark replayStart = Objects.requireNonNullElseGet(dirty.findOldestMark(), wal::getEndMark);
+    Slice slice =
+        new Slice(captures, dirty.captureNodeValues(), wal.getLastPosition(), replayStart);
     List<Long> groupIds = captures.stream().map(Capture::groupId).toList();
-    wal.flushThen(() ->
-        segments.sync(
-            groupIds, () -> commitSlice(run, firstIndex + captures.size(), captures, position)));
+    Runnable commit =
+        () -> io.background().execute(() -> commitSlice(slice), () -> finishSlice(replayStart));
+    wal.flushThen(() -> segments.sync(groupIds, commit));
   }
 
-  private List<Capture> captureGroups(long[] groupIds, int firstIndex) {
+  private List<Capture> captureGroups() {
     List<Capture> captures = new ArrayList<>();
-    int groupCount =
-        Math.clamp(
-            groupIds.length / TARGET_SLICE_COUNT, MIN_SLICE_GROUP_COUNT, MAX_SLICE_GROUP_COUNT);
-    int endIndex = Math.min(groupIds.length, firstIndex + groupCount);
+    int groupCount = Math.min(dirty.getGroupCount(), getSliceGroupCount());
     long sliceBytes = 0;
-    for (int i = firstIndex; i < endIndex && sliceBytes < MAX_SLICE_BYTES; i++) {
-      GroupState state = dirty.capture(groupIds[i], Objects.requireNonNull(source));
-      captures.add(new Capture(groupIds[i], state));
+    while (captures.size() < groupCount && sliceBytes < MAX_SLICE_BYTES) {
+      captures.add(dirty.captureOldest(Objects.requireNonNull(source)));
+      GroupState state = captures.getLast().state();
       if (state != null) {
         sliceBytes += state.snapshot().length;
         for (Entry entry : state.entries()) {
@@ -192,47 +192,39 @@ public final class Checkpointer {
     return captures;
   }
 
-  private void commitSlice(Run run, int nextIndex, List<Capture> captures, long position) {
-    if (nextIndex < run.groupIds().length) {
-      io.background()
-          .execute(
-              () -> checkpointFile.commit(encodeCaptures(captures, position)),
-              () -> {
-                waitingSlice = new Slice(run, nextIndex);
-                startIfDue();
-              });
-    } else {
-      io.background()
-          .execute(() -> commitRun(run, encodeCaptures(captures, position)), () -> finishRun(run));
-    }
-  }
-
-  private static List<Mutation> encodeCaptures(List<Capture> captures, long position) {
-    List<Mutation> mutations = new ArrayList<>();
-    for (Capture capture : captures) {
+  /** Runs on the background queue. */
+  private void commitSlice(Slice slice) throws IOException {
+    List<Mutation> mutations = new ArrayList<>(slice.nodeValues());
+    for (Capture capture : slice.captures()) {
       GroupState state = capture.state();
       mutations.add(
           state == null
               ? CheckpointKey.GROUP.delete(capture.groupId())
-              : RecordCodec.encodeGroup(capture.groupId(), state, position));
+              : RecordCodec.encodeGroup(capture.groupId(), state, slice.position()));
     }
-    return mutations;
-  }
-
-  /** Runs on the background queue. */
-  private void commitRun(Run run, List<Mutation> mutations) throws IOException {
-    mutations.addAll(run.nodeValues());
-    mutations.add(RecordCodec.encodeReplayStart(run.position(), run.stamp()));
+    WalMark start = slice.replayStart();
+    mutations.add(RecordCodec.encodeReplayStart(start.position(), start.stamp()));
     checkpointFile.commit(mutations);
-    long maxFreeCount = (MAX_LAG_FACTOR + 1) * config.checkpointWalBytes() / config.walFileBytes();
-    files.release(run.stamp(), maxFreeCount);
+    files.release(
+        start.stamp(),
+        1 + MAX_FREE_INTERVALS * config.checkpointWalBytes() / config.walFileBytes());
   }
 
-  private void finishRun(Run run) {
-    isRunning = false;
-    retainedBytes -= run.walBytes();
-    checkpointCount++;
-    startIfDue();
-    run.callbacks().forEach(Runnable::run);
+  private void finishSlice(WalMark replayStart) {
+    isSliceRunning = false;
+    releasedWalBytes = replayStart.walBytes();
+    sliceEndWalBytes = wal.getTotalBytes();
+    if (replayStart.position() >= nextCountedPosition) {
+      checkpointCount++;
+      nextCountedPosition = wal.getLastPosition();
+    }
+    List<Runnable> callbacks = new ArrayList<>();
+    while (!requests.isEmpty()
+        && requests.element().position() <= replayStart.position()
+        && requests.element().sliceNumber() < startedSliceCount) {
+      callbacks.add(requests.remove().onComplete());
+    }
+    startSliceIfDue();
+    callbacks.forEach(Runnable::run);
   }
 }

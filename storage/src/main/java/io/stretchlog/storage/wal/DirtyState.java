@@ -5,41 +5,57 @@ import io.stretchlog.storage.CheckpointSource;
 import io.stretchlog.storage.GroupState;
 import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.proto.Mutation;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** The groups and node values that have WAL records newer than their checkpoint. */
 final class DirtyState {
+  /** In the order of each group's first such record. */
+  private final ArrayDeque<DirtyGroup> dirtyGroups = new ArrayDeque<>();
+
   private final LongHashSet dirtyGroupIds = new LongHashSet();
   private final LongHashSet deletedGroupIds = new LongHashSet();
+  private final Long2LongHashMap lastSnapshotBytes = new Long2LongHashMap(Long.MIN_VALUE);
   private final Long2ObjectHashMap<GroupState> recoveredStates = new Long2ObjectHashMap<>();
   private final TreeMap<String, byte[]> nodeValues = new TreeMap<>();
+  private long snapshotBytes;
+
+  /** Recovery of the group needs the WAL from {@code mark}. */
+  private record DirtyGroup(long groupId, WalMark mark) {}
+
+  /** A group's state at a capture; null if it is deleted. */
+  record Capture(long groupId, @Nullable GroupState state) {}
 
   /** Keeps the replayed {@code state}, null if deleted, in case the group is never opened. */
-  void markRecovered(long groupId, @Nullable GroupState state) {
+  void markRecovered(long groupId, @Nullable GroupState state, WalMark replayStart) {
+    markWritten(groupId, () -> replayStart);
     if (state == null) {
       markDeleted(groupId);
     } else {
-      dirtyGroupIds.add(groupId);
       recoveredStates.put(groupId, state);
     }
   }
 
-  void markWritten(long groupId) {
-    dirtyGroupIds.add(groupId);
+  /** {@code endMark} supplies the point before the record that is being written. */
+  void markWritten(long groupId, Supplier<WalMark> endMark) {
+    if (dirtyGroupIds.add(groupId)) {
+      dirtyGroups.add(new DirtyGroup(groupId, endMark.get()));
+    }
     if (!deletedGroupIds.isEmpty() || !recoveredStates.isEmpty()) {
       deletedGroupIds.remove(groupId);
       recoveredStates.remove(groupId);
     }
   }
 
+  /** Declares that the record of the last {@link #markWritten} deletes the group. */
   void markDeleted(long groupId) {
-    markWritten(groupId);
     deletedGroupIds.add(groupId);
   }
 
@@ -47,28 +63,38 @@ final class DirtyState {
     nodeValues.put(key, value);
   }
 
-  /** Returns the dirty groups in ascending order. Each stays dirty until {@link #capture}. */
-  long[] getGroupIds() {
-    long[] groupIds = new long[dirtyGroupIds.size()];
-    LongHashSet.LongIterator iterator = dirtyGroupIds.iterator();
-    Arrays.setAll(groupIds, i -> iterator.nextValue());
-    Arrays.sort(groupIds);
-    return groupIds;
+  int getGroupCount() {
+    return dirtyGroups.size();
   }
 
-  /** Marks the group clean and returns its state, or null if it is deleted. */
-  @Nullable GroupState capture(long groupId, CheckpointSource source) {
+  /** Returns the size that the snapshots of all groups had at their last capture. */
+  long getSnapshotBytes() {
+    return snapshotBytes;
+  }
+
+  /** Returns the point from which the dirty groups need the WAL, or null if there are none. */
+  @Nullable WalMark findOldestMark() {
+    return dirtyGroups.isEmpty() ? null : dirtyGroups.element().mark();
+  }
+
+  /** Marks the group with the oldest record clean, and returns its state. */
+  Capture captureOldest(CheckpointSource source) {
+    long groupId = dirtyGroups.remove().groupId();
     dirtyGroupIds.remove(groupId);
+    snapshotBytes -= Math.max(0, lastSnapshotBytes.remove(groupId));
     if (deletedGroupIds.remove(groupId)) {
-      return null;
+      return new Capture(groupId, null);
     }
     GroupState recovered = recoveredStates.remove(groupId);
     GroupState captured = source.capture(groupId);
-    if (captured == null && recovered == null) {
+    GroupState state = captured != null ? captured : recovered;
+    if (state == null) {
       throw new IllegalStateException(
           "Group " + groupId + " has new WAL records, but the checkpoint source returned null");
     }
-    return captured != null ? captured : recovered;
+    lastSnapshotBytes.put(groupId, state.snapshot().length);
+    snapshotBytes += state.snapshot().length;
+    return new Capture(groupId, state);
   }
 
   /** Marks the node values clean and returns the mutations that store them. */

@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Group commit: one write runs, and the records queued meanwhile form the next. Loop-owned. */
@@ -37,6 +38,8 @@ public final class SharedWal implements WriteAheadLog {
   private final Checkpointer checkpointer;
   private final int maxFrameBytes;
   private final long maxPendingBytes;
+  private final long replayedBytes;
+  private final Supplier<WalMark> endMark = this::getEndMark;
   private final ArrayDeque<WalRecord> queuedRecords = new ArrayDeque<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
@@ -78,9 +81,8 @@ public final class SharedWal implements WriteAheadLog {
     durablePosition = lastPosition;
     maxFrameBytes = Math.min(MAX_FRAME_BYTES, config.walFileBytes() / 4);
     maxPendingBytes = config.checkpointWalBytes() / 2;
-    checkpointer =
-        new Checkpointer(
-            io, config, this, dirty, files, checkpointFile, segments, recovery.getReplayedBytes());
+    replayedBytes = recovery.getReplayedBytes();
+    checkpointer = new Checkpointer(io, config, this, dirty, files, checkpointFile, segments);
   }
 
   /** Allows writes. */
@@ -119,8 +121,9 @@ public final class SharedWal implements WriteAheadLog {
 
   @Override
   public long deleteGroup(long groupId) {
+    long position = enqueueForGroup(groupId, WalRecord.newBuilder().setGroupDeleted(true));
     dirty.markDeleted(groupId);
-    return enqueue(WalRecord.newBuilder().setGroupId(groupId).setGroupDeleted(true).build());
+    return position;
   }
 
   @Override
@@ -132,7 +135,7 @@ public final class SharedWal implements WriteAheadLog {
   }
 
   private long enqueueForGroup(long groupId, WalRecord.Builder record) {
-    dirty.markWritten(groupId);
+    dirty.markWritten(groupId, endMark);
     return enqueue(record.setGroupId(groupId).build());
   }
 
@@ -209,7 +212,7 @@ public final class SharedWal implements WriteAheadLog {
     while (!waiters.isEmpty() && waiters.element().position() <= position) {
       waiters.remove().callback().run();
     }
-    checkpointer.countWalBytes(result.byteCount());
+    checkpointer.startSliceIfDue();
   }
 
   private void preallocateFile() {
@@ -235,8 +238,14 @@ public final class SharedWal implements WriteAheadLog {
   }
 
   @Override
+  public double getPressure() {
+    double backgroundPressure = Math.max(checkpointer.getPressure(), segments.getPressure());
+    return Math.min(1, Math.max((double) pendingBytes / maxPendingBytes, backgroundPressure));
+  }
+
+  @Override
   public boolean isBackpressured() {
-    return pendingBytes > maxPendingBytes || checkpointer.isLagging() || segments.isLagging();
+    return pendingBytes > maxPendingBytes || segments.getPressure() > 1 || checkpointer.isLagging();
   }
 
   @Override
@@ -250,9 +259,14 @@ public final class SharedWal implements WriteAheadLog {
     return startNanos == NOT_WRITING ? 0 : nanoClock.getAsLong() - startNanos;
   }
 
-  /** Returns a stamp no higher than that of the file that the next record goes to. */
-  long getActiveStamp() {
-    return activeStamp;
+  /** Returns the point after the last queued record. */
+  WalMark getEndMark() {
+    return new WalMark(lastPosition, activeStamp, getTotalBytes());
+  }
+
+  /** Returns the bytes that this boot has replayed and written. */
+  long getTotalBytes() {
+    return replayedBytes + writtenBytes;
   }
 
   public Checkpointer getCheckpointer() {

@@ -35,6 +35,7 @@ public final class WalRecovery {
   private final TreeMap<Long, GroupState> groups = new TreeMap<>();
   private final TreeMap<String, byte[]> nodeValues = new TreeMap<>();
   private final TreeSet<Long> replayedGroupIds = new TreeSet<>();
+  private final WalMark replayStart;
   private long endPosition;
   private long bootCount;
   private long replayedBytes;
@@ -47,7 +48,9 @@ public final class WalRecovery {
     this.disk = disk;
     this.checkpointFile = checkpointFile;
     this.files = new WalFiles(disk, config.walFileBytes());
-    SortedMap<Long, String> pathsByStamp = files.load(loadCheckpoint());
+    replayStart = loadCheckpoint();
+    endPosition = replayStart.position();
+    SortedMap<Long, String> pathsByStamp = files.load(replayStart.stamp());
     for (Map.Entry<Long, String> file : pathsByStamp.entrySet()) {
       bootCount = Math.max(bootCount, file.getKey() >> BOOT_COUNT_SHIFT);
       // After damage, later records could mark stale entries as committed.
@@ -73,8 +76,8 @@ public final class WalRecovery {
     return List.of(RecordCodec.encodeReplayStart(0, 0), encodeBootCount(0));
   }
 
-  /** Returns the stamp of the first WAL file to replay. */
-  private long loadCheckpoint() throws IOException {
+  /** Returns the point from which to replay. */
+  private WalMark loadCheckpoint() throws IOException {
     for (var group : checkpointFile.getValues(CheckpointKey.GROUP).entrySet()) {
       replays.put(
           Long.parseLong(group.getKey()), new GroupReplay(GroupRecord.parseFrom(group.getValue())));
@@ -89,8 +92,7 @@ public final class WalRecovery {
     }
     bootCount = BootRecord.parseFrom(boot == null ? ByteString.EMPTY : boot).getBootCount();
     ReplayRecord start = ReplayRecord.parseFrom(replay == null ? ByteString.EMPTY : replay);
-    endPosition = start.getPosition();
-    return start.getStamp();
+    return new WalMark(start.getPosition(), start.getStamp(), 0);
   }
 
   private void replayFrame(byte[] payload) throws IOException {
@@ -214,7 +216,7 @@ public final class WalRecovery {
   /** Returns what the next checkpoint must include to make the replayed records obsolete. */
   DirtyState createDirtyState() {
     DirtyState dirty = new DirtyState();
-    replayedGroupIds.forEach(groupId -> dirty.markRecovered(groupId, groups.get(groupId)));
+    replayedGroupIds.forEach(id -> dirty.markRecovered(id, groups.get(id), replayStart));
     nodeValues.forEach(dirty::putNodeValue);
     return dirty;
   }
