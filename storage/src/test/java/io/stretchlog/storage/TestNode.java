@@ -50,7 +50,6 @@ final class TestNode implements WalListener {
     openGroups.clear();
     DataDirectory.initialize(disk, "cluster", 1, "a", random);
     TestDirectories.raiseFormatVersion(disk, formatVersion);
-    storage = Storage.open(disk, config, executors, () -> nowNanos, random);
     storage = Storage.open(disk, config, createExecutors(), () -> nowNanos, random);
     storage.start(this, source);
     wal = storage.getWal();
