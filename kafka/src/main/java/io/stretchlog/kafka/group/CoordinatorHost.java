@@ -127,7 +127,8 @@ final class CoordinatorHost implements Leadership.Listener {
       case HEARTBEAT -> MembershipOperations.handleClassicHeartbeat(runtime, call);
       case CONSUMER_GROUP_HEARTBEAT -> MembershipOperations.handleConsumerHeartbeat(runtime, call);
       case LEAVE_GROUP -> MembershipOperations.leaveGroup(runtime, call);
-      case OFFSET_COMMIT -> OffsetOperations.commitOffsets(runtime, call);
+      case OFFSET_COMMIT ->
+          OffsetOperations.commitOffsets(runtime, call, new TopicCatalog(metadata.getImage()));
       case OFFSET_FETCH ->
           OffsetOperations.fetchOffsets(runtime, call, new TopicCatalog(metadata.getImage()));
       case OFFSET_DELETE -> AdminOperations.deleteOffsets(runtime, call);

@@ -1,5 +1,6 @@
 package io.stretchlog.kafka.group;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -13,6 +14,7 @@ import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
 
@@ -79,12 +81,33 @@ final class MembershipOperations {
   static void handleConsumerHeartbeat(ShardRuntime runtime, ShardCall call) {
     ConsumerGroupHeartbeatRequestData request =
         call.decodeBody(new ConsumerGroupHeartbeatRequestData());
+    if (isRepeatedStaticJoin(runtime, request)) {
+      // The library would refuse the member's own instance id as unreleased. Without the field, it
+      // finds the member by its id and keeps the stored instance id.
+      request.setInstanceId(null);
+    }
     var result = runtime.getShard().consumerGroupHeartbeat(call.getContext(), request);
     runtime.write(result);
     if (request.memberEpoch() >= 0) {
       recordRegion(runtime, call, request.groupId(), result.response().memberId());
     }
     runtime.respondAfterCommit(call, result.response());
+  }
+
+  private static boolean isRepeatedStaticJoin(
+      ShardRuntime runtime, ConsumerGroupHeartbeatRequestData request) {
+    return request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH
+        && request.instanceId() != null
+        && runtime
+            .getShard()
+            .consumerGroupDescribe(List.of(request.groupId()), ShardRuntime.LATEST_STATE)
+            .getFirst()
+            .members()
+            .stream()
+            .anyMatch(member ->
+                member.memberEpoch() >= 0
+                    && member.memberId().equals(request.memberId())
+                    && request.instanceId().equals(member.instanceId()));
   }
 
   static void leaveGroup(ShardRuntime runtime, ShardCall call) {

@@ -16,6 +16,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 
@@ -28,10 +29,12 @@ final class OffsetOperations {
    * its gateway can tell which: see {@link CommitQueue}. It takes effect only if it names the
    * offsets that it replaces.
    */
-  static void commitOffsets(ShardRuntime runtime, ShardCall call) {
+  static void commitOffsets(ShardRuntime runtime, ShardCall call, TopicCatalog catalog) {
     OffsetCommitRequestData request = call.decodeBody(new OffsetCommitRequestData());
     Iterator<String> topicIds = call.getRequest().getTopicIdsList().iterator();
-    request.topics().forEach(topic -> topic.setTopicId(Uuid.fromString(topicIds.next())));
+    request
+        .topics()
+        .forEach(topic -> topic.setTopicId(parseTopicId(topic.name(), topicIds.next(), catalog)));
     var result = runtime.getShard().commitOffset(call.getContext(), request);
 
     List<Long> committedOffsets = listCommittedOffsets(runtime, request);
@@ -57,11 +60,28 @@ final class OffsetOperations {
       response = fetchAllOffsets(runtime, request, catalog);
     } else {
       Iterator<String> topicIds = call.getRequest().getTopicIdsList().iterator();
-      request.topics().forEach(topic -> topic.setTopicId(Uuid.fromString(topicIds.next())));
+      request
+          .topics()
+          .forEach(topic -> topic.setTopicId(parseTopicId(topic.name(), topicIds.next(), catalog)));
       response = readOffsets(runtime, request);
     }
     runtime.respondAfterConfirmation(
         call, new OffsetFetchResponseData().setGroups(List.of(response)));
+  }
+
+  /**
+   * Parses the id that the gateway has for topic {@code name}. If the topic was recreated and only
+   * one of the two brokers knows it, the old id would hide or overwrite the new topic's offsets.
+   */
+  private static Uuid parseTopicId(String name, String gatewayTopicId, TopicCatalog catalog) {
+    Uuid topicId = Uuid.fromString(gatewayTopicId);
+    TopicCatalog.Item known = catalog.findTopic(name);
+    if (known != null && !topicId.equals(Uuid.ZERO_UUID) && !topicId.equals(known.id())) {
+      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
+          "topic %s has id %s at the gateway and %s at the coordinator"
+              .formatted(name, topicId, known.id()));
+    }
+    return topicId;
   }
 
   /**

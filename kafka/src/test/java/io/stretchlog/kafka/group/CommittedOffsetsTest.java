@@ -242,6 +242,21 @@ class CommittedOffsetsTest {
   }
 
   @Test
+  void gatewayThatMissedATopicsRecreationNeitherHidesNorReplacesItsOffsets() {
+    cluster.freezeMetadata(4);
+    cluster.deleteTopic(GroupCluster.TOPIC);
+    cluster.putTopic(GroupCluster.TOPIC, 1);
+    cluster.connect(0).commit(GROUP_ID, 42);
+
+    TestConnection stale = cluster.connect(4);
+    assertThat(stale.await(stale.sendFetch(GROUP_ID, 9)).errorCode())
+        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    assertThat(stale.await(stale.sendCommit(GROUP_ID, 7)))
+        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(cluster.connect(0).fetchOffset(GROUP_ID)).isEqualTo(42);
+  }
+
+  @Test
   void unusedOffsetsExpire() {
     cluster =
         new GroupCluster(2, Tuning.DEFAULTS.with(Settings.GROUPS_OFFSETS_RETENTION_MINUTES, 1));

@@ -24,7 +24,9 @@ import io.stretchlog.transport.SimulatedNetwork;
 import io.stretchlog.transport.SimulatedNode;
 import io.stretchlog.transport.SimulatedScheduler;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
@@ -58,6 +60,7 @@ final class GroupCluster {
   private final Broker[] brokers = new Broker[BROKER_COUNT];
   private final TestCluster nodes;
   private final List<ReplicaId> replicas;
+  private final Map<Integer, MetadataImage> frozenImages = new HashMap<>();
   private MetadataImage image =
       MetadataImage.EMPTY.apply(
           new MetadataDelta.Builder(MetadataImage.EMPTY)
@@ -148,6 +151,11 @@ final class GroupCluster {
     applyDelta(delta.putTopic(new Topic(topicId, name, groupIds, TopicConfig.DEFAULT)).build());
   }
 
+  /** Keeps the image of a broker without replicas at the present version. */
+  void freezeMetadata(int brokerIndex) {
+    frozenImages.put(brokerIndex, image);
+  }
+
   void deleteTopic(String name) {
     applyDelta(new MetadataDelta.Builder(image).removeTopic(image.findTopic(name).id()).build());
   }
@@ -188,7 +196,7 @@ final class GroupCluster {
         new MetadataSource() {
           @Override
           public MetadataImage getImage() {
-            return image;
+            return frozenImages.getOrDefault(brokerIndex, image);
           }
 
           @Override

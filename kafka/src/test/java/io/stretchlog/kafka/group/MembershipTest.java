@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
@@ -76,6 +78,29 @@ class MembershipTest {
     members.add(TestMember.start(cluster, Protocol.CLASSIC, 1, GROUP_ID));
     cluster.scheduler.runForMillis(15);
     cluster.resetConnections(0, 1);
+    awaitBalance(members, TAKEOVER_LIMIT_MILLIS);
+  }
+
+  @Test
+  void staticMemberMayRepeatItsJoinButAnotherMayNotTakeItsInstanceId() {
+    List<TestMember> members = startMembers(Protocol.CONSUMER_STATIC, 0, 1);
+    var join =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(GROUP_ID)
+            .setMemberId("first")
+            .setInstanceId("instance")
+            .setRebalanceTimeoutMs(TestMember.REBALANCE_TIMEOUT_MILLIS)
+            .setSubscribedTopicNames(List.of("other"))
+            .setTopicPartitions(List.of());
+
+    assertThat(
+            Stream.of("first", "first", "second")
+                .map(memberId ->
+                    cluster
+                        .connect(2)
+                        .<ConsumerGroupHeartbeatResponseData>call(join.setMemberId(memberId), 1))
+                .map(response -> Errors.forCode(response.errorCode())))
+        .containsExactly(Errors.NONE, Errors.NONE, Errors.UNRELEASED_INSTANCE_ID);
     awaitBalance(members, TAKEOVER_LIMIT_MILLIS);
   }
 
