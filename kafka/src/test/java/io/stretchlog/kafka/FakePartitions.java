@@ -41,6 +41,9 @@ final class FakePartitions implements Partitions {
   /** Whether no record is in memory. */
   boolean isOnDisk;
 
+  /** Whether offsets past the end exist on the leader, which has not replicated them here. */
+  boolean isLagging;
+
   boolean holdsAppends;
   boolean refusesAppends;
   boolean isUnavailable;
@@ -90,8 +93,8 @@ final class FakePartitions implements Partitions {
     return hasReplica(groupId) && isInRange ? readLog(log, offset, maxBytes) : null;
   }
 
-  private static ReadResult readLog(Log log, long offset, int maxBytes) {
-    if (offset < log.startOffset || offset > log.endOffset) {
+  private ReadResult readLog(Log log, long offset, int maxBytes) {
+    if (offset < log.startOffset || (offset > log.endOffset && !isLagging)) {
       return ReadResult.createEmpty(
           PartitionError.OFFSET_OUT_OF_RANGE, log.startOffset, log.endOffset);
     }

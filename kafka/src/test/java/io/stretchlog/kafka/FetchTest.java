@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.replication.partition.Partitions;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -36,7 +37,7 @@ class FetchTest {
   private final Topic topic = broker.createTopic("t", 1_000);
 
   /** Returns a sessionless request for the first partitions, one for each of {@code offsets}. */
-  private static FetchRequestData createFetch(int maxWaitMillis, long... offsets) {
+  static FetchRequestData createFetch(int maxWaitMillis, long... offsets) {
     FetchTopic fetchTopic = new FetchTopic().setTopic("t");
     for (int index = 0; index < offsets.length; index++) {
       fetchTopic
@@ -53,7 +54,7 @@ class FetchTest {
         .setTopics(offsets.length == 0 ? List.of() : List.of(fetchTopic));
   }
 
-  private static List<PartitionData> listPartitions(FetchResponseData response) {
+  static List<PartitionData> listPartitions(FetchResponseData response) {
     assertThat(response.errorCode()).isZero();
     return response.responses().stream().flatMap(result -> result.partitions().stream()).toList();
   }
@@ -69,7 +70,7 @@ class FetchTest {
     broker.waitUntil(() -> broker.service.getStats().listener().requestCount() > requestCount);
   }
 
-  private static int sumSizes(List<PartitionData> partitions) {
+  static int sumSizes(List<PartitionData> partitions) {
     return partitions.stream().mapToInt(FetchResponse::recordsSize).sum();
   }
 
@@ -111,6 +112,59 @@ class FetchTest {
           .forEach(partition -> offsets[partition.partitionIndex()]++);
     }
     assertThat(offsets).containsOnly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "disk", "remote"})
+  void aFullResponseSignalsNoFalseEndOfPartition(String source) {
+    broker.runOnLoop(() -> {
+      broker.partitions.isOnDisk = source.equals("disk");
+      broker.partitions.remoteGroupIds.addAll(
+          source.equals("remote") ? topic.groupIds() : List.of());
+    });
+    long[] offsets = new long[16];
+    for (int index = 0; index < offsets.length; index++) {
+      producer.produceBatch("t", index, createBatch(1));
+    }
+    assertThat(fetchPartitions(createFetch(0, offsets)))
+        .allMatch(partition -> partition.highWatermark() == 1);
+    for (int index = 0; index < offsets.length; index++) {
+      offsets[index] = producer.produceBatch("t", index, createBatch(100_000)).baseOffset();
+    }
+
+    // librdkafka reports the end of a partition when the high watermark equals its fetch offset.
+    assertThat(fetchPartitions(createFetch(LONG_WAIT_MILLIS, offsets).setMaxBytes(256 << 10)))
+        .extracting(PartitionData::highWatermark)
+        .hasSize(offsets.length)
+        .isSubsetOf(source.equals("remote") ? List.of(2L, Partitions.UNKNOWN) : List.of(2L));
+  }
+
+  @Test
+  void aReplicaBehindTheConsumerSignalsNoEndOfPartition() {
+    broker.runOnLoop(() -> broker.partitions.isLagging = true);
+
+    assertThat(fetchPartitions(createFetch(100, 5)).getFirst().highWatermark())
+        .isEqualTo(Partitions.UNKNOWN);
+  }
+
+  @Test
+  void recordsThatWereReadAheadCarryTheCurrentHighWatermark() {
+    startReplay();
+    producer.produceBatch("t", 0, createBatch(1));
+
+    assertThat(fetchPartitions(createFetch(0, 1)).getFirst().highWatermark()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500_000, Integer.MAX_VALUE})
+  void aBacklogEndsTheWaitForMinBytes(int maxBytes) {
+    for (int i = 0; i < 5; i++) {
+      producer.produceBatch("t", 0, createBatch(300_000));
+    }
+
+    FetchRequestData request = createFetch(LONG_WAIT_MILLIS, 0).setMaxBytes(maxBytes);
+    assertThat(sumSizes(fetchPartitions(request.setMinBytes(Math.min(maxBytes, 1 << 20)))))
+        .isPositive();
   }
 
   @Test

@@ -35,6 +35,9 @@ final class RawClient implements AutoCloseable {
 
   RawClient(InetSocketAddress address) {
     try {
+      // The Java consumer's default. A fixed size bounds what the kernel takes of an unread
+      // response.
+      socket.setReceiveBufferSize(64 << 10);
       socket.connect(address);
       socket.setTcpNoDelay(true);
       socket.setSoTimeout((int) TestBroker.TIMEOUT.toMillis());

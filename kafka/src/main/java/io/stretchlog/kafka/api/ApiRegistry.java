@@ -4,6 +4,8 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,19 @@ public final class ApiRegistry {
     if (apis.putIfAbsent(key, api) != null) {
       throw new IllegalStateException("API " + key + " already has a handler");
     }
+  }
+
+  /** Replaces the handler of a registered API by the result of {@code decorator}. */
+  public void decorateHandler(ApiKeys key, UnaryOperator<RequestHandler> decorator) {
+    Api api = Objects.requireNonNull(apis.get(key), () -> "API " + key + " has no handler");
+    apis.put(
+        key,
+        new Api(
+            key,
+            api.minVersion(),
+            api.maxVersion(),
+            api.ordering(),
+            decorator.apply(api.handler())));
   }
 
   public @Nullable Api findApi(ApiKeys key) {

@@ -19,6 +19,11 @@ public interface Connection {
     return false;
   }
 
+  /** Returns the size of the responses that the socket has not accepted yet. */
+  default long getUnsentBytes() {
+    return 0;
+  }
+
   /** Starts no further request for {@code millis}. */
   void pause(int millis);
 

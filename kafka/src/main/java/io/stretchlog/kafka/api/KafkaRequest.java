@@ -45,6 +45,11 @@ public interface KafkaRequest {
 
   Connection getConnection();
 
+  /** Continues in a later task, with the exception handling of {@link RequestHandler#handle}. */
+  default void continueWith(RequestHandler handler) {
+    handler.handle(this);
+  }
+
   /** Fails every part of the request with {@code error}. */
   default void respondWithError(Errors error) {
     respond(getBody().getErrorResponse(0, error.exception()).data());

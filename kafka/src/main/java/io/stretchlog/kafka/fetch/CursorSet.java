@@ -22,9 +22,6 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
  * which shares a limited response size fairly.
  */
 final class CursorSet {
-  /** The response size while the broker's response memory is exhausted. */
-  private static final int REDUCED_FETCH_BYTES = 64 << 10;
-
   /** Learns that a waiting request should look again. */
   interface Listener {
     void onAppend();
@@ -48,9 +45,11 @@ final class CursorSet {
   private int maxBytes = 1;
   private int readyBytes;
   private int reservedBytes;
+  private int lastBatchBytes;
   private int requestSequence;
   private boolean hasUrgentResult;
   private boolean isBehind;
+  private boolean hasMemory;
 
   CursorSet(FetchContext context, Listener listener) {
     this.context = context;
@@ -141,14 +140,21 @@ final class CursorSet {
     reportableCursors.clear();
   }
 
-  /** Lets stale cursors read, until the response is full. */
-  void refreshCursors() {
-    int limit = context.budget().isExhausted() ? Math.min(maxBytes, REDUCED_FETCH_BYTES) : maxBytes;
+  /**
+   * Lets stale cursors read, until the response is full.
+   *
+   * @param allowanceBytes from {@link FetchMemory}; with 0, only a small response from memory is
+   *     read
+   */
+  void refreshCursors(long allowanceBytes) {
+    hasMemory = allowanceBytes > 0;
+    int limit =
+        (int) Math.min(maxBytes, Math.max(allowanceBytes, FetchMemory.SMALL_RESPONSE_BYTES));
     for (int count = staleCursors.size(); count > 0 && readyBytes < limit; count--) {
       PartitionCursor cursor = staleCursors.remove();
       cursor.isStale = false;
       if (!cursor.isRemoved) {
-        cursor.refresh(limit - readyBytes, limit - readyBytes - reservedBytes);
+        cursor.refresh(limit - readyBytes, hasMemory ? limit - readyBytes - reservedBytes : 0);
       }
     }
     hasUrgentResult |= readyBytes >= limit;
@@ -156,13 +162,51 @@ final class CursorSet {
 
   /**
    * Starts the reads of the next response if the last one came from disk and left no read
-   * outstanding, so that they overlap its transfer and the client's processing. Idle clients hold
-   * the results, so half of the response memory is left to requests.
+   * outstanding, so that they overlap its transfer and the client's processing.
    */
-  void readAhead() {
-    if (!advancedCursors.isEmpty() && !isReading() && context.budget().isHalfFree()) {
-      refreshCursors();
+  void readAhead(long allowanceBytes) {
+    if (!advancedCursors.isEmpty() && !isReading() && allowanceBytes > 0) {
+      refreshCursors(allowanceBytes);
     }
+  }
+
+  /** Returns whether the last refresh had an allowance. */
+  boolean hasMemory() {
+    return hasMemory;
+  }
+
+  /** Returns whether the last refresh left cursors unread because it had no allowance. */
+  boolean needsMemory() {
+    return !hasMemory && !staleCursors.isEmpty();
+  }
+
+  boolean canHoldUnreservedBytes() {
+    return readyBytes <= FetchMemory.SMALL_RESPONSE_BYTES || context.budget().isHalfFree();
+  }
+
+  /** Returns the size of the unsent results and of the outstanding reads. */
+  int getHeldBytes() {
+    return readyBytes + reservedBytes;
+  }
+
+  /** Frees the unsent records; a later request reads them again. */
+  void discardResults() {
+    if (readyBytes > 0) {
+      reportableCursors.forEach(PartitionCursor::reset);
+    }
+  }
+
+  /** Returns the least that a read should reserve, since its first batch may exceed its limit. */
+  int getLastBatchBytes() {
+    return lastBatchBytes;
+  }
+
+  void setLastBatchBytes(int bytes) {
+    lastBatchBytes = bytes;
+  }
+
+  int getRequestSequence() {
+    return requestSequence;
   }
 
   boolean isSatisfied(int minBytes) {

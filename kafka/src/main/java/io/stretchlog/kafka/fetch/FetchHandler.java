@@ -1,6 +1,7 @@
 package io.stretchlog.kafka.fetch;
 
 import io.stretchlog.kafka.api.ApiRegistry;
+import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.network.MemoryBudget;
 import io.stretchlog.kafka.routing.ClusterView;
@@ -13,7 +14,6 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -30,11 +30,12 @@ public final class FetchHandler {
   private final FetchContext context;
   private final ByteRateQuota quota;
   private final FetchPacer pacer;
+  private final FetchMemory memory;
   private final int maxCursorCount;
   private final Set<FetchSession> sessions = new LinkedHashSet<>();
   private final ArrayDeque<FetchSession> sessionsToWake = new ArrayDeque<>();
   private final Runnable wakeUpTask = this::wakeSessions;
-  private final Supplier<FetchSession> sessionFactory = this::createSession;
+
   private boolean isWakeUpScheduled;
   private long cursorCount;
   private long responseCount;
@@ -50,6 +51,7 @@ public final class FetchHandler {
         new FetchPacer(
             TimeUnit.MICROSECONDS.toNanos(tuning.get(Settings.KAFKA_FETCH_INTERVAL_MICROS)),
             loop.nanoTime());
+    this.memory = new FetchMemory(loop, budget, sessions);
     this.maxCursorCount = tuning.get(Settings.KAFKA_MAX_FETCH_SESSION_PARTITIONS);
     view.addListener(() -> sessions.forEach(FetchSession::onViewChanged));
   }
@@ -60,7 +62,7 @@ public final class FetchHandler {
         request ->
             request
                 .getConnection()
-                .getAttachment(FetchSession.class, sessionFactory)
+                .getAttachment(FetchSession.class, () -> createSession(request.getConnection()))
                 .startRequest(request));
   }
 
@@ -68,8 +70,8 @@ public final class FetchHandler {
     return new Stats(responseCount, sentBytes, sessions.size(), cursorCount);
   }
 
-  private FetchSession createSession() {
-    FetchSession session = new FetchSession(this, context, pacer);
+  private FetchSession createSession(Connection connection) {
+    FetchSession session = new FetchSession(this, context, pacer, memory, connection);
     sessions.add(session);
     return session;
   }

@@ -22,11 +22,16 @@ final class FetchSession implements Connection.Attachment, CursorSet.Listener {
   /** How long past its wait an empty response is held for reads of existing records. */
   private static final long READ_GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long FAST_TURNAROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_QUEUE_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private static final int FIRST_TOPIC_ID_VERSION = 13;
 
   private final FetchHandler handler;
   private final FetchContext context;
   private final FetchPacer pacer;
+  private final FetchMemory memory;
+  private final Connection connection;
   private final CursorSet cursors;
   private int sessionId = FetchMetadata.INVALID_SESSION_ID;
   private int nextEpoch;
@@ -52,7 +57,24 @@ final class FetchSession implements Connection.Attachment, CursorSet.Listener {
   /** Owned by {@link FetchHandler}. */
   boolean isWakeUpScheduled;
 
-  FetchSession(FetchHandler handler, FetchContext context, FetchPacer pacer) {
+  private long lastResponseNanos;
+  private boolean hadRecordsInLastResponse;
+
+  /** The arrival of the first request after the last response with records. */
+  private long waitStartNanos;
+
+  /** The time from that response to that request, or -1 if there has been none. */
+  private long turnaroundNanos = -1;
+
+  FetchSession(
+      FetchHandler handler,
+      FetchContext context,
+      FetchPacer pacer,
+      FetchMemory memory,
+      Connection connection) {
+    this.memory = memory;
+    this.connection = connection;
+    this.waitStartNanos = context.loop().nanoTime();
     this.pacer = pacer;
     this.nextResponseNanos = context.loop().nanoTime();
     this.handler = handler;
@@ -73,7 +95,12 @@ final class FetchSession implements Connection.Attachment, CursorSet.Listener {
     request = newRequest;
     minBytes = body.minBytes();
     long waitMillis = minBytes > 0 ? Math.max(0, body.maxWaitMs()) : 0;
-    deadlineNanos = context.loop().nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+    long nowNanos = context.loop().nanoTime();
+    deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+    if (hadRecordsInLastResponse) {
+      waitStartNanos = nowNanos;
+      turnaroundNanos = nowNanos - lastResponseNanos;
+    }
     poll();
   }
 
@@ -101,6 +128,11 @@ final class FetchSession implements Connection.Attachment, CursorSet.Listener {
 
   /** Answers the waiting request, if there is one and it is due. */
   void poll() {
+    poll(memory.getImmediateAllowanceBytes());
+  }
+
+  /** Like {@link #poll()}, with the memory that {@link FetchMemory} has granted. */
+  void poll(long allowanceBytes) {
     KafkaRequest waitingRequest = request;
     if (waitingRequest == null) {
       return;
@@ -116,9 +148,12 @@ final class FetchSession implements Connection.Attachment, CursorSet.Listener {
       isViewChanged = false;
       cursors.resolveCursors(waitingRequest);
     }
-    cursors.refreshCursors();
+    cursors.refreshCursors(allowanceBytes);
     isPolling = false;
-    if (!cursors.isSatisfied(minBytes)) {
+    if (!cursors.isSatisfied(cursors.hasMemory() ? minBytes : 1)) {
+      if (cursors.needsMemory()) {
+        memory.addWaiter(this);
+      }
       boolean isOverdue = nowNanos - deadlineNanos >= 0;
       long dueNanos = deadlineNanos + (isOverdue && cursors.isReading() ? READ_GRACE_NANOS : 0);
       if (nowNanos - dueNanos < 0) {
@@ -166,8 +201,36 @@ final class FetchSession implements Connection.Attachment, CursorSet.Listener {
     response.setSessionId(responseSessionId);
     response.setThrottleTimeMs(handler.recordResponse(waitingRequest, sizeBytes));
     request = null;
-    cursors.readAhead();
+    lastResponseNanos = nowNanos;
+    hadRecordsInLastResponse = sizeBytes > 0;
+    cursors.readAhead(memory.getImmediateAllowanceBytes() - sizeBytes);
     waitingRequest.respond(response);
+  }
+
+  /** Returns whether the client has shown that it receives records and returns without delay. */
+  boolean isFastClient() {
+    return turnaroundNanos >= 0 && turnaroundNanos < FAST_TURNAROUND_NANOS;
+  }
+
+  /** Returns the time by which sessions that wait for memory are ordered. */
+  long getQueueTimeNanos() {
+    return waitStartNanos + Math.clamp(turnaroundNanos, 0, MAX_QUEUE_PENALTY_NANOS);
+  }
+
+  /** Returns this session's share of the response memory. */
+  long getHeldBytes() {
+    return cursors.getHeldBytes() + connection.getUnsentBytes();
+  }
+
+  /** Frees the records that wait for {@code min_bytes}, or for a request that is overdue. */
+  void releaseIdleRecords(long nowNanos) {
+    if (request == null) {
+      if (nowNanos - lastResponseNanos >= FAST_TURNAROUND_NANOS) {
+        cursors.discardResults();
+      }
+    } else if (cursors.isSatisfied(1)) {
+      poll(0);
+    }
   }
 
   private void clearCursors() {
@@ -203,6 +266,7 @@ final class FetchSession implements Connection.Attachment, CursorSet.Listener {
     request = null;
     cancelTimer();
     clearCursors();
+    memory.removeWaiter(this);
     handler.removeSession(this);
   }
 }

@@ -56,6 +56,10 @@ final class PartitionCursor implements AppendListener {
 
   private boolean isReading;
   private boolean wasLastReadEmpty;
+
+  /** The sequence of the request during which the last asynchronous read finished. */
+  private int lastReadRequestSequence;
+
   private long endOffset = Partitions.UNKNOWN;
   private long logStartOffset = Partitions.UNKNOWN;
   private long sentEndOffset = Long.MIN_VALUE;
@@ -181,14 +185,23 @@ final class PartitionCursor implements AppendListener {
     isListening = isListening || partitions.addAppendListener(groupId, this);
     if (memoryResult != null) {
       abandonRead();
+      if (!owner.hasMemory() && memoryResult.sizeBytes() > availableBytes + getResultBytes()) {
+        isFollowingEnd = false;
+        owner.markStale(this);
+        return;
+      }
       acceptResult(memoryResult, true);
       isFollowingEnd |= isListening && fetchOffset == endOffset;
+      if (hasRecordsAfterResult()) {
+        owner.markUrgent(this);
+      }
     } else if (result == null && !isReading) {
       startRead(Math.min(limit, readableBytes));
     }
   }
 
   private void startRead(int limit) {
+    updateLocalOffsets();
     boolean waits = wasLastReadEmpty || endOffset == fetchOffset;
     if (!waits && limit <= 0) {
       owner.markStale(this);
@@ -196,7 +209,7 @@ final class PartitionCursor implements AppendListener {
     }
     int readBytes =
         waits ? Math.clamp(maxBytes, 1, Math.min(WAITING_READ_BYTES, owner.getMaxBytes())) : limit;
-    int reservedBytes = waits ? 0 : readBytes;
+    int reservedBytes = waits ? 0 : Math.max(readBytes, owner.getLastBatchBytes());
     int generation = ++readGeneration;
     long startNanos = context.loop().nanoTime();
     isReading = true;
@@ -212,18 +225,28 @@ final class PartitionCursor implements AppendListener {
               if (generation == readGeneration) {
                 long elapsedMillis =
                     TimeUnit.NANOSECONDS.toMillis(context.loop().nanoTime() - startNanos);
-                finishRead(readResult, !waits || elapsedMillis >= READ_WAIT_MILLIS / 2);
+                finishRead(
+                    readResult, reservedBytes, !waits || elapsedMillis >= READ_WAIT_MILLIS / 2);
               }
               owner.onReadFinished(reservedBytes);
             });
   }
 
   /** A waiting read that ended early is repeated only by the next request, to avoid spinning. */
-  private void finishRead(ReadResult readResult, boolean mayRepeatAtOnce) {
+  private void finishRead(ReadResult readResult, int reservedBytes, boolean mayRepeatAtOnce) {
     isReading = false;
     acceptResult(readResult, false);
     wasLastReadEmpty = result == null;
-    if (result != null) {
+    if (readResult.endOffset() != Partitions.UNKNOWN) {
+      lastReadRequestSequence = owner.getRequestSequence();
+    }
+    if (getResultBytes() > 0) {
+      owner.setLastBatchBytes(readResult.batches().getFirst().bytes().length);
+    }
+    if (getResultBytes() > reservedBytes && !owner.canHoldUnreservedBytes()) {
+
+      reset();
+    } else if (result != null) {
       owner.markUrgent(this);
     } else if (mayRepeatAtOnce) {
       owner.markStale(this);
@@ -231,18 +254,47 @@ final class PartitionCursor implements AppendListener {
   }
 
   private void acceptResult(ReadResult newResult, boolean isFromMemory) {
-    if (newResult.endOffset() != Partitions.UNKNOWN) {
-      // A lagging replica's end must not appear to precede the consumer's position.
-      endOffset = Math.max(newResult.endOffset(), fetchOffset);
-      logStartOffset = newResult.logStartOffset();
-    }
     boolean hasError = convertError(newResult.error()) != Errors.NONE;
-    if (hasError) {
-      endOffset = newResult.endOffset();
+    if (hasError || newResult.endOffset() != Partitions.UNKNOWN) {
+      setOffsets(newResult);
     }
     isResultFromMemory = isFromMemory;
     setResult(hasError || newResult.sizeBytes() > 0 ? newResult : null);
     owner.markReportable(this);
+  }
+
+  private void setOffsets(ReadResult source) {
+    endOffset = source.endOffset();
+    logStartOffset = source.logStartOffset();
+  }
+
+  /** Takes the offsets of the local replica, and returns false if there is no attached one. */
+  private boolean updateLocalOffsets() {
+    if (isFollowingEnd && !hasUnreadAppend) {
+      return true;
+    }
+    Partitions partitions = context.partitions();
+    ReadResult end =
+        groupId == TopicRoute.NO_GROUP
+            ? null
+            : partitions.readFromMemory(groupId, partitions.getEndOffset(groupId), 1);
+    if (end != null) {
+      setOffsets(end);
+    }
+    return end != null;
+  }
+
+  /**
+   * Returns the high watermark for a client whose position will be {@code nextOffset}. Clients take
+   * an equal value as the end of the partition, so an outdated or lagging value is reported as
+   * unknown instead.
+   */
+  private long getHighWatermark(long nextOffset) {
+    boolean isCurrent =
+        updateLocalOffsets() || lastReadRequestSequence == owner.getRequestSequence();
+    return endOffset > nextOffset || (isCurrent && endOffset == nextOffset)
+        ? endOffset
+        : Partitions.UNKNOWN;
   }
 
   private void setResult(@Nullable ReadResult newResult) {
@@ -282,11 +334,17 @@ final class PartitionCursor implements AppendListener {
   @Nullable PartitionData takeResponse(boolean takesResult, boolean isRequired) {
     ReadResult taken = takesResult ? result : null;
     Errors error = taken == null ? accessError : convertError(taken.error());
+    long nextOffset =
+        taken == null || taken.batches().isEmpty()
+            ? fetchOffset
+            : taken.batches().getLast().getEndOffset();
+    long highWatermark = error == Errors.NONE ? getHighWatermark(nextOffset) : endOffset;
+
     if (taken != null) {
       if (!isResultFromMemory
           && hasRecordsAfterResult()
           && context.partitions().hasReplica(groupId)) {
-        fetchOffset = taken.batches().getLast().getEndOffset();
+        fetchOffset = nextOffset;
         owner.markAdvanced(this);
       }
       setResult(null);
@@ -294,17 +352,17 @@ final class PartitionCursor implements AppendListener {
     if (taken != null || error != Errors.NONE || (wasLastReadEmpty && !isReading)) {
       owner.markStale(this);
     }
-    boolean isChanged = endOffset != sentEndOffset || logStartOffset != sentLogStartOffset;
+    boolean isChanged = highWatermark != sentEndOffset || logStartOffset != sentLogStartOffset;
     if (taken == null && error == Errors.NONE && !isChanged && !isRequired) {
       return null;
     }
-    sentEndOffset = error == Errors.NONE ? endOffset : Long.MIN_VALUE;
+    sentEndOffset = error == Errors.NONE ? highWatermark : Long.MIN_VALUE;
     sentLogStartOffset = logStartOffset;
     return new PartitionData()
         .setPartitionIndex(key.partitionIndex())
         .setErrorCode(error.code())
-        .setHighWatermark(endOffset)
-        .setLastStableOffset(endOffset)
+        .setHighWatermark(highWatermark)
+        .setLastStableOffset(highWatermark)
         .setLogStartOffset(logStartOffset)
         .setRecords(
             taken == null

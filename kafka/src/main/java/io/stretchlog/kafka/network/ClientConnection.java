@@ -7,6 +7,7 @@ import io.netty.channel.socket.DuplexChannelConfig;
 import io.stretchlog.kafka.api.ApiRegistry.Ordering;
 import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
+import io.stretchlog.kafka.api.RequestHandler;
 import io.stretchlog.kafka.network.proto.EarlierWriteQuery;
 import io.stretchlog.kafka.security.Authentication;
 import io.stretchlog.transport.EventLoop;
@@ -16,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
@@ -46,6 +48,7 @@ final class ClientConnection implements Connection {
   private final String clientRegion;
   private final Authentication authentication;
   private final ProduceWindow.Flow produceFlow;
+  private final UnsentBytes unsentBytes;
 
   /** Frames that may not start yet. Bounded by the codec's byte limit, as is the next queue. */
   private final ArrayDeque<Frame> waitingFrames = new ArrayDeque<>(4);
@@ -68,7 +71,7 @@ final class ClientConnection implements Connection {
   private volatile boolean hasIncompleteFrame;
   private volatile boolean hasStartedFrame;
   private boolean hasProgressed;
-  private long unwritableBytesAtLastSweep;
+
   private long millisWithoutProgress;
   private long ageMillis;
 
@@ -81,6 +84,11 @@ final class ClientConnection implements Connection {
     this.clientRegion = context.regionLocator().apply(clientAddress);
     this.authentication = context.security().startAuthentication();
     this.produceFlow = listener.getProduceWindow().createFlow(this::advance);
+    this.unsentBytes = new UnsentBytes(loop, context.responseBudget());
+  }
+
+  ReplyWriter createReplyWriter() {
+    return new ReplyWriter(unsentBytes, listener::enforceResponseBudget);
   }
 
   void onFrame(Frame frame) {
@@ -266,8 +274,12 @@ final class ClientConnection implements Connection {
   }
 
   private void startRequest(ClientRequest request) {
+    runHandler(request, request.getFrame().api().handler());
+  }
+
+  void runHandler(ClientRequest request, RequestHandler handler) {
     try {
-      request.start();
+      request.runHandler(handler);
     } catch (RuntimeException e) {
       // Produce and Fetch call into replication, where an exception is a broken invariant.
       if (request.getHeader().apiKey() == ApiKeys.PRODUCE && !(e instanceof KafkaException)) {
@@ -292,8 +304,11 @@ final class ClientConnection implements Connection {
 
   private void send(Reply reply) {
     hasProgressed = true;
-    channel.write(
-        isOutputShutDown ? new Reply.Empty(reply.chargedBytes()) : reply, channel.voidPromise());
+    Reply sent = isOutputShutDown ? new Reply.Empty(reply.chargedBytes()) : reply;
+    if (sent instanceof Reply.Response response && response.recordBytes() > 0) {
+      unsentBytes.acquire(response.recordBytes());
+    }
+    channel.write(sent, channel.voidPromise());
     if (!isFlushPending) {
       isFlushPending = true;
       listener.scheduleFlush(this);
@@ -307,24 +322,36 @@ final class ClientConnection implements Connection {
 
   /** Closes the connection if it has been idle or stalled for too long. */
   void checkTimeouts(long elapsedMillis) {
-    long unwritableBytes = isOutputShutDown ? 0 : channel.bytesBeforeWritable();
-    boolean isSending = unwritableBytes != unwritableBytesAtLastSweep;
     boolean isReceiving = hasIncompleteFrame;
     millisWithoutProgress =
-        hasProgressed || hasStartedFrame || isSending ? 0 : millisWithoutProgress + elapsedMillis;
-    unwritableBytesAtLastSweep = unwritableBytes;
+        hasProgressed || hasStartedFrame ? 0 : millisWithoutProgress + elapsedMillis;
+
     hasProgressed = false;
     hasStartedFrame = false;
     ageMillis += elapsedMillis;
     int stallTimeoutMillis = context.limits().stallTimeoutMillis();
     if (!isAuthenticated() && ageMillis > stallTimeoutMillis) {
       close("not authenticated within " + stallTimeoutMillis + " ms");
+    } else if (getSendStallNanos(loop.nanoTime())
+        > TimeUnit.MILLISECONDS.toNanos(stallTimeoutMillis)) {
+      close("a response was not read within " + stallTimeoutMillis + " ms");
     } else if (millisWithoutProgress > stallTimeoutMillis
-        && (unwritableBytes > 0 || (isReceiving && !hasRequests() && !isPaused))) {
-      close("no progress in a request or response for " + stallTimeoutMillis + " ms");
+        && isReceiving
+        && !hasRequests()
+        && !isPaused) {
+      close("a request was not completed within " + stallTimeoutMillis + " ms");
     } else if (millisWithoutProgress > context.limits().idleTimeoutMillis() && !hasRequests()) {
       closeQuietly();
     }
+  }
+
+  long getSendStallNanos(long nowNanos) {
+    return unsentBytes.getStallNanos(nowNanos);
+  }
+
+  @Override
+  public long getUnsentBytes() {
+    return unsentBytes.getByteCount();
   }
 
   boolean hasRequests() {
@@ -393,6 +420,7 @@ final class ClientConnection implements Connection {
   @Override
   public void closeQuietly() {
     isOpen = false;
+    unsentBytes.close();
     // In a later task, because this method may be running inside the codec.
     channel
         .eventLoop()
@@ -404,6 +432,7 @@ final class ClientConnection implements Connection {
 
   private void releaseState() {
     isOpen = false;
+    unsentBytes.close();
     waitingFrames.clear();
     activeRequests.clear();
     attachments.values().forEach(Attachment::onClose);

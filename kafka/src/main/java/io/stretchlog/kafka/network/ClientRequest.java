@@ -3,6 +3,7 @@ package io.stretchlog.kafka.network;
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.kafka.api.RequestHandler;
 import java.net.InetAddress;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.ApiException;
@@ -47,11 +48,15 @@ final class ClientRequest implements KafkaRequest {
     return reply;
   }
 
-  /** Runs the handler. */
-  void start() {
+  @Override
+  public void continueWith(RequestHandler handler) {
+    connection.runHandler(this, handler);
+  }
+
+  void runHandler(RequestHandler handler) {
     isStarted = true;
     try {
-      frame.api().handler().handle(this);
+      handler.handle(this);
     } catch (ApiException e) {
       AbstractResponse response = reply == null ? frame.body().getErrorResponse(0, e) : null;
       if (response == null) {

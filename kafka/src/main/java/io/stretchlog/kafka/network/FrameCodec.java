@@ -31,6 +31,7 @@ final class FrameCodec extends ChannelDuplexHandler {
 
   private final ListenerContext listener;
   private final ClientConnection connection;
+  private final ReplyWriter replyWriter;
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
   private int frameSize = NO_FRAME;
   private long chargedBytes;
@@ -43,6 +44,7 @@ final class FrameCodec extends ChannelDuplexHandler {
   FrameCodec(ListenerContext listener, ClientConnection connection) {
     this.listener = listener;
     this.connection = connection;
+    this.replyWriter = connection.createReplyWriter();
   }
 
   @Override
@@ -169,29 +171,12 @@ final class FrameCodec extends ChannelDuplexHandler {
     Reply reply = (Reply) message;
     chargedBytes -= reply.chargedBytes();
     listener.requestBudget().release(reply.chargedBytes());
-    switch (reply) {
-      case Reply.Response response ->
-          writeBuffer(context, ReplyEncoder.encodeResponse(response, context.alloc()));
-      case Reply.SaslToken token ->
-          writeBuffer(context, ReplyEncoder.encodeToken(token, context.alloc()));
-      case Reply.Empty _ -> {}
-    }
-  }
-
-  private void writeBuffer(ChannelHandlerContext context, ByteBuf buffer) {
-    int size = buffer.readableBytes();
-    if (size <= SMALL_FRAME_BYTES) {
-      context.write(buffer, context.voidPromise());
-      return;
-    }
-    MemoryBudget budget = listener.responseBudget();
-    budget.acquire(size);
-    context.write(buffer).addListener(_ -> budget.release(size));
+    replyWriter.writeReply(context, reply);
   }
 
   @Override
   public void flush(ChannelHandlerContext context) {
-    context.flush();
+    replyWriter.flush(context);
     if (!context.channel().config().isAutoRead()) {
       decodeFrames(context);
     }

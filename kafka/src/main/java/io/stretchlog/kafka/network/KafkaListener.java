@@ -18,9 +18,12 @@ import io.stretchlog.transport.netty.NettyChannels;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -205,6 +208,33 @@ public final class KafkaListener {
       rejectionCountSinceSweep = 0;
       connections.forEach(connection -> connection.checkTimeouts(sweepIntervalMillis));
       sweepTimer = context.loop().scheduleMillis(sweepIntervalMillis, this::sweepConnections);
+    }
+  }
+
+  /** Closes connections if unsent responses exceed their budget. May be called on any thread. */
+  void enforceResponseBudget() {
+    if (context.responseBudget().isExhausted()) {
+      context.loop().execute(this::closeStalledConnections);
+    }
+  }
+
+  /** Spares the newest response, so that one that exceeds the budget by itself is still sent. */
+  private void closeStalledConnections() {
+    MemoryBudget budget = context.responseBudget();
+    long nowNanos = context.loop().nanoTime();
+    while (budget.isExhausted()) {
+      List<ClientConnection> stalled =
+          connections.stream().filter(connection -> connection.getUnsentBytes() > 0).toList();
+      if (stalled.size() <= 1) {
+        return;
+      }
+      Collections.max(
+              stalled,
+              Comparator.comparingLong(connection -> connection.getSendStallNanos(nowNanos)))
+          .close(
+              "it has the oldest unread response, and kafka.response_buffer_bytes ("
+                  + budget.getLimitBytes()
+                  + ") is reached");
     }
   }
 

@@ -54,6 +54,10 @@ public final class MemoryBudget {
     return usedBytes.get() <= limitBytes / 2;
   }
 
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
   public long getUsedBytes() {
     return usedBytes.get();
   }

@@ -41,7 +41,7 @@ final class ReplyEncoder {
     int size = Integer.BYTES + (hasTaggedFields ? 1 : 0) + body.size(cache, version);
     int frameSize = Integer.BYTES + size;
     boolean isSplit = frameSize > MAX_POOLED_BYTES;
-    int fieldBytes = frameSize - (isSplit ? sumSeparateBytes(body) : 0);
+    int fieldBytes = frameSize - (isSplit ? sumRecordBytes(body, MIN_SEPARATE_BYTES) : 0);
     ByteBuf fields = allocator.ioBuffer(fieldBytes, fieldBytes);
     try {
       ByteBuffer target = fields.internalNioBuffer(0, fieldBytes);
@@ -58,19 +58,20 @@ final class ReplyEncoder {
     }
   }
 
-  private static int sumSeparateBytes(ApiMessage body) {
-    return body instanceof FetchResponseData fetch
-        ? fetch.responses().stream()
-            .flatMap(topic -> topic.partitions().stream())
-            .map(FetchResponseData.PartitionData::records)
-            .filter(ReplyEncoder::isSeparable)
-            .mapToInt(BaseRecords::sizeInBytes)
-            .sum()
-        : 0;
-  }
-
-  private static boolean isSeparable(BaseRecords records) {
-    return records instanceof ChunkRecords && records.sizeInBytes() >= MIN_SEPARATE_BYTES;
+  /** Returns the size of the records of the partitions that have at least {@code minBytes}. */
+  static int sumRecordBytes(ApiMessage body, int minBytes) {
+    int totalBytes = 0;
+    if (body instanceof FetchResponseData fetch) {
+      for (var topic : fetch.responses()) {
+        for (var partition : topic.partitions()) {
+          if (partition.records() instanceof ChunkRecords records
+              && records.sizeInBytes() >= minBytes) {
+            totalBytes += records.sizeInBytes();
+          }
+        }
+      }
+    }
+    return totalBytes;
   }
 
   private static ByteBuf insertRecords(
@@ -102,7 +103,7 @@ final class ReplyEncoder {
     public void writeRecords(BaseRecords records) {
       if (!(records instanceof ChunkRecords chunks)) {
         super.writeRecords(records);
-      } else if (isSplit && isSeparable(chunks)) {
+      } else if (isSplit && chunks.sizeInBytes() >= MIN_SEPARATE_BYTES) {
         insertions.add(new Insertion(buffer().remaining(), chunks));
       } else {
         chunks.writeTo(buffer());

@@ -174,7 +174,7 @@ public final class Settings {
               128L << 20,
               1024,
               Long.MAX_VALUE,
-              "Unsent response bytes of all connections above which Fetch responses shrink."));
+              "Unsent response bytes of all connections. Fetch requests queue for this memory."));
 
   public static final Setting<Integer> KAFKA_IDLE_TIMEOUT_MS =
       register(
@@ -192,7 +192,7 @@ public final class Settings {
               30_000,
               100,
               Integer.MAX_VALUE,
-              "Time allowed to authenticate, or without progress in a request or a response."));
+              "Time allowed to authenticate, to send a request or to read a response."));
 
   public static final Setting<Integer> KAFKA_MAX_FETCH_BYTES =
       register(

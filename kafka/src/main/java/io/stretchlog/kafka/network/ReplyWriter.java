@@ -1,0 +1,69 @@
+package io.stretchlog.kafka.network;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+
+/**
+ * Writes one connection's replies, and charges those that the socket does not accept at once to the
+ * response budget. Runs on the channel's thread.
+ */
+final class ReplyWriter {
+  /** More unflushed bytes than this are flushed without waiting for the end of the loop batch. */
+  private static final int MAX_UNFLUSHED_BYTES = 16 << 10;
+
+  private final UnsentBytes unsentBytes;
+  private final Runnable onSocketFull;
+  private long unflushedBytes;
+
+  /**
+   * The part of {@link #unflushedBytes} that the connection charged before it wrote the replies.
+   */
+  private long unflushedRecordBytes;
+
+  ReplyWriter(UnsentBytes unsentBytes, Runnable onSocketFull) {
+    this.unsentBytes = unsentBytes;
+    this.onSocketFull = onSocketFull;
+  }
+
+  void writeReply(ChannelHandlerContext context, Reply reply) {
+    switch (reply) {
+      case Reply.Response response -> {
+        unflushedRecordBytes += response.recordBytes();
+        writeBuffer(context, ReplyEncoder.encodeResponse(response, context.alloc()));
+      }
+      case Reply.SaslToken token ->
+          writeBuffer(context, ReplyEncoder.encodeToken(token, context.alloc()));
+      case Reply.Empty _ -> {}
+    }
+  }
+
+  private void writeBuffer(ChannelHandlerContext context, ByteBuf buffer) {
+    unflushedBytes += buffer.readableBytes();
+    context.write(buffer, context.voidPromise());
+    if (unflushedBytes > MAX_UNFLUSHED_BYTES) {
+      flush(context);
+    }
+  }
+
+  void flush(ChannelHandlerContext context) {
+    long flushedBytes = unflushedBytes;
+    long recordBytes = unflushedRecordBytes;
+    unflushedBytes = 0;
+    unflushedRecordBytes = 0;
+    context.flush();
+    Channel channel = context.channel();
+    boolean hasQueuedBytes =
+        channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
+    if (flushedBytes > 0 && hasQueuedBytes) {
+      unsentBytes.acquire(flushedBytes - recordBytes);
+      context
+          .writeAndFlush(Unpooled.EMPTY_BUFFER)
+          .addListener(_ -> unsentBytes.release(flushedBytes));
+      onSocketFull.run();
+    } else if (recordBytes > 0) {
+      unsentBytes.release(recordBytes);
+    }
+  }
+}
