@@ -216,7 +216,7 @@ public final class ControllerNode {
       publisher.fetchDeltas(
           peer.nodeId(),
           request.getFetchAfterVersion(),
-          deltas -> respond.accept(Wire.ControllerResponse.newBuilder().setDeltas(deltas)));
+          deltas -> respond.accept(createDeltasResponse(deltas)));
     } else if (currentLeader == null) {
       respond.accept(createNotLeaderResponse());
     } else if (!request.hasAdmin()) {
@@ -243,6 +243,13 @@ public final class ControllerNode {
                 }
               }));
     }
+  }
+
+  private Wire.ControllerResponse.Builder createDeltasResponse(Wire.DeltaList deltas) {
+    Wire.ControllerResponse.Builder response =
+        Wire.ControllerResponse.newBuilder().setDeltas(deltas);
+    Wire.ReplicaSyncState syncState = reports.getReplicaSyncState();
+    return syncState == null ? response : response.setReplicaSyncState(syncState);
   }
 
   private Wire.ControllerResponse.Builder createNotLeaderResponse() {

@@ -3,6 +3,7 @@ package io.stretchlog.kafka;
 import io.stretchlog.kafka.admin.AclHandlers;
 import io.stretchlog.kafka.admin.BrokerHandlers;
 import io.stretchlog.kafka.admin.ConfigHandlers;
+import io.stretchlog.kafka.admin.MetadataBarrier;
 import io.stretchlog.kafka.admin.OffsetHandlers;
 import io.stretchlog.kafka.admin.PlacementHandlers;
 import io.stretchlog.kafka.admin.TopicHandlers;
@@ -110,6 +111,7 @@ public final class KafkaService {
         .registerHandlers(registry);
     new AclHandlers(security, controller).registerHandlers(registry);
     new UserHandlers(view, security, controller).registerHandlers(registry);
+    MetadataBarrier.decorateHandlers(registry, controller);
   }
 
   public ApiRegistry getRegistry() {

@@ -3,6 +3,7 @@ package io.stretchlog.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
@@ -25,6 +26,7 @@ import org.apache.kafka.clients.admin.PartitionReassignment;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
@@ -32,6 +34,7 @@ import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.SecurityDisabledException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -208,5 +211,59 @@ class AdminTest {
     assertThat(admin.describeCluster().controller().get().rack()).isEqualTo("a");
     assertThatThrownBy(() -> admin.describeAcls(AclBindingFilter.ANY).values().get())
         .hasCauseInstanceOf(SecurityDisabledException.class);
+  }
+
+  @Test
+  void aBrokerThatIsBehindDecidesFromCurrentMetadata() throws Exception {
+    broker.runOnLoop(() -> broker.controller.isBrokerBehind = true);
+    broker.createTopic("t", 1);
+    alterSetting("retention.ms", "1000", AlterConfigOp.OpType.SET);
+
+    setOnController("cleanup.policy", "compact");
+    assertThatThrownBy(() ->
+            admin.deleteRecords(Map.of(PARTITION, RecordsToDelete.beforeOffset(0))).all().get())
+        .hasCauseInstanceOf(PolicyViolationException.class);
+
+    setOnController("cleanup.policy", "delete");
+    alterSetting("cleanup.policy", "delete", AlterConfigOp.OpType.APPEND);
+    assertThat(describeSetting("cleanup.policy").value()).isEqualTo("delete");
+
+    setOnController("retention.ms", "2000");
+    assertThat(describeSetting("retention.ms").value()).isEqualTo("2000");
+
+    broker.createTopic("unseen", 1);
+    admin.deleteTopics(List.of("unseen")).all().get();
+  }
+
+  @Test
+  void describesSettingsWithoutAController() throws Exception {
+    broker.createTopic("t", Map.of("retention.ms", "1000"));
+    broker.runOnLoop(() -> broker.controller.failsRefresh = true);
+
+    assertThat(describeSetting("retention.ms").value()).isEqualTo("1000");
+  }
+
+  private void setOnController(String name, String value) {
+    broker.runOnLoop(() ->
+        broker.controller.alterTopicConfig(
+            "t", Map.of(name, value), List.of(), false, false, _ -> {}));
+  }
+
+  @Test
+  void theIsrOfAnotherBrokersPartitionIsTheControllers() throws Exception {
+    admin.createTopics(List.of(new NewTopic("t", Map.of(0, List.of(2, 11, 21))))).all().get();
+    assertThat(describeTopic("t").partitions().getFirst().isr())
+        .extracting(Node::id)
+        .contains(11, 21);
+
+    broker.runOnLoop(() -> {
+      long groupId = broker.controller.getImage().findTopic("t").getGroupId(0);
+      broker.controller.syncState =
+          new ReplicaSyncState(Map.of(1, Set.of(), 2, Set.of(), 11, Set.of(groupId)));
+    });
+
+    assertThat(describeTopic("t").partitions().getFirst().isr())
+        .extracting(Node::id)
+        .containsExactly(2);
   }
 }

@@ -10,11 +10,13 @@ import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
+import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.TopicConfig;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.PeerAddress;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +31,19 @@ import java.util.function.Supplier;
  */
 final class FakeController implements MetadataSource, ControllerClient {
   private final List<MetadataListener> listeners = new ArrayList<>();
+  private final ArrayDeque<MetadataDelta> unpublishedDeltas = new ArrayDeque<>();
   private MetadataImage image =
       MetadataImage.EMPTY.apply(
           new MetadataDelta.Builder(MetadataImage.EMPTY)
               .setFeatureLevel(FeatureLevel.MAX_SUPPORTED)
               .build());
+  private MetadataImage brokerImage = image;
+
+  /** Whether changes reach the broker's image only by {@link #refreshMetadata}. */
+  boolean isBrokerBehind;
+
+  boolean failsRefresh;
+  ReplicaSyncState syncState;
 
   FakeController() {
     Map.of(1, "a", 2, "a", 3, "a", 11, "b", 21, "c")
@@ -54,9 +64,30 @@ final class FakeController implements MetadataSource, ControllerClient {
     MetadataDelta.Builder builder = new MetadataDelta.Builder(image);
     change.accept(builder);
     MetadataDelta delta = builder.build();
-    MetadataImage previous = image;
     image = image.apply(delta);
-    listeners.forEach(listener -> listener.onImageChanged(previous, image, delta));
+    unpublishedDeltas.add(delta);
+    if (!isBrokerBehind) {
+      publishDeltas();
+    }
+  }
+
+  private void publishDeltas() {
+    while (!unpublishedDeltas.isEmpty()) {
+      MetadataDelta delta = unpublishedDeltas.remove();
+      MetadataImage previous = brokerImage;
+      brokerImage = brokerImage.apply(delta);
+      listeners.forEach(listener -> listener.onImageChanged(previous, brokerImage, delta));
+    }
+  }
+
+  @Override
+  public void refreshMetadata(long timeoutMillis, Consumer<ControllerResult> callback) {
+    if (failsRefresh) {
+      callback.accept(new ControllerResult(ControllerError.UNAVAILABLE, "no controller leader"));
+    } else {
+      publishDeltas();
+      callback.accept(ControllerResult.SUCCESS);
+    }
   }
 
   private void putTopic(Topic topic, int totalCount, List<List<Integer>> assignments) {
@@ -90,7 +121,12 @@ final class FakeController implements MetadataSource, ControllerClient {
 
   @Override
   public MetadataImage getImage() {
-    return image;
+    return brokerImage;
+  }
+
+  @Override
+  public ReplicaSyncState getReplicaSyncState() {
+    return syncState;
   }
 
   @Override

@@ -322,4 +322,24 @@ class SecurityTest {
           .matches(metric -> metric.getValue().metricValue().equals(0.0));
     }
   }
+
+  @Test
+  void deletesAGrantThatHasNotReachedTheBroker() throws Exception {
+    AclBinding grant =
+        createAcl("orders", PatternType.LITERAL, AclOperation.READ, AclPermissionType.ALLOW);
+    List<AclBindingFilter> filters = List.of(grant.toFilter());
+    try (var broker = startBroker(true, true);
+        Admin root = broker.createAdmin(configureScram("root", "root-secret"))) {
+      broker.runOnLoop(() -> broker.controller.isBrokerBehind = true);
+      root.createAcls(List.of(grant)).all().get();
+
+      broker.runOnLoop(() -> broker.controller.failsRefresh = true);
+      assertThatThrownBy(() -> root.deleteAcls(filters).all().get())
+          .hasMessageContaining("no controller leader");
+
+      broker.runOnLoop(() -> broker.controller.failsRefresh = false);
+      assertThat(root.deleteAcls(filters).all().get()).containsExactly(grant);
+      assertThat(root.describeAcls(AclBindingFilter.ANY).values().get()).isEmpty();
+    }
+  }
 }

@@ -11,6 +11,13 @@ import java.util.function.Consumer;
  * MetadataSource} already shows the change.
  */
 public interface ControllerClient {
+  /**
+   * Succeeds once the broker's image has every change that was committed before this call.
+   *
+   * @param timeoutMillis how long to wait for the controller leader
+   */
+  void refreshMetadata(long timeoutMillis, Consumer<ControllerResult> callback);
+
   void createTopic(NewTopic topic, boolean validateOnly, Consumer<ControllerResult> callback);
 
   void deleteTopic(UUID topicId, Consumer<ControllerResult> callback);

@@ -1,5 +1,7 @@
 package io.stretchlog.metadata;
 
+import org.jspecify.annotations.Nullable;
+
 /** A node's current metadata. Used on the core loop. */
 public interface MetadataSource {
   /** Returns the newest image that is durable on this node. It may lag behind the controller's. */
@@ -7,4 +9,9 @@ public interface MetadataSource {
 
   /** Adds a listener for later changes; read the present state with {@link #getImage}. */
   void addListener(MetadataListener listener);
+
+  /** Returns a controller's latest summary, or null without one. Changes call no listener. */
+  default @Nullable ReplicaSyncState getReplicaSyncState() {
+    return null;
+  }
 }

@@ -7,17 +7,23 @@ import com.google.protobuf.ByteString;
 import io.stretchlog.controller.api.ClusterStatus;
 import io.stretchlog.controller.api.TopicInfo;
 import io.stretchlog.metadata.ControllerError;
+import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.Partition;
+import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.TopicConfigKey;
+import io.stretchlog.replication.agent.BrokerAgent;
+import io.stretchlog.replication.backfill.BackfillConfig;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +47,70 @@ class MetadataTest {
         .hasSize(6)
         .allMatch(
             link -> link.connectedPeerCount() == link.peerCount() && link.roundTripMillis() >= 20);
+  }
+
+  @Test
+  void everyBrokerLearnsWhichReplicasAreOfflineOrHaveGaps() {
+    admin.createTopic("orders", 1);
+    cluster.awaitInSync();
+    Partition partition = cluster.getPartition("orders", 0);
+    int failedId = partition.findReplicaInRegion("a").nodeId();
+    SimulatedLoad load = new SimulatedLoad(cluster, "orders");
+    cluster.kill(failedId);
+    awaitSyncState(failedId, state -> !state.isOnline(failedId));
+
+    cluster.scheduler.runForMillis(20_000);
+    load.stop();
+    cluster.backfillConfig = new BackfillConfig(2, 1 << 10, 0, 3_600_000);
+    cluster.start(failedId);
+    awaitSyncState(failedId, state -> state.isLagging(failedId, partition.groupId()));
+
+    cluster.waitUntil(
+        "the gap is filled",
+        () -> !cluster.getProcess(failedId).hasGaps(partition.groupId()),
+        3_600_000);
+    awaitSyncState(
+        failedId,
+        state -> state.isOnline(failedId) && !state.isLagging(failedId, partition.groupId()));
+  }
+
+  private void awaitSyncState(int excludedNodeId, Predicate<ReplicaSyncState> condition) {
+    cluster.waitUntil(
+        "all other brokers have the expected ReplicaSyncState",
+        () ->
+            IntStream.rangeClosed(1, 6)
+                .filter(nodeId -> nodeId != excludedNodeId)
+                .mapToObj(nodeId -> getAgent(nodeId).getMetadata().getReplicaSyncState())
+                .allMatch(state -> state != null && condition.test(state)),
+        8_000);
+  }
+
+  private BrokerAgent getAgent(int nodeId) {
+    return cluster.getProcess(nodeId).broker().getAgent();
+  }
+
+  @Test
+  void refreshFailsInAnIsolatedRegionAndSucceedsOnlyWithTheMissedChanges() {
+    cluster.awaitInSync();
+    String region = SimulatedCluster.getRegion(cluster.findLeader(Partition.CONTROLLER_GROUP_ID));
+    int brokerId = SimulatedCluster.REGIONS.indexOf(region) + 1;
+    cluster.network.isolateRegion(region);
+    assertThat(refreshMetadata(brokerId).isSuccess()).isFalse();
+    cluster.getAdmin(region.equals("a") ? "b" : "a").createTopic("orders", 1);
+
+    cluster.network.heal();
+    assertThat(refreshMetadata(brokerId).isSuccess()).isTrue();
+    assertThat(cluster.getProcess(brokerId).getImage().findTopic("orders")).isNotNull();
+  }
+
+  private ControllerResult refreshMetadata(int brokerId) {
+    AtomicReference<ControllerResult> result = new AtomicReference<>();
+    cluster
+        .getProcess(brokerId)
+        .execute(
+            () -> getAgent(brokerId).getControllerClient().refreshMetadata(10_000, result::set));
+    cluster.scheduler.runUntil(() -> result.get() != null, 20_000);
+    return result.get();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.stretchlog.controller.state;
 
 import io.stretchlog.metadata.Node;
+import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.replication.agent.NodeAgent;
 import io.stretchlog.transport.EventLoop;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeReports {
   private static final long MAX_REPORT_AGE_NANOS =
       TimeUnit.MILLISECONDS.toNanos(NodeAgent.REPORT_INTERVAL_MILLIS * 4);
+  private static final long MAX_SYNC_STATE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long DEAD_AFTER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private record Received(NodeInfo sender, Wire.NodeReport report, long receivedNanos) {}
@@ -28,6 +30,9 @@ public final class NodeReports {
 
   /** By node, when any node last reported a session with it. */
   private final Map<Integer, Long> lastSeenNanos = new HashMap<>();
+
+  private Wire.@Nullable ReplicaSyncState syncState;
+  private long syncStateNanos;
 
   public NodeReports(EventLoop loop, Transport transport) {
     this.loop = loop;
@@ -63,6 +68,18 @@ public final class NodeReports {
       }
     }
     return current;
+  }
+
+  /** Returns the summary for brokers, or null until all nodes have had time to report. */
+  public Wire.@Nullable ReplicaSyncState getReplicaSyncState() {
+    long nowNanos = loop.nanoTime();
+    if (syncState == null
+        ? nowNanos - startNanos > MAX_REPORT_AGE_NANOS
+        : nowNanos - syncStateNanos > MAX_SYNC_STATE_AGE_NANOS) {
+      syncState = ReplicaSyncState.encodeReports(getReports());
+      syncStateNanos = nowNanos;
+    }
+    return syncState;
   }
 
   /** Returns whether the node is this controller or has a session with it. */

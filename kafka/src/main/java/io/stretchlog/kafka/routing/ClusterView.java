@@ -6,6 +6,7 @@ import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.Partition;
+import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.raft.ReplicaId;
 import java.util.ArrayList;
@@ -109,6 +110,10 @@ public final class ClusterView implements RoutingView {
 
   public MetadataImage getImage() {
     return metadata.getImage();
+  }
+
+  @Nullable ReplicaSyncState getReplicaSyncState() {
+    return metadata.getReplicaSyncState();
   }
 
   public Node getSelf() {

@@ -1,17 +1,22 @@
 package io.stretchlog.kafka.routing;
 
 import io.stretchlog.metadata.Partition;
+import io.stretchlog.metadata.ReplicaSyncState;
+import io.stretchlog.raft.ReplicaId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.jspecify.annotations.Nullable;
 
-/** Caches the partition lists of Metadata responses until the view changes. */
+/** Caches the partition lists of Metadata responses until the view or the ISR changes. */
 final class PartitionDescriptions {
   private record Key(String clientRegion, String topicName) {}
 
   private final ClusterView view;
   private final Map<Key, List<MetadataResponsePartition>> cache = new HashMap<>();
+  private @Nullable ReplicaSyncState syncState;
 
   PartitionDescriptions(ClusterView view) {
     this.view = view;
@@ -20,6 +25,11 @@ final class PartitionDescriptions {
 
   /** Returns the topic's partitions by index. The result is shared and must not be modified. */
   List<MetadataResponsePartition> describePartitions(String clientRegion, TopicRoute route) {
+    ReplicaSyncState previousState = syncState;
+    syncState = view.getReplicaSyncState();
+    if (!Objects.equals(previousState, syncState)) {
+      cache.clear();
+    }
     return cache.computeIfAbsent(
         new Key(clientRegion, route.getName()),
         _ ->
@@ -31,7 +41,7 @@ final class PartitionDescriptions {
   private MetadataResponsePartition describePartition(String clientRegion, long groupId) {
     Partition partition = view.getImage().getPartition(groupId);
     List<Integer> replicas = partition.getReplicaNodeIds();
-    List<Integer> offlineReplicas = view.findOfflineReplicas(partition);
+    List<Integer> offlineReplicas = listOfflineReplicas(partition);
     // The leader epoch stays -1: gateways change without consensus, and clients ignore metadata
     // whose epoch decreases.
     return new MetadataResponsePartition()
@@ -39,9 +49,22 @@ final class PartitionDescriptions {
         .setLeaderId(view.findGateway(clientRegion, groupId, replicas).id())
         .setReplicaNodes(replicas)
         .setIsrNodes(
-            offlineReplicas.isEmpty()
-                ? replicas
-                : replicas.stream().filter(id -> !offlineReplicas.contains(id)).toList())
+            replicas.stream()
+                .filter(id ->
+                    !offlineReplicas.contains(id)
+                        && (syncState == null || !syncState.isLagging(id, groupId)))
+                .toList())
         .setOfflineReplicas(offlineReplicas);
+  }
+
+  /** Without a controller, only this broker's own sessions are known. */
+  private List<Integer> listOfflineReplicas(Partition partition) {
+    ReplicaSyncState state = syncState;
+    return state == null
+        ? view.findOfflineReplicas(partition)
+        : partition.replicas().stream()
+            .filter(replica -> !state.isOnline(replica.nodeId()) || view.getImage().isLost(replica))
+            .map(ReplicaId::nodeId)
+            .toList();
   }
 }

@@ -6,6 +6,7 @@ import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.MetadataListener;
 import io.stretchlog.metadata.MetadataSource;
+import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.storage.SmallFileStore;
 import io.stretchlog.transport.EventLoop;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A broker's copy of the metadata. It long-polls a controller and makes each change durable before
@@ -40,6 +42,7 @@ final class MetadataSubscription implements MetadataSource {
   /** The deltas from the stored snapshot to {@link #image}. */
   private Wire.DeltaList storedDeltas = Wire.DeltaList.getDefaultInstance();
 
+  private @Nullable ReplicaSyncState syncState;
   private boolean isClosed;
 
   /** Loads the stored copy; blocks. */
@@ -76,6 +79,11 @@ final class MetadataSubscription implements MetadataSource {
     listeners.add(listener);
   }
 
+  @Override
+  public @Nullable ReplicaSyncState getReplicaSyncState() {
+    return syncState;
+  }
+
   void start() {
     fetchDeltas();
   }
@@ -91,8 +99,17 @@ final class MetadataSubscription implements MetadataSource {
     controllers.callNearest(
         Wire.ControllerRequest.newBuilder().setFetchAfterVersion(image.getVersion()).build(),
         FETCH_TIMEOUT_MILLIS,
-        response -> handleDeltas(response.getDeltas()),
-        failure -> loop.scheduleMillis(RETRY_DELAY_MILLIS, this::fetchDeltas));
+        response -> {
+          syncState =
+              response.hasReplicaSyncState()
+                  ? ReplicaSyncState.decodeState(response.getReplicaSyncState())
+                  : null;
+          handleDeltas(response.getDeltas());
+        },
+        failure -> {
+          syncState = null;
+          loop.scheduleMillis(RETRY_DELAY_MILLIS, this::fetchDeltas);
+        });
   }
 
   private void handleDeltas(Wire.DeltaList deltas) {

@@ -46,6 +46,11 @@ final class RemoteControllerClient implements ControllerClient {
   }
 
   @Override
+  public void refreshMetadata(long timeoutMillis, Consumer<ControllerResult> callback) {
+    send(createRequest().setConfirmStop(true).setValidateOnly(true), timeoutMillis, callback);
+  }
+
+  @Override
   public void createTopic(
       NewTopic topic, boolean validateOnly, Consumer<ControllerResult> callback) {
     send(
@@ -155,6 +160,13 @@ final class RemoteControllerClient implements ControllerClient {
   }
 
   private void send(Wire.ControllerRequest.Builder builder, Consumer<ControllerResult> callback) {
+    send(builder, REQUEST_TIMEOUT_MILLIS, callback);
+  }
+
+  private void send(
+      Wire.ControllerRequest.Builder builder,
+      long timeoutMillis,
+      Consumer<ControllerResult> callback) {
     Wire.ControllerRequest request = builder.build();
     if (request.getSerializedSize() > MAX_REQUEST_BYTES) {
       callback.accept(
@@ -176,7 +188,7 @@ final class RemoteControllerClient implements ControllerClient {
     pendingRequestCount++;
     controllers.callLeader(
         request,
-        REQUEST_TIMEOUT_MILLIS,
+        timeoutMillis,
         response -> {
           pendingRequestCount--;
           ControllerResult result = MetadataCodec.decodeResult(response);
@@ -211,7 +223,7 @@ final class RemoteControllerClient implements ControllerClient {
                   complete(
                       new ControllerResult(
                           ControllerError.UNAVAILABLE,
-                          "the change was recorded, but metadata version "
+                          "the controller accepted the request, but metadata version "
                               + version
                               + " has not reached this broker")));
     }
