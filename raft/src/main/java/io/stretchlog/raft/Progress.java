@@ -16,7 +16,7 @@ final class Progress {
     PROBE_DUE,
     /** Waiting for the response to the probe whose previous index is {@code awaitedIndex}. */
     PROBE_SENT,
-    /** Waiting for the acknowledgement of the snapshot at {@code awaitedIndex}. */
+    /** Waiting for the acknowledgement of a snapshot at {@code awaitedIndex} or later. */
     SNAPSHOT_SENT,
     /** Appends are pipelined. */
     REPLICATING
@@ -251,15 +251,13 @@ final class Progress {
 
   private void sendSnapshot() {
     mode = Mode.SNAPSHOT_SENT;
-    awaitedIndex = replica.getAppliedIndex();
-    nextIndex = awaitedIndex + 1;
+    awaitedIndex = replica.log.getBaseIndex();
     // A rejected append may have carried the round.
     sentReadRound = ackedReadRound;
-    replica.send(
-        member,
-        new InstallSnapshot(
-            replica.getTerm(),
-            replica.log.getSnapshotMetadata(awaitedIndex),
-            replica.host.createSnapshot()));
+    byte[] state = replica.host.createSnapshot(member);
+    if (state != null) {
+      SnapshotMetadata metadata = replica.log.getSnapshotMetadata(replica.getAppliedIndex());
+      replica.send(member, new InstallSnapshot(replica.getTerm(), metadata, state));
+    }
   }
 }

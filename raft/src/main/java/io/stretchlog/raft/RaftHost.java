@@ -32,8 +32,12 @@ public interface RaftHost {
   /** Applies a committed entry of any type, in index order. */
   void apply(Entry entry);
 
-  /** Serializes the state machine at the last applied index. */
-  byte[] createSnapshot();
+  /**
+   * Serializes the state machine at the last applied index, for {@code member}. Returns null if the
+   * host sends a {@link Message.InstallSnapshot} by itself, of this or a later applied index. Until
+   * the member has installed one, the call is repeated after each replication timeout.
+   */
+  byte @Nullable [] createSnapshot(ReplicaId member);
 
   /**
    * Returns whether the host can store a snapshot now. If not, the snapshot is dropped, and the

@@ -190,6 +190,11 @@ public final class RaftNode {
     return replica.log.getBytesBetween(0, replica.log.getLastIndex());
   }
 
+  /** Returns the part of {@link #getRetainedBytes} in (afterIndex, toIndex]. */
+  public long getRetainedBytesBetween(long afterIndex, long toIndex) {
+    return replica.log.getBytesBetween(afterIndex, toIndex);
+  }
+
   /** Returns the part of {@link #getRetainedBytes} that is not known to be committed. */
   public long getUncommittedBytes() {
     return replica.log.getBytesBetween(replica.getCommitIndex(), replica.log.getLastIndex());

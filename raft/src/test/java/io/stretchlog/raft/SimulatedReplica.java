@@ -196,7 +196,7 @@ final class SimulatedReplica implements RaftHost {
   }
 
   @Override
-  public byte[] createSnapshot() {
+  public byte[] createSnapshot(ReplicaId member) {
     return ByteBuffer.allocate(Long.BYTES).putLong(stateHash).array();
   }
 

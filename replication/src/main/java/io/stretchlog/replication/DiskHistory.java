@@ -140,8 +140,9 @@ final class DiskHistory {
     int index = findDiskIndex(peer, sender.diskId());
     if (index >= 0) {
       DiskPosition known = peer.disks.get(index);
+      // A chunked batch arrives after later ones.
       if (known.getBootId() == peerBootId
-          && known.getWalPosition() == walPosition
+          && known.getWalPosition() >= walPosition
           && !isNewGroupPeer) {
         return;
       }

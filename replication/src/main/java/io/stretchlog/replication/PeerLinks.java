@@ -6,6 +6,7 @@ import io.stretchlog.replication.proto.PeerBatch;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.Payload;
 import io.stretchlog.transport.PeerInterest;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SessionListener;
@@ -155,6 +156,11 @@ final class PeerLinks implements SessionListener {
       transport.endSession(nodeId, link.outboxBytes + " bytes of replication messages are queued");
     }
     scheduleFlush(link);
+  }
+
+  /** Returns a batch of one message for another channel. It is valid until the next call. */
+  Payload encodeMessage(int nodeId, PeerMessage message) {
+    return codec.encodeBatch(fillHeader(nodeId, PeerBatch.newBuilder()).build(), List.of(message));
   }
 
   void flush() {
@@ -309,12 +315,17 @@ final class PeerLinks implements SessionListener {
     }
   }
 
+  private PeerBatch.Builder fillHeader(int nodeId, PeerBatch.Builder batch) {
+    return batch
+        .setQueueingDelayMillis(queueingDelays.getReportedDelayMillis(loop.nanoTime()))
+        .setBootId(history.getBootId())
+        .setWalPosition(history.recordSentPosition(nodeId));
+  }
+
   private void sendBatch(Link link, PeerBatch.Builder batch, List<PeerMessage> messages) {
     if (!isStopped) {
       if (link.isConnected()) {
-        batch.setQueueingDelayMillis(queueingDelays.getReportedDelayMillis(loop.nanoTime()));
-        batch.setBootId(history.getBootId());
-        batch.setWalPosition(history.recordSentPosition(link.peer.nodeId()));
+        fillHeader(link.peer.nodeId(), batch);
       }
       transport.send(
           link.peer.nodeId(),

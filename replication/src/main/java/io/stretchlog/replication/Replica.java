@@ -37,6 +37,7 @@ final class Replica implements RaftHost {
   private final RaftNode raft;
   private final ReplicaMessenger messenger;
   private final CommandApplier applier;
+  private final SnapshotSender snapshotSender;
   private @Nullable Long2ObjectHashMap<Consumer<Boolean>> pendingReads;
   private @Nullable Timer timer;
   private @Nullable ElectionGuard electionGuard;
@@ -85,6 +86,7 @@ final class Replica implements RaftHost {
             preferredLeaderNodeId);
     messenger = new ReplicaMessenger(groupId, raft, stateMachine, context, forwarder);
     applier = new CommandApplier(groupId, raft, state, messenger, context, forwarder);
+    snapshotSender = new SnapshotSender(groupId, raft, state, context);
     electionGuard = new ElectionGuard(this, context);
     commitHint = recovered.commitHint();
     appliedSessionVersion = context.sessionChanges().getVersion();
@@ -106,6 +108,7 @@ final class Replica implements RaftHost {
       timer.cancel();
     }
     applier.endLeadership();
+    snapshotSender.close();
     if (pendingReads != null) {
       List<Consumer<Boolean>> callbacks = List.copyOf(pendingReads.values());
       pendingReads = null;
@@ -309,6 +312,7 @@ final class Replica implements RaftHost {
     if (!messenger.isRelated(nodeId)) {
       return;
     }
+    snapshotSender.onSessionChanged(nodeId);
     if (context.links().isConnected(nodeId)) {
       messenger.disableReferences();
       modifyRaft().onPeerConnected(nodeId);
@@ -359,6 +363,7 @@ final class Replica implements RaftHost {
       raft.onGapsChanged();
     }
     raft.flush();
+    snapshotSender.releaseEntries();
     if (messenger.pollWithheldAppend()) {
       // The full follower then gets snapshots, whose log start lets it free space.
       raft.compactTo(raft.getAppliedIndex());
@@ -379,7 +384,7 @@ final class Replica implements RaftHost {
 
   void compactTo(long index) {
     if (!isClosed) {
-      raft.compactTo(index);
+      snapshotSender.compactTo(index);
     }
   }
 
@@ -442,8 +447,8 @@ final class Replica implements RaftHost {
   }
 
   @Override
-  public byte[] createSnapshot() {
-    return applier.getState().serialize();
+  public byte @Nullable [] createSnapshot(ReplicaId member) {
+    return messenger.isReachable(member) ? snapshotSender.createSnapshot(member) : null;
   }
 
   @Override

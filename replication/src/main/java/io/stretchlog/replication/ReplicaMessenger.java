@@ -53,9 +53,14 @@ final class ReplicaMessenger {
     ownGeneration = raft.getSelf().generation();
   }
 
+  /** Returns whether the node of {@code member} is connected and runs on that member's disk. */
+  boolean isReachable(ReplicaId member) {
+    NodeInfo peer = context.links().findConnectedPeer(member.nodeId());
+    return peer != null && peer.diskId() == member.diskId();
+  }
+
   void send(ReplicaId to, Message message) {
-    NodeInfo peer = context.links().findConnectedPeer(to.nodeId());
-    if (peer == null || peer.diskId() != to.diskId()) {
+    if (!isReachable(to)) {
       return;
     }
     if (message instanceof Append append && !append.entries().isEmpty()) {

@@ -21,6 +21,7 @@ final class ReplicatedStateHolder {
   private final long groupId;
   private final StateMachine stateMachine;
   private final OriginTable origins = new OriginTable();
+  private int lastSerializedBytes;
 
   ReplicatedStateHolder(long groupId, StateMachine stateMachine) {
     this.groupId = groupId;
@@ -36,11 +37,24 @@ final class ReplicatedStateHolder {
   }
 
   byte[] serialize() {
-    return ReplicatedState.newBuilder()
-        .addAllOrigins(origins.toProto())
-        .setStateMachine(UnsafeByteOperations.unsafeWrap(stateMachine.takeSnapshot()))
-        .build()
-        .toByteArray();
+    byte[] state =
+        ReplicatedState.newBuilder()
+            .addAllOrigins(origins.toProto())
+            .setStateMachine(UnsafeByteOperations.unsafeWrap(stateMachine.takeSnapshot()))
+            .build()
+            .toByteArray();
+    lastSerializedBytes = state.length;
+    return state;
+  }
+
+  /** Returns null if the state exceeds {@code maxBytes}, or did when it was last serialized. */
+  byte @Nullable [] serializeUpTo(int maxBytes) {
+    byte[] state = lastSerializedBytes <= maxBytes ? serialize() : null;
+    return lastSerializedBytes <= maxBytes ? state : null;
+  }
+
+  int getLastSerializedBytes() {
+    return lastSerializedBytes;
   }
 
   boolean prepareInstallOnFullDisk(byte[] state) {
@@ -116,6 +130,7 @@ final class ReplicatedStateHolder {
   /** Returns the state machine's part of {@code state}. */
   private byte[] restoreOrigins(byte[] state) {
     ReplicatedState parsed = parse(ReplicatedState.parser(), state);
+    lastSerializedBytes = state.length;
     origins.restore(parsed.getOriginsList());
     return parsed.getStateMachine().toByteArray();
   }

@@ -11,6 +11,7 @@ import io.stretchlog.raft.RaftOptions;
  *     uncommitted entries at which leaders refuse proposals
  * @param retainedEntryBytes node-wide memory for applied entries; a follower that is further behind
  *     gets a snapshot
+ * @param maxInlineSnapshotBytes a larger snapshot is sent in chunks on the bulk channel
  * @param diskCheckTimeoutMillis how long, after its first session, a starting node waits for
  *     unreachable peers to compare disk positions with
  * @param walStallMillis duration of one WAL write at which the node reports itself unhealthy
@@ -23,6 +24,7 @@ public record ReplicationOptions(
     long proposalTimeoutMillis,
     long maxPendingProposalBytes,
     long retainedEntryBytes,
+    int maxInlineSnapshotBytes,
     long diskCheckTimeoutMillis,
     long walStallMillis,
     long leaderReturnDelayMillis) {
@@ -30,11 +32,19 @@ public record ReplicationOptions(
   /** Retains few entries, so that simulations reach snapshots and gaps after a short outage. */
   public static final ReplicationOptions SIMULATION =
       new ReplicationOptions(
-          RaftOptions.DEFAULT, 2000, 10_000, 16 << 20, 16 << 10, 1500, 3000, 2000);
+          RaftOptions.DEFAULT, 2000, 10_000, 16 << 20, 16 << 10, 16 << 10, 1500, 3000, 2000);
 
   /** Scales the memory limits to a heap of {@code heapBytes}. */
   public static ReplicationOptions createForHeap(long heapBytes) {
     return new ReplicationOptions(
-        RaftOptions.DEFAULT, 2000, 10_000, heapBytes / 4, heapBytes / 8, 1500, 3000, 10_000);
+        RaftOptions.DEFAULT,
+        2000,
+        10_000,
+        heapBytes / 4,
+        heapBytes / 8,
+        16 << 10,
+        1500,
+        3000,
+        10_000);
   }
 }

@@ -6,6 +6,7 @@ public final class ReplicationStats {
   long leadershipTransferCount;
   long appliedCommandCount;
   long installedSnapshotCount;
+  long chunkedSnapshotCount;
   long referenceCount;
   long referenceMissCount;
   long resentProposalCount;
@@ -27,6 +28,11 @@ public final class ReplicationStats {
 
   public long getInstalledSnapshotCount() {
     return installedSnapshotCount;
+  }
+
+  /** Returns how many snapshots this node has started to send in chunks. */
+  public long getChunkedSnapshotCount() {
+    return chunkedSnapshotCount;
   }
 
   /** Returns how many entries arrived as a reference and were resolved locally. */

@@ -190,7 +190,15 @@ class ForwardingTest {
             1,
             1,
             new ReplicationOptions(
-                RaftOptions.DEFAULT, 500, 1000, limitBytes, 16 << 10, 1500, 600_000, 2000));
+                RaftOptions.DEFAULT,
+                500,
+                1000,
+                limitBytes,
+                16 << 10,
+                16 << 10,
+                1500,
+                600_000,
+                2000));
     list.cluster.getDisk(2).setStalled(true);
     list.cluster.getDisk(3).setStalled(true);
 

@@ -129,6 +129,41 @@ class MetadataTest {
   }
 
   @Test
+  void largeMetadataReachesAWipedRegionOffTheLiveChannel() {
+    Map<String, String> settings = Map.of("large", "x".repeat(2 << 20));
+    assertThat(
+            cluster.callController(
+                1, (client, callback) -> client.updateSettings(settings, List.of(), callback)))
+        .isEqualTo(ControllerError.NONE);
+    cluster.scheduler.runForMillis(3_000);
+    List<Integer> nodeIds = cluster.listNodeIds("c");
+    nodeIds.forEach(cluster::powerOff);
+    nodeIds.forEach(cluster::wipeDisk);
+    cluster.network.setBytesPerSecond("a", "c", 60_000);
+    cluster.network.setBytesPerSecond("b", "c", 60_000);
+    nodeIds.forEach(cluster::start);
+    long liveBytes = sumLiveSentBytes();
+
+    cluster.waitUntil(
+        "region c has the settings",
+        () ->
+            nodeIds.stream()
+                .allMatch(
+                    id -> cluster.getProcess(id).getImage().getSettings().containsKey("large")),
+        200_000);
+
+    assertThat(sumLiveSentBytes() - liveBytes).isLessThan(2 << 20);
+    cluster.awaitInSync();
+  }
+
+  private long sumLiveSentBytes() {
+    return SimulatedCluster.REGIONS.stream()
+        .flatMap(region -> cluster.listNodeIds(region).stream())
+        .mapToLong(id -> cluster.getProcess(id).node().getTransport().getStats().liveSentBytes())
+        .sum();
+  }
+
+  @Test
   void brokersRestartAndWriteWithEveryControllerDown() {
     admin.createTopic("orders", 6);
     cluster.awaitInSync();

@@ -33,6 +33,18 @@ public final class Rpc<Q extends MessageLite, R extends MessageLite> {
     }
   }
 
+  private record ChunkedResponse(Envelope envelope) implements ChunkedMessage {
+    @Override
+    public long getEstimatedBytes() {
+      return envelope.getSize();
+    }
+
+    @Override
+    public Payload createPayload() {
+      return envelope;
+    }
+  }
+
   private final EventLoop loop;
   private final Transport transport;
   private final Service service;
@@ -44,6 +56,7 @@ public final class Rpc<Q extends MessageLite, R extends MessageLite> {
 
   private @Nullable RpcHandler<Q, R> handler;
   private long lastCallId;
+  private int maxUnchunkedResponseBytes = Transport.MAX_MESSAGE_BYTES;
 
   public Rpc(
       EventLoop loop,
@@ -69,6 +82,11 @@ public final class Rpc<Q extends MessageLite, R extends MessageLite> {
   /** Sets the server side. Without one, requests are dropped and their callers time out. */
   public void setHandler(RpcHandler<Q, R> handler) {
     this.handler = handler;
+  }
+
+  /** Sends larger responses with {@link Transport#sendInChunks}, if the feature level allows. */
+  public void setMaxUnchunkedResponseBytes(int maxBytes) {
+    maxUnchunkedResponseBytes = maxBytes;
   }
 
   /** Sends a request on the current session. Does not dial: see {@link Transport#setInterest}. */
@@ -125,9 +143,23 @@ public final class Rpc<Q extends MessageLite, R extends MessageLite> {
         response -> {
           // A restarted caller reuses call ids, so a response must not enter a later session.
           if (callsByNodeId.get(nodeId) == sessionCalls) {
-            transport.send(nodeId, channel, service, new Envelope(-callId, Payload.of(response)));
+            sendResponse(nodeId, channel, new Envelope(-callId, Payload.of(response)));
           }
         });
+  }
+
+  private void sendResponse(int nodeId, Channel channel, Envelope response) {
+    if (response.getSize() > maxUnchunkedResponseBytes
+        && transport.getFeatureLevel() >= FeatureLevel.LEVEL_1) {
+      transport.sendInChunks(nodeId, service, new ChunkedResponse(response));
+    } else if (response.getSize() <= Transport.MAX_MESSAGE_BYTES) {
+      transport.send(nodeId, channel, service, response);
+    } else {
+      transport.endSession(
+          nodeId,
+          "a %s response of %d bytes needs feature level 1; run `stretchlog upgrade finalize`"
+              .formatted(service, response.getSize()));
+    }
   }
 
   private void failCalls(int nodeId) {

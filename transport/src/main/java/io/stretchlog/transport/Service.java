@@ -27,7 +27,9 @@ public enum Service {
   /** Sessions whose liveness decides what clients are told. Carries no messages. */
   CLIENT_ROUTING(12),
   /** Queries for a producer's unfinished writes at its previous gateway. */
-  GATEWAY_CHANGE(13);
+  GATEWAY_CHANGE(13),
+  /** The parts of messages that {@link Transport#sendInChunks} sends. */
+  CHUNKS(20);
 
   private static final @Nullable Service[] BY_ID = new Service[256];
 

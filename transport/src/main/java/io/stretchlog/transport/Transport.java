@@ -79,6 +79,13 @@ public interface Transport {
     return send(nodeId, channel, service, Payload.of(message));
   }
 
+  /**
+   * Queues a message of any size, which travels in paced chunks on {@link Channel#BULK} and reaches
+   * the handler of {@code service} whole, in no particular order. It is dropped if there is no
+   * session, or the session ends. Needs {@link FeatureLevel#LEVEL_1}.
+   */
+  void sendInChunks(int nodeId, Service service, ChunkedMessage message);
+
   /** Returns the peer's identity between its up and down events, and otherwise null. */
   @Nullable NodeInfo getPeer(int nodeId);
 

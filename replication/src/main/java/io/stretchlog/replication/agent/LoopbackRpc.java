@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An {@link Rpc} that can also call the local node, as a controller does when it leads. */
 public final class LoopbackRpc<Q extends MessageLite, R extends MessageLite> {
+  /** A metadata snapshot must not occupy the live channel. */
+  private static final int MAX_UNCHUNKED_RESPONSE_BYTES = 1 << 20;
+
   private final EventLoop loop;
   private final Transport transport;
   private final Rpc<Q, R> rpc;
@@ -30,6 +33,7 @@ public final class LoopbackRpc<Q extends MessageLite, R extends MessageLite> {
     this.loop = loop;
     this.transport = transport;
     this.rpc = new Rpc<>(loop, transport, service, requestParser, responseParser);
+    rpc.setMaxUnchunkedResponseBytes(MAX_UNCHUNKED_RESPONSE_BYTES);
   }
 
   public void setHandler(RpcHandler<Q, R> handler) {

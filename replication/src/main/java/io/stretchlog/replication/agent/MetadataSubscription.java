@@ -27,7 +27,10 @@ final class MetadataSubscription implements MetadataSource {
   private static final String SNAPSHOT_FILE = "metadata-snapshot";
   private static final String DELTAS_FILE = "metadata-deltas";
   private static final int MAX_DELTAS_FILE_BYTES = 64 << 10;
-  private static final long FETCH_TIMEOUT_MILLIS = 30_000;
+
+  /** Allows for a snapshot on a slow link. A stalled controller or link ends the session sooner. */
+  private static final long FETCH_TIMEOUT_MILLIS = 3_600_000;
+
   private static final long RETRY_DELAY_MILLIS = 100;
 
   private record Step(MetadataImage image, MetadataDelta delta) {}

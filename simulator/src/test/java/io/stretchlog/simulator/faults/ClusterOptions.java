@@ -18,8 +18,9 @@ record ClusterOptions(
     long retainedEntryBytes,
     long backfillBytesPerSecond,
     int rebalanceDelayMillis,
-    int copysetWidth) {
-  static final ClusterOptions DEFAULT = new ClusterOptions(2, 16 << 10, 0, 3_600_000, 1);
+    int copysetWidth,
+    int maxInlineSnapshotBytes) {
+  static final ClusterOptions DEFAULT = new ClusterOptions(2, 16 << 10, 0, 3_600_000, 1, 16 << 10);
 
   static ClusterOptions createRandom(RandomGenerator random) {
     return new ClusterOptions(
@@ -27,7 +28,8 @@ record ClusterOptions(
         1L << random.nextInt(11, 18),
         random.nextInt(3) == 0 ? 32 << 10 : 0,
         random.nextInt(4) == 0 ? 2_000 : DEFAULT.rebalanceDelayMillis,
-        random.nextBoolean() ? 1 : 3);
+        random.nextBoolean() ? 1 : 3,
+        random.nextBoolean() ? 0 : DEFAULT.maxInlineSnapshotBytes);
   }
 
   ReplicationOptions createReplicationOptions() {
@@ -41,6 +43,7 @@ record ClusterOptions(
         base.proposalTimeoutMillis(),
         base.maxPendingProposalBytes(),
         retainedEntryBytes,
+        maxInlineSnapshotBytes,
         base.diskCheckTimeoutMillis(),
         base.walStallMillis(),
         base.leaderReturnDelayMillis());

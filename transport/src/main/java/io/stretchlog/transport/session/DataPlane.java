@@ -178,6 +178,11 @@ final class DataPlane {
       throws IOException {
     receivedMessageCount++;
     receivedBytes += payload.remaining();
+    dispatchMessage(peer, channel, serviceId, payload);
+  }
+
+  void dispatchMessage(NodeInfo peer, Channel channel, int serviceId, ByteBuffer payload)
+      throws IOException {
     Service service = Service.findById(serviceId);
     MessageHandler handler = service == null ? null : handlers.get(service);
     if (handler != null) {

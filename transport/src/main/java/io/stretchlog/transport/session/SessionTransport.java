@@ -1,6 +1,7 @@
 package io.stretchlog.transport.session;
 
 import io.stretchlog.transport.Channel;
+import io.stretchlog.transport.ChunkedMessage;
 import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.FeatureLevel;
@@ -33,6 +34,7 @@ public final class SessionTransport implements Transport {
   private final NodeContext context;
   private final HealthMonitor health;
   private final DataPlane dataPlane;
+  private final ChunkedTransfers chunkedTransfers;
   private final ControlPlane controlPlane;
   private final Int2ObjectHashMap<Map<Service, PeerInterest>> interests = new Int2ObjectHashMap<>();
   private int localFlags;
@@ -63,6 +65,7 @@ public final class SessionTransport implements Transport {
             controlLoop);
     health = new HealthMonitor(coreLoop, options);
     dataPlane = new DataPlane(context);
+    chunkedTransfers = new ChunkedTransfers(coreLoop, dataPlane);
     controlPlane = new ControlPlane(context, dataPlane, health);
   }
 
@@ -181,6 +184,11 @@ public final class SessionTransport implements Transport {
               .formatted(service, payload.getSize(), MAX_MESSAGE_BYTES));
     }
     return dataPlane.send(nodeId, channel, service, payload);
+  }
+
+  @Override
+  public void sendInChunks(int nodeId, Service service, ChunkedMessage message) {
+    chunkedTransfers.enqueueMessage(nodeId, service, message);
   }
 
   @Override

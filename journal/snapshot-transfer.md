@@ -1,0 +1,41 @@
+# Snapshots of any size
+
+## Problem
+
+A snapshot was one message on the live connection. Above 64 MiB, `Transport.send` threw and stopped the leader, then its
+successor. A stock client gets there with 16,000 offsets of 4 KB metadata. One that took longer than the 2 s of retained entries
+was outdated when it arrived, so the leader sent the next, for ever, and the link carried nothing else.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Raise the message limit | Not built: moves the crash, and keeps both the blocking and the repetition. |
+| Chunk offsets in Raft's `InstallSnapshot` | Not built: Raft has no clock for pacing, and metadata for brokers would need a second mechanism. |
+| The receiver pulls, through backfill's `TransferClient` | Not built: it needs an offer, a request and a handle before the first byte, and its window yields to all other traffic, although a replica without a snapshot is out of the quorum. |
+| The transport chunks any message (`sendInChunks`) | Chosen. No replication message is new: Raft tolerates a late `InstallSnapshot`, and `Rpc` uses the same call. |
+
+Raft only learnt that the host may send the snapshot later. Its existing timeout probes the follower every 2 to 4 s; the
+rejection counts as an answer for check-quorum, and the host absorbs the repeated request. The state is serialized when its transfer
+starts, so 300 queued snapshots cost no memory and are not outdated by their wait.
+
+The leader pins the entries after the snapshot. A transfer of S bytes at B bytes/s pins r S / B for a write rate r, so less than S
+whenever the follower can catch up at all. The limit is 3 S, because the two streams of a session share B.
+
+## Measurements
+
+`SnapshotTransferTest`, in simulated time, under 500 KB/s of writes, at a round trip of 30 ms:
+
+| Snapshot and link | `6a85a4c` | Now |
+| --- | --- | --- |
+| 65 MiB | Both healthy nodes stop | Installed |
+| 8 MiB at 12 Mbit/s | Repeats for the whole 60 s | Sent once |
+| 30 MiB at 50 Mbit/s | Repeats | Sent once, in under 6 s; the link needs 5.0 s |
+| Writes of another group over that link meanwhile | Wait for the snapshot | Under 100 ms |
+
+Pinning alone, which is all that level 0 gets, ends the repetition (5 MiB at 12 Mbit/s: once) but not the blocking.
+
+Wrong guess: fixed chunks of 16 KiB and a first window of 64 KiB. At 60 KB/s that window is a second of queue, heartbeats timed out, and
+the transfer restarted for ever. Chunks are now a sixteenth of the window, which starts at 16 KiB.
+
+Not solved here: the pinned entries follow on the live connection, limited only by Raft's window of 8 MiB.
