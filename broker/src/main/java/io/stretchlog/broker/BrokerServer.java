@@ -7,7 +7,6 @@ import io.stretchlog.kafka.KafkaService;
 import io.stretchlog.kafka.group.GroupService;
 import io.stretchlog.kafka.network.PeerGateways;
 import io.stretchlog.kafka.routing.ClusterView;
-import io.stretchlog.kafka.routing.PeerLiveness;
 import io.stretchlog.kafka.routing.StandbySessions;
 import io.stretchlog.kafka.security.AuthorizerAdapter;
 import io.stretchlog.kafka.security.ClientSecurity;
@@ -22,6 +21,7 @@ import io.stretchlog.replication.agent.AgentConfig;
 import io.stretchlog.replication.agent.BrokerAgent;
 import io.stretchlog.replication.agent.NodeRuntime;
 import io.stretchlog.replication.backfill.BackfillConfig;
+import io.stretchlog.replication.health.HealthView;
 import io.stretchlog.transport.Transport;
 import io.stretchlog.transport.netty.NettyChannels;
 import io.stretchlog.transport.netty.NettyEventLoop;
@@ -111,8 +111,8 @@ public final class BrokerServer implements AutoCloseable {
             BackfillConfig.readTuning(tuning),
             runtime::fail);
     BrokerAgent agent = node.getAgent();
-    PeerLiveness liveness = new PeerLiveness(loop, transport);
-    liveness.addListener(new StandbySessions(transport, agent.getMetadata())::updateSessions);
+    HealthView health = node.getGroups().getHealth();
+    health.addListener(new StandbySessions(transport, health, agent.getMetadata())::updateSessions);
     KafkaService kafka =
         new KafkaService(
             config,
@@ -123,7 +123,7 @@ public final class BrokerServer implements AutoCloseable {
                 agent.getControllerClient(),
                 node.getPartitions(),
                 node.getGroups().getQueueingDelays(),
-                liveness,
+                health,
                 new PeerGateways(loop, transport)),
             security);
     GroupService groups =

@@ -16,7 +16,6 @@ import io.stretchlog.kafka.network.ListenerLimits;
 import io.stretchlog.kafka.network.MemoryBudget;
 import io.stretchlog.kafka.network.OtherGateways;
 import io.stretchlog.kafka.produce.ProduceHandler;
-import io.stretchlog.kafka.routing.BrokerLiveness;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.MetadataHandlers;
 import io.stretchlog.kafka.routing.TopicAutoCreator;
@@ -28,6 +27,7 @@ import io.stretchlog.metadata.config.HostPort;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.replication.QueueingDelays;
+import io.stretchlog.replication.health.HealthView;
 import io.stretchlog.replication.partition.Partitions;
 import io.stretchlog.transport.EventLoop;
 import java.util.Set;
@@ -47,7 +47,7 @@ public final class KafkaService {
       ControllerClient controller,
       Partitions partitions,
       QueueingDelays queueingDelays,
-      BrokerLiveness liveness,
+      HealthView health,
       OtherGateways otherGateways) {}
 
   /** Counters and gauges of the listener and of the two data APIs. */
@@ -75,7 +75,7 @@ public final class KafkaService {
             new Node(nodeId, address.host(), address.port(), region),
             clientRegions,
             backend.metadata(),
-            backend.liveness());
+            backend.health());
 
     ListenerLimits limits = ListenerLimits.readFrom(tuning);
     MemoryBudget responseBudget =

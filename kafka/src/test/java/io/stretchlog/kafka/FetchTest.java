@@ -319,7 +319,7 @@ class FetchTest {
 
   @Test
   void drainingEndsAWaitingFetch() {
-    broker.runOnLoop(() -> broker.liveness.setServing(2));
+    broker.runOnLoop(() -> broker.health.setServing(2));
     startWaitingFetch(createFetch(LONG_WAIT_MILLIS, 0));
     broker.runOnLoop(() -> broker.service.getView().setDraining(true));
     assertThat(listPartitions(consumer.receiveResponse()).getFirst().errorCode())

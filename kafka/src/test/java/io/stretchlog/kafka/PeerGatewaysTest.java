@@ -2,6 +2,7 @@ package io.stretchlog.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.stretchlog.kafka.network.PeerGateways;
 import io.stretchlog.kafka.network.proto.EarlierWriteQuery;
 import io.stretchlog.transport.PeerFlags;
@@ -37,7 +38,7 @@ class PeerGatewaysTest {
       nodes.put(nodeId, node);
       regions.forEach((peerId, peerRegion) ->
           transport.declarePeer(SimulatedNetwork.getAddress(peerId, peerRegion)));
-      transport.setLocalFlags(PeerFlags.SERVING_CLIENTS, true);
+      transport.setLocalStatus(PeerFlags.SERVING_CLIENTS, ByteString.EMPTY);
       gateways.put(nodeId, new PeerGateways(node.getLoop(), transport));
       gateways.get(nodeId).setQueryHandler(_ -> pendingNodeIds.contains(nodeId));
     });

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.replication.health.NodeStatus.Reason;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,7 @@ class ProducerRedirectionTest {
     client = broker.connect();
     var topic = new NewTopic("t", -1, -1, List.of(List.of(11, replicaNodeId, 21)), Map.of());
     groupId = broker.createTopic(topic).getGroupId(0);
-    broker.runOnLoop(() -> broker.liveness.setServing(2));
+    broker.runOnLoop(() -> broker.health.setServing(2));
   }
 
   /** Makes broker 2 the gateway, because broker 1 drains or because it was only a substitute. */
@@ -134,7 +135,7 @@ class ProducerRedirectionTest {
   @Test
   void unhealthyBrokerRefusesWithoutAGracePeriod() {
     startBroker(LONG_GRACE, 1);
-    broker.runOnLoop(() -> broker.liveness.setSlowDisk(1));
+    broker.runOnLoop(() -> broker.health.setDegraded(Reason.SLOW_DISK, 1));
     assertThat(client.produceBatch("t", 0, createBatch(1)).errorCode())
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
   }

@@ -10,6 +10,7 @@ import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.RegionConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.replication.health.NodeStatus.Reason;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +76,7 @@ class RoutingTest {
   void namesOnlyLocalBrokersAndTheLocalReplicaAsLeader() {
     createTopicOn(2, 1);
     broker.createTopic(Topic.CONSUMER_OFFSETS, 1);
-    broker.runOnLoop(() -> broker.liveness.setServing(2, 3, 11, 21));
+    broker.runOnLoop(() -> broker.health.setServing(2, 3, 11, 21));
     MetadataResponseData response = requestMetadata(client);
     assertThat(response.brokers())
         .extracting(MetadataResponseBroker::nodeId)
@@ -90,11 +91,11 @@ class RoutingTest {
   @Test
   void otherBrokersShareTheGatewayRoleUntilTheReplicaReturns() {
     createTopicOn(2, 40);
-    broker.runOnLoop(() -> broker.liveness.setServing(3));
+    broker.runOnLoop(() -> broker.health.setServing(3));
     assertThat(listGateways(client)).containsOnly(1, 3);
     assertThat(client.produceBatch("t", 0, createBatch(1)).errorCode()).isZero();
 
-    broker.runOnLoop(() -> broker.liveness.setServing(2, 3));
+    broker.runOnLoop(() -> broker.health.setServing(2, 3));
     assertThat(listGateways(client)).containsOnly(2);
     assertThat(client.produceBatch("t", 0, createBatch(1)).errorCode())
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
@@ -104,7 +105,7 @@ class RoutingTest {
   void drainingBrokerAnswersWritesInFlightAndThenRedirects() {
     createTopicOn(1, 1);
     broker.runOnLoop(() -> {
-      broker.liveness.setServing(2);
+      broker.health.setServing(2);
       broker.partitions.holdsAppends = true;
     });
     client.sendBatch("t", 0, createBatch(1));
@@ -121,7 +122,7 @@ class RoutingTest {
   @Test
   void aSubstituteKeepsAJavaProducerWithoutIdempotence() {
     createTopicOn(2, 1);
-    broker.runOnLoop(() -> broker.liveness.setServing(2));
+    broker.runOnLoop(() -> broker.health.setServing(2));
     client.identifyAsJavaClient();
     client.sendBatch("t", 0, createBatch(1));
     assertThat(receiveThrottleMillis(Errors.NONE)).isZero();
@@ -138,7 +139,7 @@ class RoutingTest {
     createTopicOn(1, 1);
     client.identifyAsJavaClient();
     broker.runOnLoop(() -> {
-      broker.liveness.setServing(2);
+      broker.health.setServing(2);
       broker.partitions.holdsAppends = true;
       broker.service.getView().setDraining(true);
     });
@@ -159,8 +160,8 @@ class RoutingTest {
     createTopicOn(1, 1);
     client.identifyAsJavaClient();
     broker.runOnLoop(() -> {
-      broker.liveness.setServing(2);
-      broker.liveness.setSlowDisk(1);
+      broker.health.setServing(2);
+      broker.health.setDegraded(Reason.SLOW_DISK, 1);
       broker.partitions.refusesAppends = true;
     });
     MemoryRecords batch = createBatch(1);
@@ -174,16 +175,16 @@ class RoutingTest {
   }
 
   @Test
-  void aCutOffBrokerIsAvoidedUnlessItsWholeRegionIsCutOff() {
+  void anIsolatedBrokerIsAvoidedUnlessItsWholeRegionIsIsolated() {
     createTopicOn(1, 1);
     broker.runOnLoop(() -> {
-      broker.liveness.setServing(2);
-      broker.liveness.setCutOff(1);
+      broker.health.setServing(2);
+      broker.health.setDegraded(Reason.ISOLATED, 1);
     });
     assertThat(listGateways(client)).containsOnly(2);
     assertThat(client.produceBatch("t", 0, createBatch(1)).errorCode())
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
-    broker.runOnLoop(() -> broker.liveness.setCutOff(1, 2));
+    broker.runOnLoop(() -> broker.health.setDegraded(Reason.ISOLATED, 1, 2));
     assertThat(listGateways(client)).containsOnly(1);
   }
 
@@ -191,13 +192,13 @@ class RoutingTest {
   void aBrokerWithASlowDiskIsAvoidedUnlessItsWholeRegionIsSlow() {
     createTopicOn(1, 1);
     broker.runOnLoop(() -> {
-      broker.liveness.setServing(2);
-      broker.liveness.setSlowDisk(1);
+      broker.health.setServing(2);
+      broker.health.setDegraded(Reason.SLOW_DISK, 1);
     });
     assertThat(listGateways(client)).containsOnly(2);
     assertThat(client.produceBatch("t", 0, createBatch(1)).errorCode())
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
-    broker.runOnLoop(() -> broker.liveness.setSlowDisk(1, 2));
+    broker.runOnLoop(() -> broker.health.setDegraded(Reason.SLOW_DISK, 1, 2));
     assertThat(listGateways(client)).containsOnly(1);
   }
 
@@ -205,24 +206,24 @@ class RoutingTest {
   void forwardsForAStartingReplicaUntilItTakesTheGroup() {
     createTopicOn(2, 20);
     broker.runOnLoop(() -> {
-      broker.liveness.setServing(2);
-      broker.liveness.setWithholding(2);
+      broker.health.setServing(2);
+      broker.health.setWithholding(2);
     });
     assertThat(listGateways(client)).containsOnly(1);
     assertThat(client.produceBatch("t", 0, createBatch(1)).errorCode()).isZero();
 
-    broker.runOnLoop(() -> broker.liveness.setWithholding());
+    broker.runOnLoop(() -> broker.health.setWithholding());
     assertThat(listGateways(client)).containsOnly(2);
     assertThat(client.produceBatch("t", 0, createBatch(1)).errorCode())
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
   }
 
   @Test
-  void forwardsForAReplicaThatIsCutOff() {
+  void forwardsForAReplicaThatIsIsolated() {
     createTopicOn(2, 1);
     broker.runOnLoop(() -> {
-      broker.liveness.setServing(2);
-      broker.liveness.setCutOff(2);
+      broker.health.setServing(2);
+      broker.health.setDegraded(Reason.ISOLATED, 2);
     });
     assertThat(listGateways(client)).containsOnly(1);
     assertThat(client.produceBatch("t", 0, createBatch(1)).errorCode()).isZero();
@@ -231,7 +232,7 @@ class RoutingTest {
   @Test
   void aBrokerWithoutAnySessionSendsClientsToTheOthersButStaysListed() {
     createTopicOn(1, 20);
-    broker.runOnLoop(() -> broker.liveness.setCutOff(1));
+    broker.runOnLoop(() -> broker.health.setDegraded(Reason.ISOLATED, 1));
     assertThat(listGateways(client)).containsOnly(2, 3);
     assertThat(requestMetadata(client).brokers()).hasSize(3);
     assertThat(client.produceBatch("t", 0, createBatch(1)).errorCode())
@@ -242,7 +243,7 @@ class RoutingTest {
   void theOnlyBrokerOfARegionServesWhileItDrains() {
     createTopicOn(1, 1);
     broker.runOnLoop(() -> {
-      broker.liveness.setServing(11, 21);
+      broker.health.setServing(11, 21);
       broker.service.getView().setDraining(true);
     });
     assertThat(listGateways(client)).containsOnly(1);
@@ -266,13 +267,13 @@ class RoutingTest {
         var foreignClient = foreign.connect()) {
       foreignClient.identifyAs("librdkafka", "2.13.2");
       foreign.createTopic("t", 1);
-      foreign.runOnLoop(() -> foreign.liveness.setServing(11));
+      foreign.runOnLoop(() -> foreign.health.setServing(11));
       assertThat(requestMetadata(foreignClient).brokers())
           .extracting(MetadataResponseBroker::nodeId)
           .containsExactly(11);
       assertThat(foreignClient.produceBatch("t", 0, createBatch(1)).errorCode())
           .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
-      foreign.runOnLoop(foreign.liveness::setServing);
+      foreign.runOnLoop(foreign.health::setServing);
       assertThat(listGateways(foreignClient)).containsOnly(1);
     }
   }

@@ -2,9 +2,11 @@ package io.stretchlog.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.kafka.routing.PeerLiveness;
+import com.google.protobuf.ByteString;
 import io.stretchlog.kafka.routing.StandbySessions;
 import io.stretchlog.metadata.NewTopic;
+import io.stretchlog.replication.health.DiskSample;
+import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.SimulatedNetwork;
@@ -25,31 +27,35 @@ class StandbySessionsTest {
     FakeController metadata = new FakeController();
     metadata.createTopic(NewTopic.of("orders", 1), false, result -> {});
     Transport transport = substitute.getTransport();
-    PeerLiveness liveness = new PeerLiveness(substitute.getLoop(), transport);
-    liveness.addListener(new StandbySessions(transport, metadata)::updateSessions);
-    liveness.watchBrokers(List.of(1));
+    NodeHealth health = new NodeHealth(substitute.getLoop(), transport, () -> DiskSample.UNUSED, 0);
+    health.addListener(new StandbySessions(transport, health, metadata)::updateSessions);
+    health.watchBrokers(List.of(1));
     startBroker(11, "b");
     startBroker(21, "c");
     SimulatedNode broker = startBroker(1, "a");
     assertSettledPeers(1);
 
-    broker.getTransport().setLocalFlags(PeerFlags.DRAINING, true);
+    setServingFlags(broker, PeerFlags.DRAINING);
     assertSettledPeers(1, 11, 21);
     broker.kill();
     assertSettledPeers(11, 21);
     broker = startBroker(1, "a");
-    broker.getTransport().setLocalFlags(PeerFlags.getShareFlag(1), true);
+    setServingFlags(broker, PeerFlags.encodeWithheldShares(1));
     assertSettledPeers(1, 11, 21);
 
-    broker.getTransport().setLocalFlags(PeerFlags.WITHHELD_SHARES, false);
+    setServingFlags(broker, 0);
     assertSettledPeers(1);
   }
 
   private SimulatedNode startBroker(int nodeId, String region) {
     substitute.getTransport().declarePeer(SimulatedNetwork.getAddress(nodeId, region));
     SimulatedNode broker = network.startNode(nodeId, region, nodeId);
-    broker.getTransport().setLocalFlags(PeerFlags.SERVING_CLIENTS, true);
+    setServingFlags(broker, 0);
     return broker;
+  }
+
+  private static void setServingFlags(SimulatedNode broker, int flags) {
+    broker.getTransport().setLocalStatus(PeerFlags.SERVING_CLIENTS | flags, ByteString.EMPTY);
   }
 
   private void assertSettledPeers(Integer... nodeIds) {

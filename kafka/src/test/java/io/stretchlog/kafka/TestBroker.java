@@ -55,7 +55,7 @@ final class TestBroker implements AutoCloseable {
   private final ClientSecurity security;
   final FakePartitions partitions = new FakePartitions(loop);
   final FakeController controller = new FakeController();
-  final FakeLiveness liveness = new FakeLiveness();
+  final FakeHealth health = new FakeHealth();
   final FakeGateways otherGateways = new FakeGateways(loop);
   final KafkaService service;
   final InetSocketAddress address;
@@ -86,7 +86,7 @@ final class TestBroker implements AutoCloseable {
               controller,
               partitions,
               new QueueingDelays(() -> 0, _ -> false),
-              liveness,
+              health,
               otherGateways);
       service = callOnLoop(() -> new KafkaService(config, 1, backend, security));
       reservation.close();

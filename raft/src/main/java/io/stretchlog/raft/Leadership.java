@@ -266,6 +266,10 @@ final class Leadership {
       // The first probe waits one fsync for the term's first entry, which saves a round trip.
       return;
     }
+    if (isTransferring() && isTimeoutNowSent && transferSkipsUnsyncedEntries) {
+      // An entry that became durable since would make the other follower refuse the target.
+      return;
+    }
     long readRound = reads.startRound();
     for (int i = 0; i < followers.size(); i++) {
       Progress follower = followers.get(i);

@@ -5,11 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.stretchlog.raft.ProposalId;
 import io.stretchlog.replication.ProposalQueue.Proposal;
+import io.stretchlog.replication.health.NodeStatus;
+import io.stretchlog.replication.health.RoutingPolicy;
 import io.stretchlog.replication.proto.ForwardRefusal;
 import io.stretchlog.replication.proto.GroupMessage;
 import io.stretchlog.transport.OnDemandSessions;
 import io.stretchlog.transport.Service;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -90,6 +93,11 @@ final class Forwarder {
     if (queue != null && !queue.proposals.isEmpty()) {
       sendAll(queue);
     }
+  }
+
+  /** Sends all unanswered proposals again, because {@link #needsResult} has changed. */
+  void rerouteAll() {
+    List.copyOf(watchedQueues).forEach(queue -> reroute(queue.groupId));
   }
 
   void onGroupDeleted(long groupId) {
@@ -215,6 +223,8 @@ final class Forwarder {
   private void sendAll(ProposalQueue queue) {
     Replica replica = findMemberReplica(queue.groupId);
     queue.isRemote = replica == null;
+    queue.retryNanos =
+        getNanoTime() + MILLISECONDS.toNanos(context.options().raft().electionTimeoutMillis());
     queue.attempt++;
     queue.targetNodeId = replica == null ? chooseRemoteTarget(queue) : replica.getLeaderNodeId();
     if (queue.targetNodeId != context.nodeId()
@@ -264,7 +274,7 @@ final class Forwarder {
   /** The leader's result costs a copy of the payload and a wait for the third replica. */
   private boolean needsResult(ProposalQueue queue) {
     Replica replica = queue.isRemote ? null : replicas.get(queue.groupId);
-    return replica == null || context.slowDisk().shouldRequestResult(replica.getRaft());
+    return replica == null || context.health().hasSlowDisk();
   }
 
   /** Tries the hinted leader, otherwise the preferred one, then connected replicas at random. */
@@ -280,8 +290,12 @@ final class Forwarder {
       return NO_NODE;
     }
     if (!nodeIds.contains(queue.leaderHintNodeId)) {
-      int index = queue.isHeld ? context.loop().getRandom().nextInt(nodeIds.size()) : 0;
-      queue.leaderHintNodeId = nodeIds.get(index);
+      if (queue.isHeld) {
+        Collections.shuffle(nodeIds, context.loop().getRandom());
+      }
+      List<Integer> path =
+          RoutingPolicy.selectReplicaPath(nodeIds, context.health()::getStatus, _ -> 0);
+      queue.leaderHintNodeId = path.isEmpty() ? NO_NODE : path.getFirst();
     }
     return queue.leaderHintNodeId;
   }
@@ -335,6 +349,12 @@ final class Forwarder {
                 && hasElapsed(oldest.createdNanos, options.holdMillis())))) {
       failCommands(queue);
     } else if (!hasTarget && getNanoTime() - queue.retryNanos >= 0) {
+      sendAll(queue);
+    } else if (queue.isRemote
+        && getNanoTime() - queue.retryNanos >= 0
+        && context.health().getStatus(queue.targetNodeId).state() == NodeStatus.State.DEGRADED) {
+      // The target may not know yet that the other replicas have replaced it.
+      queue.leaderHintNodeId = NO_NODE;
       sendAll(queue);
     }
     while (!queue.proposals.isEmpty()

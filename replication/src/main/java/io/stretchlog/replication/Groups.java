@@ -1,6 +1,7 @@
 package io.stretchlog.replication;
 
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.replication.health.NodeHealth;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -101,6 +102,6 @@ public interface Groups {
   /** Reports that {@link StateMachine#getGapFreeIndex} has changed. */
   void onGapsChanged(long groupId);
 
-  /** While true, this node hands over every leadership and campaigns only as a last resort. */
-  void setDraining(boolean draining);
+  /** Returns the health of this node and its peers, which decides where the leaders are. */
+  NodeHealth getHealth();
 }

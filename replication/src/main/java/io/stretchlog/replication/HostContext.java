@@ -1,5 +1,6 @@
 package io.stretchlog.replication;
 
+import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.storage.WriteAheadLog;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.PeerFlags;
@@ -17,7 +18,7 @@ record HostContext(
     UncommittedLimit uncommittedLimit,
     ActiveReplicas activeReplicas,
     SessionChanges sessionChanges,
-    SlowDiskDetector slowDisk,
+    NodeHealth health,
     ReplicationOptions options,
     ReplicationStats stats) {
 

@@ -1,5 +1,6 @@
 package io.stretchlog.replication;
 
+import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.replication.proto.DiskPosition;
 import io.stretchlog.replication.proto.GroupMessage;
 import io.stretchlog.replication.proto.PeerBatch;
@@ -84,9 +85,11 @@ final class PeerLinks implements SessionListener {
       Transport transport,
       DiskHistory history,
       long diskCheckTimeoutMillis,
-      SlowDiskDetector slowDisk,
+      NodeHealth health,
       Listener listener) {
-    this.queueingDelays = new QueueingDelays(this::findMaxRoundTripNanos, slowDisk::isPeerSlow);
+    this.queueingDelays =
+        new QueueingDelays(
+            this::findMaxRoundTripNanos, nodeId -> health.getStatus(nodeId).isImpaired());
     this.loop = loop;
     this.transport = transport;
     this.history = history;

@@ -17,7 +17,7 @@ public final class QueueingDelays {
   private static final long CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final LongSupplier maxRoundTripNanos;
-  private final IntPredicate hasSlowDisk;
+  private final IntPredicate isImpaired;
   private int localMillis;
   private int maxPeerMillis;
   private boolean hasLostPeer;
@@ -29,11 +29,11 @@ public final class QueueingDelays {
    * Creates an instance without delays.
    *
    * @param maxRoundTripNanos the longest round trip to a peer, without queueing
-   * @param hasSlowDisk selects the peers whose delay is ignored, because a lower rate of this
+   * @param isImpaired selects the peers whose delay is ignored, because a lower rate of this
    *     gateway would not shorten it
    */
-  public QueueingDelays(LongSupplier maxRoundTripNanos, IntPredicate hasSlowDisk) {
-    this.hasSlowDisk = hasSlowDisk;
+  public QueueingDelays(LongSupplier maxRoundTripNanos, IntPredicate isImpaired) {
+    this.isImpaired = isImpaired;
     this.maxRoundTripNanos = maxRoundTripNanos;
   }
 
@@ -61,7 +61,7 @@ public final class QueueingDelays {
   }
 
   public void recordPeerDelay(int nodeId, int delayMillis) {
-    if (delayMillis > maxPeerMillis && !hasSlowDisk.test(nodeId)) {
+    if (delayMillis > maxPeerMillis && !isImpaired.test(nodeId)) {
       maxPeerMillis = delayMillis;
     }
   }

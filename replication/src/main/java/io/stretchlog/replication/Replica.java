@@ -101,6 +101,11 @@ final class Replica implements RaftHost {
     flush();
   }
 
+  /** Needs no flush, so it leaves an idle replica idle. */
+  void setCampaignAllowed(boolean isAllowed) {
+    raft.setCampaignAllowed(isAllowed);
+  }
+
   void close() {
     isClosed = true;
     context.activeReplicas().add(this);
@@ -320,6 +325,36 @@ final class Replica implements RaftHost {
       modifyRaft().onPeerDisconnected(nodeId);
     }
     notifyElectionGuard(nodeId);
+    if (messenger.isIgnoringNode()
+        && !raft.getConfiguration()
+            .hasQuorum(voter -> voter.equals(raft.getSelf()) || isPeerConnected(voter.nodeId()))) {
+      stopIgnoringNode();
+    }
+  }
+
+  /** Returns whether this replica has caught up with a leader since it was opened. */
+  boolean hasCaughtUp() {
+    return electionGuard == null;
+  }
+
+  /** Treats the leader as disconnected until another is elected, or {@link #stopIgnoringNode}. */
+  void ignoreLeader() {
+    int nodeId = getLeaderNodeId();
+    stopIgnoringNode();
+    messenger.replaceIgnoredNode(nodeId);
+    modifyRaft().onPeerDisconnected(nodeId);
+    expediteElection();
+  }
+
+  /** Returns whether a node was still ignored. */
+  boolean stopIgnoringNode() {
+    int nodeId = messenger.replaceIgnoredNode(NO_NODE);
+    if (nodeId == NO_NODE || isClosed) {
+      return false;
+    }
+    messenger.sendReset(nodeId);
+    onPeerReset(nodeId);
+    return true;
   }
 
   /** Starts the election now if the leader is lost, because a request is waiting for one. */
@@ -491,6 +526,9 @@ final class Replica implements RaftHost {
     }
     isLeaderless = leader == null;
     isExcluded &= isLeaderless;
+    if (leader != null && messenger.isIgnoringNode()) {
+      context.loop().executeAfterBatch(this::stopIgnoringNode);
+    }
     if (isDetached()) {
       applier.getState().getStateMachine().onDetached();
     }

@@ -37,6 +37,9 @@ final class ReplicaMessenger {
   /** The last sender outside the local configuration, which may be out of date. */
   private int unlistedSenderNodeId = NO_NODE;
 
+  /** A node that counts as disconnected in this group: see {@link LeaderReplacer}. */
+  private int ignoredNodeId = NO_NODE;
+
   private boolean hasWithheldAppend;
 
   ReplicaMessenger(
@@ -55,7 +58,7 @@ final class ReplicaMessenger {
 
   /** Returns whether the node of {@code member} is connected and runs on that member's disk. */
   boolean isReachable(ReplicaId member) {
-    NodeInfo peer = context.links().findConnectedPeer(member.nodeId());
+    NodeInfo peer = findConnectedPeer(member.nodeId());
     return peer != null && peer.diskId() == member.diskId();
   }
 
@@ -77,7 +80,7 @@ final class ReplicaMessenger {
 
   /** Returns the validated Raft message with all its payloads, or null if it must be dropped. */
   @Nullable Message unwrapMessage(NodeInfo peer, PeerMessage.Raft envelope) throws IOException {
-    if (envelope.receiverGeneration() != ownGeneration) {
+    if (envelope.receiverGeneration() != ownGeneration || peer.nodeId() == ignoredNodeId) {
       return null;
     }
     Message message = envelope.message();
@@ -116,7 +119,7 @@ final class ReplicaMessenger {
 
   /** A node that has come back with another disk does not count as its former replica. */
   boolean isPeerConnected(int nodeId) {
-    NodeInfo peer = context.links().findConnectedPeer(nodeId);
+    NodeInfo peer = findConnectedPeer(nodeId);
     if (peer == null) {
       return false;
     }
@@ -127,6 +130,17 @@ final class ReplicaMessenger {
       }
     }
     return nodeId == unlistedSenderNodeId || !hasMemberOn(nodeId);
+  }
+
+  /** Sets the node whose Raft messages are dropped in both directions, and returns the last one. */
+  int replaceIgnoredNode(int nodeId) {
+    int previousNodeId = ignoredNodeId;
+    ignoredNodeId = nodeId;
+    return previousNodeId;
+  }
+
+  boolean isIgnoringNode() {
+    return ignoredNodeId != NO_NODE;
   }
 
   /** Tells {@code nodeId} that messages of this group were dropped. */
@@ -247,6 +261,10 @@ final class ReplicaMessenger {
             .anyMatch(entry ->
                 entry.type() == Entry.Type.COMMAND
                     && stateMachine.consumesDiskSpace(entry.payload()));
+  }
+
+  private @Nullable NodeInfo findConnectedPeer(int nodeId) {
+    return nodeId == ignoredNodeId ? null : context.links().findConnectedPeer(nodeId);
   }
 
   private boolean hasMemberOn(int nodeId) {

@@ -6,6 +6,10 @@ import io.stretchlog.raft.ProposalId;
 import io.stretchlog.raft.RaftNode;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.GroupStatus.ReplicaProgress;
+import io.stretchlog.replication.health.DiskSample;
+import io.stretchlog.replication.health.NodeHealth;
+import io.stretchlog.replication.health.NodeStatus;
+import io.stretchlog.replication.health.RoutingPolicy;
 import io.stretchlog.replication.proto.DiskPosition;
 import io.stretchlog.replication.proto.ForwardResult;
 import io.stretchlog.replication.proto.GroupMessage;
@@ -15,7 +19,6 @@ import io.stretchlog.storage.WalListener;
 import io.stretchlog.storage.WriteAheadLog;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
-import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.Transport;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,6 +28,7 @@ import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +50,10 @@ public final class ReplicationHost implements Groups {
   private final HostContext context;
   private final Forwarder forwarder;
   private final LeaderBalancer balancer;
+  private final LeaderReplacer replacer;
   private long tickCount;
-  private boolean isDraining;
-  private boolean mustEvacuate;
+  private boolean isCampaignAllowed = true;
+  private boolean hasSlowDisk;
   private boolean isStopped;
 
   /**
@@ -78,9 +83,11 @@ public final class ReplicationHost implements Groups {
     WriteAheadLog wal = storage.getWal();
     history =
         new DiskHistory(wal, storage.getRecovery(), localNode.diskId(), localNode.incarnation());
-    SlowDiskDetector slowDisk = new SlowDiskDetector(storage, transport);
+    NodeHealth health =
+        new NodeHealth(
+            loop, transport, () -> DiskSample.readFrom(storage), options.leaderReturnDelayMillis());
     links =
-        new PeerLinks(loop, transport, history, options.diskCheckTimeoutMillis(), slowDisk, events);
+        new PeerLinks(loop, transport, history, options.diskCheckTimeoutMillis(), health, events);
     context =
         new HostContext(
             localNode.nodeId(),
@@ -93,11 +100,14 @@ public final class ReplicationHost implements Groups {
             new UncommittedLimit(options.maxPendingProposalBytes()),
             new ActiveReplicas(),
             new SessionChanges(loop, replicas),
-            slowDisk,
+            health,
             options,
             new ReplicationStats());
     forwarder = new Forwarder(context, replicas, locator);
     balancer = new LeaderBalancer(context);
+    replacer = new LeaderReplacer(context);
+    // A later task, because a status can change inside a Raft callback.
+    health.addListener(() -> loop.execute(this::onHealthChanged));
 
     long stallNanos = TimeUnit.MILLISECONDS.toNanos(options.walStallMillis());
     transport.addHealthCheck("not shutting down", () -> !isStopped);
@@ -156,7 +166,7 @@ public final class ReplicationHost implements Groups {
     TreeSet<Integer> peerNodeIds = new TreeSet<>(locator.getReplicaNodeIds(groupId));
     replica.getRaft().getConfiguration().listMembers().forEach(m -> peerNodeIds.add(m.nodeId()));
     peerNodeIds.forEach(replica.getMessenger()::sendReset);
-    replica.start(!mustEvacuate);
+    replica.start(isCampaignAllowed);
     forwarder.reroute(groupId);
   }
 
@@ -297,10 +307,8 @@ public final class ReplicationHost implements Groups {
   }
 
   @Override
-  public void setDraining(boolean draining) {
-    isDraining = draining;
-    context.transport().setLocalFlags(PeerFlags.DRAINING, draining);
-    updateEvacuation();
+  public NodeHealth getHealth() {
+    return context.health();
   }
 
   private ReplicaProgress describeProgress(MemberStatus member) {
@@ -322,11 +330,33 @@ public final class ReplicationHost implements Groups {
     return replica == null ? null : replica.captureState();
   }
 
-  private void updateEvacuation() {
-    if (mustEvacuate != (isDraining || context.wal().isFull())) {
-      mustEvacuate = !mustEvacuate;
-      replicas.values().forEach(replica -> replica.modifyRaft().setCampaignAllowed(!mustEvacuate));
+  private void onHealthChanged() {
+    if (isStopped) {
+      return;
     }
+    NodeHealth health = context.health();
+    NodeStatus status = health.getStatus(context.nodeId());
+    if (isCampaignAllowed != RoutingPolicy.shouldCampaign(status)) {
+      isCampaignAllowed = !isCampaignAllowed;
+      replicas.values().forEach(replica -> replica.setCampaignAllowed(isCampaignAllowed));
+    }
+    if (health.hasSlowDisk() && !hasSlowDisk) {
+      forwarder.rerouteAll();
+    }
+    hasSlowDisk = health.hasSlowDisk();
+    if (health.hasImpairedNode() || health.hasAnyLinkFault()) {
+      List<Replica> activeReplicas = context.activeReplicas().listOpenReplicas();
+      balancer.handOverLeaderships(activeReplicas);
+      replacer.requestReplacements(activeReplicas);
+    }
+  }
+
+  private void updateActivePeers(List<Replica> activeReplicas) {
+    IntHashSet nodeIds = new IntHashSet();
+    for (Replica replica : activeReplicas) {
+      replica.getRaft().getConfiguration().voters().forEach(voter -> nodeIds.add(voter.nodeId()));
+    }
+    context.health().setActivePeers(nodeIds);
   }
 
   private void runTick() {
@@ -337,23 +367,18 @@ public final class ReplicationHost implements Groups {
     if (history.hasUnsavedPeers()) {
       context.scheduler().requestFlush();
     }
-    context.transport().setLocalFlags(PeerFlags.DISK_FULL, context.wal().isFull());
-    updateEvacuation();
-    if (hasDrainingRemotePeer()) {
+    if (context.health().hasDrainingRemotePeer()) {
       context.retainedEntries().expectRestart(context.loop().nanoTime());
     }
-    boolean isMaintenanceDue = ++tickCount % TICKS_PER_MAINTENANCE == 0;
-    SlowDiskDetector slowDisk = context.slowDisk();
-    slowDisk.sampleLatency();
-    // A node with a slow disk may still campaign: a slow leader is better than none.
-    if (mustEvacuate || slowDisk.isPersistentlySlow()) {
-      balancer.handOverLeaderships(replicas.values(), mustEvacuate);
+    balancer.handOverLeaderships(replicas.values());
+    if (!context.health().hasActivePeers()) {
+      updateActivePeers(context.activeReplicas().listOpenReplicas());
     }
-    if (isMaintenanceDue && !mustEvacuate && !slowDisk.isTooSlowForClients()) {
-      balancer.returnLeaderships(context.activeReplicas().listOpenReplicas());
-    }
-    if (isMaintenanceDue) {
+    if (++tickCount % TICKS_PER_MAINTENANCE == 0) {
       List<Replica> activeReplicas = context.activeReplicas().listOpenReplicas();
+      updateActivePeers(activeReplicas);
+      balancer.returnLeaderships(activeReplicas);
+      replacer.requestReplacements(replicas.values());
       context.uncommittedLimit().sampleReplicas(activeReplicas, replicas.size());
       for (Replica replica : activeReplicas) {
         replica.saveCommitHint();
@@ -363,13 +388,6 @@ public final class ReplicationHost implements Groups {
       links.announcePosition();
       storage.runMaintenance();
     }
-  }
-
-  private boolean hasDrainingRemotePeer() {
-    Transport transport = context.transport();
-    return transport.getPeers().stream()
-        .filter(peer -> !peer.region().equals(transport.getLocalNode().region()))
-        .anyMatch(peer -> (transport.getPeerFlags(peer.nodeId()) & PeerFlags.DRAINING) != 0);
   }
 
   private void stop() {
@@ -415,13 +433,11 @@ public final class ReplicationHost implements Groups {
 
     @Override
     public void onPeerConnected(int nodeId) {
-      balancer.onPeerConnected(nodeId);
       context.sessionChanges().recordChange(nodeId);
     }
 
     @Override
     public void onPeerDisconnected(int nodeId) {
-      balancer.onPeerDisconnected(nodeId);
       context.sessionChanges().recordChange(nodeId);
       forwarder.onPeerDisconnected(nodeId);
     }
@@ -471,6 +487,16 @@ public final class ReplicationHost implements Groups {
         case LOG_END -> {
           if (replica != null) {
             replica.onLogEnd(peer.nodeId(), message.getLogEnd());
+          }
+        }
+        case REPLACEMENT_REQUEST_TERM -> {
+          if (replica != null) {
+            replacer.handleRequest(peer.nodeId(), replica, message.getReplacementRequestTerm());
+          }
+        }
+        case REPLACEMENT_START_TERM -> {
+          if (replica != null) {
+            replacer.handleStart(peer.nodeId(), replica, message.getReplacementStartTerm());
           }
         }
         case FORWARD_REFUSAL ->

@@ -218,7 +218,7 @@ class ForwardingTest {
   @Test
   void drainingNodeHandsOverEveryLeaderWithoutFailures() {
     ListCluster list = new ListCluster(1, 12);
-    list.getHost(1).setDraining(true);
+    list.getHost(1).getHealth().setDraining(true);
     list.assertAcknowledgedWithin(list.runLoad(4000, 1, 2, 3, 4), 400);
     for (long groupId = 1; groupId <= 12; groupId++) {
       assertThat(list.getHost(1).getLeaderNodeId(groupId)).isIn(2, 3);

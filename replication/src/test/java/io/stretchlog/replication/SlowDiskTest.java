@@ -14,10 +14,10 @@ class SlowDiskTest {
   private final TestCluster cluster = list.cluster;
 
   @ParameterizedTest
-  @ValueSource(longs = {40, 100, 250, 400, 700, 1500})
+  @ValueSource(longs = {20, 40, 100, 250, 400, 700, 1500, 2900})
   void noWriteWaitsForOneSlowDisk(long delayMillis) {
     cluster.setIoDelay(1, delayMillis);
-    list.assertAcknowledgedWithin(list.runLoad(5000, 1, 2, 3), 3000);
+    list.assertAcknowledgedWithin(list.runLoad(5000, 1, 2, 3), 1000);
     assertThat(list.getHost(2).getLeaderNodeId(1)).isIn(2, 3);
     long term = getTerm();
 
@@ -31,7 +31,7 @@ class SlowDiskTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20, 0, 0", "100, 100, 100", "120, 50, 50", "200, 200, 0"})
+  @CsvSource({"10, 0, 0", "100, 100, 100", "120, 50, 50", "200, 200, 0"})
   void leaderWithoutAMuchFasterQuorumStays(long firstMillis, long secondMillis, long thirdMillis) {
     long term = getTerm();
     cluster.setIoDelay(1, firstMillis);
@@ -73,13 +73,13 @@ class SlowDiskTest {
   }
 
   @Test
-  void occasionalStallsChangeNoLeader() {
+  void occasionalShortStallsChangeNoLeader() {
     long term = getTerm();
     for (int round = 0; round < 10; round++) {
       cluster.getDisk(1).setStalled(true);
-      list.runLoad(1500, 1, 2, 3);
+      list.runLoad(300, 1, 2, 3);
       cluster.getDisk(1).setStalled(false);
-      list.runLoad(3000, 1, 2, 3);
+      list.runLoad(5000, 1, 2, 3);
     }
 
     assertThat(getTerm()).isEqualTo(term);

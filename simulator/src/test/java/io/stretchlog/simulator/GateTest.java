@@ -11,6 +11,7 @@ import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.Permit.State;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.config.Settings;
+import io.stretchlog.replication.health.NodeStatus;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.PeerAddress;
 import io.stretchlog.transport.PeerFlags;
@@ -550,9 +551,8 @@ class GateTest extends GateFixture {
     BrokerNode broker = cluster.getProcess(1).broker();
     Set<Integer> withheldShareCounts = new LinkedHashSet<>();
     cluster.scheduler.setAfterStep(() -> {
-      int flags = cluster.getProcess(1).node().getTransport().getLocalFlags();
-      int withheldCount = Integer.bitCount(flags & PeerFlags.WITHHELD_SHARES);
-      if ((flags & PeerFlags.SERVING_CLIENTS) != 0 && withheldShareCounts.add(withheldCount)) {
+      NodeStatus status = broker.getGroups().getHealth().getStatus(1);
+      if (status.isServingClients() && withheldShareCounts.add(status.withheldShareCount())) {
         assertThat(broker.getPartitions().getStats().backfill().partitionCount()).isZero();
         assertThat(broker.getPartitions().getStats().backfill().copiedBytes()).isPositive();
         assertThat(getState(permitId)).isEqualTo(State.RECOVERING);

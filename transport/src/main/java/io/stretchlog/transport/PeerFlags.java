@@ -13,11 +13,11 @@ public final class PeerFlags {
   /** The node's disk is full. */
   public static final int DISK_FULL = 1 << 2;
 
-  /** The broker has no session with another region, so it is a gateway of last resort. */
-  public static final int CUT_OFF = 1 << 3;
+  /** The node hears from no other region. */
+  public static final int ISOLATED = 1 << 3;
 
-  /** The node's WAL writes take so long that it is a gateway and a leader of last resort. */
-  public static final int DISK_SLOW = 1 << 4;
+  /** The node is a gateway of last resort. At feature level 0 the reason is always a slow disk. */
+  public static final int DEGRADED = 1 << 4;
 
   /** The broker has just begun to serve, and no broker of its region has served for longer. */
   public static final int REGION_STARTING = 1 << 5;
@@ -33,30 +33,34 @@ public final class PeerFlags {
   /** One bit per share of the broker's groups, set while other brokers must serve its clients. */
   public static final int WITHHELD_SHARES = ((1 << SHARE_COUNT) - 1) << FIRST_SHARE_BIT;
 
-  private static final int FIRST_LATENCY_BIT = 24;
-  private static final int MAX_LATENCY_LEVEL = 31;
+  private static final int MAX_LEVEL = 31;
 
   /** The level of the node's recent WAL write latency, on a logarithmic scale. */
-  public static final int WRITE_LATENCY = MAX_LATENCY_LEVEL << FIRST_LATENCY_BIT;
+  public static final int WRITE_LATENCY = MAX_LEVEL << 24;
+
+  /** The level of the recent lateness of the node's timers, on the same scale. */
+  public static final int LOOP_LATENCY = MAX_LEVEL << 9;
+
+  /** The bits that change often. A small change waits for the next heartbeat. */
+  public static final int LEVELS = WRITE_LATENCY | LOOP_LATENCY;
 
   private PeerFlags() {}
 
-  /** Returns the bits of {@link #WRITE_LATENCY} for {@code level}. */
-  public static int encodeLatencyLevel(int level) {
-    return Math.min(level, MAX_LATENCY_LEVEL) << FIRST_LATENCY_BIT;
+  /** Returns the bits of {@code mask} for {@code level}. */
+  public static int encodeLevel(int mask, int level) {
+    return Integer.expand(Math.min(level, MAX_LEVEL), mask);
   }
 
-  public static int decodeLatencyLevel(int flags) {
-    return (flags & WRITE_LATENCY) >>> FIRST_LATENCY_BIT;
+  public static int decodeLevel(int mask, int flags) {
+    return Integer.compress(flags, mask);
   }
 
-  /** Returns one bit of {@link #WITHHELD_SHARES}. */
-  public static int getShareFlag(int shareIndex) {
-    return 1 << (FIRST_SHARE_BIT + shareIndex);
+  /** Returns the bits of {@link #WITHHELD_SHARES} for the last {@code shareCount} shares. */
+  public static int encodeWithheldShares(int shareCount) {
+    return (WITHHELD_SHARES << (SHARE_COUNT - shareCount)) & WITHHELD_SHARES;
   }
 
-  /** Returns whether a broker with {@code flags} does not take the group's clients yet. */
-  public static boolean withholdsGroup(int flags, long groupId) {
-    return (flags & getShareFlag(Math.floorMod(Hashing.hash(groupId), SHARE_COUNT))) != 0;
+  public static int getShareIndex(long groupId) {
+    return Math.floorMod(Hashing.hash(groupId), SHARE_COUNT);
   }
 }

@@ -10,4 +10,7 @@ package io.stretchlog.transport;
  */
 public record RoundTripTime(long minNanos, long recentNanos, long sampleCount) {
   public static final RoundTripTime UNKNOWN = new RoundTripTime(0, 0, 0);
+
+  /** A minimum over three samples hides a retransmission or a late wake-up, but not a queue. */
+  public static final int RECENT_SAMPLE_COUNT = 3;
 }

@@ -29,7 +29,9 @@ public enum Service {
   /** Queries for a producer's unfinished writes at its previous gateway. */
   GATEWAY_CHANGE(13),
   /** The parts of messages that {@link Transport#sendInChunks} sends. */
-  CHUNKS(20);
+  CHUNKS(20),
+  /** Round trips through the live channel and both core loops. From feature level 1. */
+  HEALTH_PROBE(30);
 
   private static final @Nullable Service[] BY_ID = new Service[256];
 

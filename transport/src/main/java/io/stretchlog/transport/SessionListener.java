@@ -12,10 +12,10 @@ public interface SessionListener {
   default void onSessionDown(NodeInfo peer) {}
 
   /**
-   * The peer's {@link PeerFlags} changed, other than {@link PeerFlags#WRITE_LATENCY}, which changes
-   * often. Initial flags: {@link Transport#getPeerFlags}.
+   * The peer's health report or its {@link PeerFlags} changed. Small changes of {@link
+   * PeerFlags#LEVELS} are not reported.
    */
-  default void onFlagsChanged(NodeInfo peer, int flags) {}
+  default void onStatusChanged(NodeInfo peer) {}
 
   /** {@link Transport#isWritable} changed from false to true. */
   default void onWritable(NodeInfo peer, Channel channel) {}

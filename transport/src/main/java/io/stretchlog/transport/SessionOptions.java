@@ -21,6 +21,9 @@ public record SessionOptions(
   /** The arithmetic behind these values is in journal/liveness-under-packet-loss.md. */
   public static final SessionOptions DEFAULT = new SessionOptions(100, 500, 5_000, 96 << 20, true);
 
+  /** The heartbeat period of a slow session, in those of a fast one. */
+  public static final int SLOW_INTERVAL_FACTOR = 5;
+
   public SessionOptions {
     if (heartbeatIntervalMillis <= 0 || heartbeatTimeoutMillis < 3 * heartbeatIntervalMillis) {
       throw new IllegalArgumentException(
@@ -58,6 +61,10 @@ public record SessionOptions(
   public SessionOptions withMaxQueuedBytes(long bytes) {
     return new SessionOptions(
         heartbeatIntervalMillis, heartbeatTimeoutMillis, stallTimeoutMillis, bytes, relayEnabled);
+  }
+
+  public long getSlowHeartbeatIntervalMillis() {
+    return SLOW_INTERVAL_FACTOR * heartbeatIntervalMillis;
   }
 
   /** Returns how long {@code channel} may make no progress. */

@@ -1,5 +1,6 @@
 package io.stretchlog.transport;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.util.List;
@@ -23,6 +24,8 @@ public interface Transport {
 
   /** Returns the release that this node runs. */
   Release getRelease();
+
+  SessionOptions getOptions();
 
   /** Returns the cluster's {@link FeatureLevel}, as far as this node knows it. Thread-safe. */
   int getFeatureLevel();
@@ -109,19 +112,17 @@ public interface Transport {
   /** Ends the current session, if any, in a later task. Interested sides then dial again. */
   void endSession(int nodeId, String reason);
 
-  /** Sets or clears {@link PeerFlags} bits of this node, and tells all peers at once. */
-  default void setLocalFlags(int mask, boolean enabled) {
-    replaceLocalFlags(mask, enabled ? mask : 0);
-  }
-
-  /** Like {@link #setLocalFlags}, but copies the bits of {@code mask} from {@code bits}. */
-  void replaceLocalFlags(int mask, int bits);
-
-  /** Returns the flags that {@link #setLocalFlags} has set. */
-  int getLocalFlags();
+  /** Sets the {@link PeerFlags} and the opaque health report that this node's heartbeats carry. */
+  void setLocalStatus(int flags, ByteString healthReport);
 
   /** Returns the peer's {@link PeerFlags}; 0 without a session. */
   int getPeerFlags(int nodeId);
+
+  /** Returns the peer's health report; empty without a session. */
+  ByteString getPeerHealthReport(int nodeId);
+
+  /** Returns the number of messages received on the session's live channel; 0 without a session. */
+  long getReceivedLiveMessageCount(int nodeId);
 
   /** Returns the session's round-trip times; {@link RoundTripTime#UNKNOWN} without a session. */
   RoundTripTime getRoundTripTime(int nodeId);

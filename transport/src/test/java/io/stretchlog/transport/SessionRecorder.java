@@ -30,7 +30,7 @@ public final class SessionRecorder implements SessionListener, MessageHandler {
   public final AtomicInteger downCount = new AtomicInteger();
   public final AtomicInteger writableCount = new AtomicInteger();
   public final AtomicLong receivedCount = new AtomicLong();
-  public final List<Integer> flagChanges = new CopyOnWriteArrayList<>();
+  public final List<NodeInfo> statusChanges = new CopyOnWriteArrayList<>();
   private final Transport transport;
   private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
 
@@ -72,8 +72,8 @@ public final class SessionRecorder implements SessionListener, MessageHandler {
   }
 
   @Override
-  public void onFlagsChanged(NodeInfo peer, int flags) {
-    flagChanges.add(flags);
+  public void onStatusChanged(NodeInfo peer) {
+    statusChanges.add(peer);
   }
 
   @Override

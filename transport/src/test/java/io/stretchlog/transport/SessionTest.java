@@ -3,6 +3,7 @@ package io.stretchlog.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.stretchlog.transport.proto.Hello;
 import java.util.Arrays;
 import java.util.List;
@@ -31,7 +32,7 @@ class SessionTest {
     Transport broker = network.startNode(2, "b", 22).getTransport();
     SessionRecorder controllerEvents = new SessionRecorder(controller);
     SessionRecorder brokerEvents = new SessionRecorder(broker);
-    broker.setLocalFlags(PeerFlags.SERVING_CLIENTS, true);
+    broker.setLocalStatus(PeerFlags.SERVING_CLIENTS, ByteString.EMPTY);
     broker.setInterest(Service.METADATA, 1, PeerInterest.SLOW);
     broker.declarePeer(controller.getLocalNode().address());
     scheduler.runUntil(() -> controller.isUp(2), 500);
@@ -108,21 +109,24 @@ class SessionTest {
   @Test
   void flagChangesArriveInOrderWithoutWaitingForHeartbeat() {
     SimulatedMesh mesh = new SimulatedMesh(1, 2, PeerInterest.SLOW, SessionOptions.DEFAULT);
-    mesh.getTransport(1).setLocalFlags(PeerFlags.SERVING_CLIENTS, true);
-    mesh.getTransport(1).setLocalFlags(PeerFlags.DRAINING, true);
-    mesh.getTransport(1).setLocalFlags(PeerFlags.SERVING_CLIENTS, false);
+    mesh.getTransport(1).setLocalStatus(PeerFlags.SERVING_CLIENTS, ByteString.EMPTY);
+    mesh.getTransport(1).setLocalStatus(PeerFlags.DISK_FULL, ByteString.EMPTY);
+    mesh.getTransport(1).setLocalStatus(PeerFlags.DRAINING, ByteString.copyFromUtf8("report"));
     mesh.scheduler.runForMillis(25);
-    assertThat(mesh.recorders[0].flagChanges).endsWith(PeerFlags.DRAINING);
+    assertThat(mesh.recorders[0].statusChanges).isNotEmpty();
+    assertThat(mesh.getTransport(0).getPeerFlags(1)).isEqualTo(PeerFlags.DRAINING);
+    assertThat(mesh.getTransport(0).getPeerHealthReport(1).toStringUtf8()).isEqualTo("report");
   }
 
   @Test
-  void latencyLevelArrivesWithoutNotifyingListeners() {
+  void latencyLevelArrivesWithTheNextHeartbeatWithoutNotifyingListeners() {
     SimulatedMesh mesh = new SimulatedMesh(1, 2);
     mesh.getTransport(1)
-        .replaceLocalFlags(PeerFlags.WRITE_LATENCY, PeerFlags.encodeLatencyLevel(7));
-    mesh.scheduler.runForMillis(25);
-    assertThat(PeerFlags.decodeLatencyLevel(mesh.getTransport(0).getPeerFlags(1))).isEqualTo(7);
-    assertThat(mesh.recorders[0].flagChanges).isEmpty();
+        .setLocalStatus(PeerFlags.encodeLevel(PeerFlags.WRITE_LATENCY, 3), ByteString.EMPTY);
+    mesh.scheduler.runForMillis(125);
+    assertThat(PeerFlags.decodeLevel(PeerFlags.WRITE_LATENCY, mesh.getTransport(0).getPeerFlags(1)))
+        .isEqualTo(3);
+    assertThat(mesh.recorders[0].statusChanges).isEmpty();
   }
 
   @ParameterizedTest

@@ -9,17 +9,15 @@ import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.replication.health.HealthView;
+import io.stretchlog.replication.health.RoutingPolicy;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.UUID;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
@@ -30,24 +28,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as this broker shows it to clients: the brokers of the client's region, and one
- * gateway per partition. It needs only the local metadata and peer liveness, so it stays current
- * with every controller down. Confined to the node's event loop.
+ * gateway per partition. It needs only the local metadata and node health, so it stays current with
+ * every controller down. Confined to the node's event loop.
  */
 public final class ClusterView implements RoutingView {
-  /** Consecutive partitions get the same substitute, so that a client needs few new connections. */
-  private static final int ROUTING_RANGE_SIZE = 8;
-
   private final Node self;
   private final String localRegion;
   private final Set<String> clientRegions;
   private final MetadataSource metadata;
-  private final BrokerLiveness liveness;
+  private final HealthView health;
   private final List<Runnable> listeners = new ArrayList<>();
 
   // Caches, filled on demand with existing topics and regions only.
   private final Map<String, TopicRoute> routesByName = new HashMap<>();
   private final Map<Uuid, TopicRoute> routesById = new HashMap<>();
-  private final Map<String, List<Node>> servingBrokersByRegion = new HashMap<>();
+  private final Map<String, List<Integer>> servingBrokerIdsByRegion = new HashMap<>();
 
   private boolean isDraining;
 
@@ -58,15 +53,15 @@ public final class ClusterView implements RoutingView {
    * @param clientRegions the regions that a client of this broker can belong to
    */
   public ClusterView(
-      Node self, Set<String> clientRegions, MetadataSource metadata, BrokerLiveness liveness) {
+      Node self, Set<String> clientRegions, MetadataSource metadata, HealthView health) {
     this.self = self;
     this.localRegion = self.rack();
     this.clientRegions = clientRegions;
     this.metadata = metadata;
-    this.liveness = liveness;
+    this.health = health;
     watchBrokers();
     metadata.addListener((_, _, delta) -> onImageChanged(delta));
-    liveness.addListener(this::invalidate);
+    health.addListener(this::invalidate);
   }
 
   private void onImageChanged(MetadataDelta delta) {
@@ -79,7 +74,7 @@ public final class ClusterView implements RoutingView {
   }
 
   private void watchBrokers() {
-    liveness.watchBrokers(
+    health.watchBrokers(
         getImage().getBrokers().stream()
             .filter(broker -> clientRegions.contains(broker.region()))
             .map(broker -> broker.nodeId())
@@ -88,11 +83,11 @@ public final class ClusterView implements RoutingView {
   }
 
   private void invalidate() {
-    servingBrokersByRegion.clear();
+    servingBrokerIdsByRegion.clear();
     listeners.forEach(Runnable::run);
   }
 
-  /** Runs {@code listener} after every change of the metadata, liveness or draining state. */
+  /** Runs {@code listener} after every change of the metadata, health or draining state. */
   public void addListener(Runnable listener) {
     listeners.add(listener);
   }
@@ -159,92 +154,72 @@ public final class ClusterView implements RoutingView {
    * Returns the brokers that can be a client's gateways, ordered by id and never empty: those of
    * its region, failing that those of this region, failing that this broker, even while it drains.
    */
-  private List<Node> getGateways(String clientRegion) {
-    List<Node> brokers = getServingBrokers(clientRegion);
-    if (brokers.isEmpty()) {
-      brokers = getServingBrokers(localRegion);
+  private List<Integer> getGatewayIds(String clientRegion) {
+    List<Integer> nodeIds = getServingBrokerIds(clientRegion);
+    if (nodeIds.isEmpty()) {
+      nodeIds = getServingBrokerIds(localRegion);
     }
-    return brokers.isEmpty() ? List.of(self) : brokers;
+    return nodeIds.isEmpty() ? List.of(self.id()) : nodeIds;
   }
 
   /** Returns the brokers that a client may connect to. */
   public List<Node> getAdvertisedBrokers(String clientRegion) {
-    List<Node> gateways = getGateways(clientRegion);
+    List<Node> gateways = getGatewayIds(clientRegion).stream().map(this::describeBroker).toList();
     // An isolated broker only guesses that the others are up, so clients must be able to return.
-    return liveness.isIsolated() && !gateways.contains(self)
+    return health.hasLostAllSessions() && !gateways.contains(self)
         ? Stream.concat(gateways.stream(), Stream.of(self)).toList()
         : gateways;
   }
 
-  private List<Node> getServingBrokers(String region) {
-    List<Node> brokers = servingBrokersByRegion.get(region);
-    if (brokers == null) {
-      brokers = selectServingBrokers(region);
-      servingBrokersByRegion.put(region, brokers);
-    }
-    return brokers;
+  private List<Integer> getServingBrokerIds(String region) {
+    return servingBrokerIdsByRegion.computeIfAbsent(region, this::selectServingBrokerIds);
   }
 
-  /** A broker that is cut off serves only if its whole region is, since it cannot take writes. */
-  private List<Node> selectServingBrokers(String region) {
+  private List<Integer> selectServingBrokerIds(String region) {
     boolean isLocal = region.equals(localRegion);
-    boolean assumesOthersServe = isLocal && liveness.isIsolated();
-    List<Node> brokers = new ArrayList<>();
+    List<Integer> nodeIds = new ArrayList<>();
     for (var broker : getImage().getBrokers(region)) {
       int nodeId = broker.nodeId();
-      boolean isAssumedToServe = assumesOthersServe || (isLocal && liveness.isAboutToServe(nodeId));
-      if (nodeId != self.id() && (isAssumedToServe || liveness.isServing(nodeId))) {
-        brokers.add(new Node(nodeId, broker.clientHost(), broker.clientPort(), region));
+      if (nodeId != self.id()
+          && (health.getStatus(nodeId).acceptsClients()
+              || (isLocal && health.isAssumedToServe(nodeId)))) {
+        nodeIds.add(nodeId);
       }
     }
     if (isLocal && !isDraining) {
-      brokers.add(self);
+      nodeIds.add(self.id());
     }
-    removeUnlessAllMatch(brokers, liveness::isCutOff);
-    removeUnlessAllMatch(brokers, liveness::hasSlowDisk);
-    brokers.sort(Comparator.comparingInt(Node::id));
-    return brokers;
+    nodeIds.sort(null);
+    return RoutingPolicy.selectGatewayCandidates(nodeIds, health::getStatus);
   }
 
-  private static void removeUnlessAllMatch(List<Node> brokers, IntPredicate isUnfit) {
-    if (!brokers.stream().allMatch(broker -> isUnfit.test(broker.id()))) {
-      brokers.removeIf(broker -> isUnfit.test(broker.id()));
+  private Node describeBroker(int nodeId) {
+    if (nodeId == self.id()) {
+      return self;
     }
+    var broker = getImage().getNode(nodeId);
+    return new Node(nodeId, broker.clientHost(), broker.clientPort(), broker.region());
   }
 
   /** Returns the broker that a client should send admin requests to. Any broker can serve them. */
   public Node getAdminBroker(String clientRegion) {
-    List<Node> brokers = getGateways(clientRegion);
-    return brokers.contains(self) ? self : brokers.getFirst();
+    List<Integer> nodeIds = getGatewayIds(clientRegion);
+    return nodeIds.contains(self.id()) ? self : describeBroker(nodeIds.getFirst());
   }
 
   @Override
   public Node findGateway(String clientRegion, long groupId, List<Integer> replicaNodeIds) {
-    List<Node> brokers = getGateways(clientRegion);
-    for (Node broker : brokers) {
-      if (replicaNodeIds.contains(broker.id()) && !liveness.withholdsGroup(broker.id(), groupId)) {
-        return broker;
-      }
-    }
-    // Rendezvous hashing: a change to one broker moves only the groups that involve it.
-    return Collections.max(
-        brokers,
-        Comparator.<Node, Boolean>comparing(
-                broker -> !liveness.withholdsGroup(broker.id(), groupId))
-            .thenComparingLong(broker -> computeWeight(groupId, broker.id())));
-  }
-
-  private static long computeWeight(long groupId, int nodeId) {
-    return new SplittableRandom((groupId / ROUTING_RANGE_SIZE) << Integer.SIZE ^ nodeId).nextLong();
+    return describeBroker(
+        RoutingPolicy.selectGateway(
+            groupId, replicaNodeIds, getGatewayIds(clientRegion), health::getStatus));
   }
 
   @Override
   public boolean shouldRedirect(String clientRegion) {
     return (isDraining
-            || liveness.isCutOff(self.id())
-            || liveness.hasSlowDisk(self.id())
+            || health.getStatus(self.id()).isImpaired()
             || !clientRegion.equals(localRegion))
-        && !getGateways(clientRegion).contains(self);
+        && !getGatewayIds(clientRegion).contains(self.id());
   }
 
   /**
@@ -273,8 +248,8 @@ public final class ClusterView implements RoutingView {
     int replicaNodeId = route.getLocalReplicaNodeId(partitionIndex);
     boolean hasBetterGateway =
         replicaNodeId != self.id()
-            && getGateways(localRegion).stream().anyMatch(broker -> broker.id() == replicaNodeId)
-            && !liveness.withholdsGroup(replicaNodeId, route.getGroupId(partitionIndex));
+            && getGatewayIds(localRegion).contains(replicaNodeId)
+            && !health.getStatus(replicaNodeId).withholdsGroup(route.getGroupId(partitionIndex));
     return hasBetterGateway || shouldRedirect(request.getClientRegion())
         ? Errors.NOT_LEADER_OR_FOLLOWER
         : Errors.NONE;
@@ -289,7 +264,7 @@ public final class ClusterView implements RoutingView {
     return partition.replicas().stream()
         .filter(replica -> isMember || replica.region().equals(localRegion))
         .map(ReplicaId::nodeId)
-        .filter(nodeId -> nodeId != self.id() && !liveness.isReachable(nodeId))
+        .filter(nodeId -> nodeId != self.id() && !health.getStatus(nodeId).isReachable())
         .toList();
   }
 }

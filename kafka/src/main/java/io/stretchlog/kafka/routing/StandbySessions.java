@@ -4,7 +4,8 @@ import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.transport.PeerFlags;
+import io.stretchlog.replication.health.HealthView;
+import io.stretchlog.replication.health.NodeStatus;
 import io.stretchlog.transport.PeerInterest;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;
@@ -13,22 +14,24 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Dials the remote replicas of a broker of this region as soon as it starts to drain, so that the
- * sessions exist when its clients arrive here, and keeps them until it has taken all its clients
- * back.
+ * Dials the remote replicas of a broker of this region as soon as it starts to drain or is
+ * impaired, so that the sessions exist when its clients arrive here, and keeps them until it has
+ * taken all its clients back.
  */
 public final class StandbySessions {
   private final Transport transport;
+  private final HealthView health;
   private final MetadataSource metadata;
-  private List<Integer> drainedNodeIds = List.of();
+  private List<Integer> replacedNodeIds = List.of();
   private Set<Integer> dialedNodeIds = Set.of();
 
-  public StandbySessions(Transport transport, MetadataSource metadata) {
+  public StandbySessions(Transport transport, HealthView health, MetadataSource metadata) {
     this.transport = transport;
+    this.health = health;
     this.metadata = metadata;
   }
 
-  /** Runs on the event loop after each change of liveness. */
+  /** Runs on the event loop after each change of health. */
   public void updateSessions() {
     String region = transport.getLocalNode().region();
     List<Integer> nodeIds =
@@ -38,10 +41,10 @@ public final class StandbySessions {
             .filter(nodeId -> nodeId != transport.getLocalNode().nodeId())
             .filter(this::needsSubstitutes)
             .toList();
-    if (nodeIds.equals(drainedNodeIds)) {
+    if (nodeIds.equals(replacedNodeIds)) {
       return;
     }
-    drainedNodeIds = nodeIds;
+    replacedNodeIds = nodeIds;
     Set<Integer> remoteNodeIds = nodeIds.isEmpty() ? Set.of() : findRemoteReplicas(region);
     for (int nodeId : dialedNodeIds) {
       if (!remoteNodeIds.contains(nodeId)) {
@@ -54,23 +57,21 @@ public final class StandbySessions {
   }
 
   private boolean needsSubstitutes(int nodeId) {
-    int flags = transport.getPeerFlags(nodeId);
-    boolean servesAllClients =
-        (flags & (PeerFlags.SERVING_CLIENTS | PeerFlags.WITHHELD_SHARES))
-            == PeerFlags.SERVING_CLIENTS;
-    return (flags & PeerFlags.DRAINING) != 0
-        || (drainedNodeIds.contains(nodeId) && !servesAllClients);
+    NodeStatus status = health.getStatus(nodeId);
+    return status.isDraining()
+        || (status.isImpaired() && status.isServingClients())
+        || (replacedNodeIds.contains(nodeId) && !status.servesAllClients());
   }
 
   private Set<Integer> findRemoteReplicas(String region) {
     Set<Integer> nodeIds = new TreeSet<>();
     for (Partition partition : metadata.getImage().getPartitions()) {
       ReplicaId local = partition.findReplicaInRegion(region);
-      if (local != null && drainedNodeIds.contains(local.nodeId())) {
+      if (local != null && replacedNodeIds.contains(local.nodeId())) {
         nodeIds.addAll(partition.getReplicaNodeIds());
       }
     }
-    nodeIds.removeAll(drainedNodeIds);
+    nodeIds.removeAll(replacedNodeIds);
     return nodeIds;
   }
 }

@@ -11,7 +11,6 @@ import io.stretchlog.replication.GroupLocator;
 import io.stretchlog.replication.Groups;
 import io.stretchlog.storage.SmallFileStore;
 import io.stretchlog.transport.EventLoop;
-import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.Transport;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -218,7 +217,7 @@ public final class BrokerAgent {
 
   private void startServing() {
     isServing = true;
-    transport.setLocalFlags(PeerFlags.SERVING_CLIENTS, true);
+    groups.getHealth().setServingClients(true);
     servingListeners.forEach(Runnable::run);
   }
 

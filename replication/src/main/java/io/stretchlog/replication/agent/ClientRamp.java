@@ -6,6 +6,7 @@ import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.replication.GroupStatus;
 import io.stretchlog.replication.Groups;
+import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.Transport;
@@ -42,19 +43,10 @@ final class ClientRamp {
   /** The replicated entries per second from which the ramp takes its longest time. */
   private static final long FULL_RAMP_ENTRY_RATE = 8_000;
 
-  /** A broker can carry further clients if, of these flags, it has only the first. */
-  private static final int GATEWAY_FLAGS =
-      PeerFlags.SERVING_CLIENTS
-          | PeerFlags.DRAINING
-          | PeerFlags.DISK_FULL
-          | PeerFlags.CUT_OFF
-          | PeerFlags.DISK_SLOW
-          | PeerFlags.REGION_STARTING
-          | PeerFlags.WITHHELD_SHARES;
-
   private final EventLoop loop;
   private final Transport transport;
   private final Groups groups;
+  private final NodeHealth health;
   private final LocalReplicas replicas;
   private final MetadataSource metadata;
   private final long maxStepMillis;
@@ -72,6 +64,7 @@ final class ClientRamp {
     this.loop = loop;
     this.transport = transport;
     this.groups = groups;
+    health = groups.getHealth();
     this.replicas = replicas;
     this.metadata = metadata;
     this.maxStepMillis = maxRampMillis / PeerFlags.SHARE_COUNT;
@@ -102,7 +95,7 @@ final class ClientRamp {
     Runnable retry = () -> schedule(CATCH_UP_POLL_MILLIS, () -> awaitCatchUp(deadlineNanos));
     if (maxStepMillis == 0 || !canRegionCarryClients()) {
       if (countServingBrokers() == 0) {
-        transport.setLocalFlags(PeerFlags.REGION_STARTING, true);
+        health.setStartingRegion(true);
         schedule(REGION_START_MILLIS, () -> endRegionStart(REGION_START_MILLIS));
       }
       startServing.run();
@@ -124,21 +117,20 @@ final class ClientRamp {
   private void endRegionStart(long remainingMillis) {
     boolean isAnyBrokerStarting =
         listRegionBrokers().stream()
-            .map(Node::nodeId)
-            .anyMatch(nodeId ->
-                transport.isUp(nodeId)
-                    && (transport.getPeerFlags(nodeId) & PeerFlags.SERVING_CLIENTS) == 0);
+            .map(broker -> health.getStatus(broker.nodeId()))
+            .anyMatch(status -> status.isReachable() && !status.isServingClients());
     if (isAnyBrokerStarting && remainingMillis > 0) {
       schedule(CATCH_UP_POLL_MILLIS, () -> endRegionStart(remainingMillis - CATCH_UP_POLL_MILLIS));
     } else {
-      transport.setLocalFlags(PeerFlags.REGION_STARTING, false);
+      health.setStartingRegion(false);
     }
   }
 
   private long countServingBrokers() {
     return listRegionBrokers().stream()
-        .filter(broker ->
-            (transport.getPeerFlags(broker.nodeId()) & GATEWAY_FLAGS) == PeerFlags.SERVING_CLIENTS)
+        .map(Node::nodeId)
+        .filter(nodeId -> nodeId != getNodeId() && !health.isStartingRegion(nodeId))
+        .filter(nodeId -> health.getStatus(nodeId).servesAllClients())
         .count();
   }
 
@@ -147,7 +139,7 @@ final class ClientRamp {
   }
 
   private void startRamp() {
-    transport.setLocalFlags(PeerFlags.WITHHELD_SHARES & ~PeerFlags.getShareFlag(0), true);
+    health.setWithheldShareCount(PeerFlags.SHARE_COUNT - 1);
     startServing.run();
     long startEntryCount = countCommittedEntries();
     schedule(
@@ -160,7 +152,7 @@ final class ClientRamp {
   }
 
   private void takeShare(int shareIndex, long stepMillis) {
-    transport.setLocalFlags(PeerFlags.getShareFlag(shareIndex), false);
+    health.setWithheldShareCount(PeerFlags.SHARE_COUNT - 1 - shareIndex);
     if (shareIndex + 1 < PeerFlags.SHARE_COUNT) {
       schedule(stepMillis, () -> takeShare(shareIndex + 1, stepMillis));
     } else {

@@ -10,7 +10,6 @@ import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.replication.Groups;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
-import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
@@ -217,8 +216,7 @@ final class DrainCoordinator {
         "Node {} {} draining", transport.getLocalNode().nodeId(), shouldDrain ? "starts" : "stops");
     isDraining = shouldDrain;
     drainStartNanos = loop.nanoTime();
-    transport.setLocalFlags(PeerFlags.DRAINING, shouldDrain);
-    groups.setDraining(shouldDrain);
+    groups.getHealth().setDraining(shouldDrain);
     listeners.forEach(Runnable::run);
   }
 }

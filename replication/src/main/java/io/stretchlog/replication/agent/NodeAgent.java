@@ -8,9 +8,9 @@ import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.replication.Groups;
+import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
-import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;
 import java.util.ArrayList;
@@ -45,6 +45,7 @@ public final class NodeAgent {
   private final Transport transport;
   private final MetadataSource metadata;
   private final ControllerChannel controllers;
+  private final NodeHealth health;
   private final Owner owner;
   private final Node self;
   private final PeerDirectory peers;
@@ -76,6 +77,7 @@ public final class NodeAgent {
     this.metadata = metadata;
     this.controllers = controllers;
     this.owner = owner;
+    health = groups.getHealth();
     NodeInfo local = transport.getLocalNode();
     self =
         new Node(
@@ -227,6 +229,6 @@ public final class NodeAgent {
         .setDiskId(self.diskId())
         .setIsDrained(drain.isDrained())
         .setIsServing(
-            owner.isServing() && (transport.getLocalFlags() & PeerFlags.WITHHELD_SHARES) == 0);
+            owner.isServing() && health.getStatus(self.nodeId()).withheldShareCount() == 0);
   }
 }

@@ -4,12 +4,12 @@ import io.stretchlog.replication.backfill.BackfillProto.CopyRequest;
 import io.stretchlog.replication.backfill.BackfillProto.CopyResponse;
 import io.stretchlog.replication.backfill.BackfillProto.TransferRequest;
 import io.stretchlog.replication.backfill.BackfillProto.TransferResponse;
+import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.storage.OffsetRange;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.storage.StoredBatch;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
-import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.Rpc;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SessionListener;
@@ -42,6 +42,7 @@ public final class Backfill {
 
   private final EventLoop loop;
   private final Transport transport;
+  private final NodeHealth health;
   private final DiskCongestionMonitor disk;
   private final TransferClient client;
   private final TransferServer server;
@@ -60,11 +61,13 @@ public final class Backfill {
   public Backfill(
       EventLoop loop,
       Transport transport,
+      NodeHealth health,
       Storage storage,
       BackfillConfig config,
       Map<Long, ? extends BackfillReplica> replicas) {
     this.loop = loop;
     this.transport = transport;
+    this.health = health;
     disk = new DiskCongestionMonitor(loop, storage);
     Rpc<TransferRequest, TransferResponse> rpc =
         new Rpc<>(
@@ -229,6 +232,6 @@ public final class Backfill {
     bytesPerSecond += (tickRate - bytesPerSecond) / 4;
     copiedBytesAtLastTick = copiedBytes;
     // The rate decays, so a gap that no source can fill does not keep leaders away.
-    transport.setLocalFlags(PeerFlags.BACKFILLING, scheduler.hasGaps() && bytesPerSecond >= 1);
+    health.setBackfilling(scheduler.hasGaps() && bytesPerSecond >= 1);
   }
 }

@@ -1,20 +1,25 @@
 package io.stretchlog.replication.partition;
 
+import io.stretchlog.replication.health.HealthView;
+import io.stretchlog.replication.health.RoutingPolicy;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.Transport;
-import java.util.Comparator;
 import java.util.List;
 
 /** Orders the nodes that can answer for a partition. */
 final class NodeOrder {
   private NodeOrder() {}
 
-  /** Returns the connected nodes among {@code nodeIds}: this region's first, then by distance. */
-  static List<Integer> sortConnectedNodes(Transport transport, List<Integer> nodeIds) {
-    Comparator<Integer> order =
-        Comparator.<Integer, Boolean>comparing(nodeId -> !isInLocalRegion(transport, nodeId))
-            .thenComparingLong(nodeId -> transport.getRoundTripTime(nodeId).minNanos());
-    return nodeIds.stream().filter(transport::isUp).sorted(order).toList();
+  /** Returns the connected nodes among {@code nodeIds}, in the order in which to ask them. */
+  static List<Integer> sortConnectedNodes(
+      Transport transport, HealthView health, List<Integer> nodeIds) {
+    return RoutingPolicy.selectReplicaPath(
+        nodeIds,
+        health::getStatus,
+        nodeId ->
+            isInLocalRegion(transport, nodeId)
+                ? -1
+                : transport.getRoundTripTime(nodeId).minNanos());
   }
 
   static boolean isInLocalRegion(Transport transport, int nodeId) {

@@ -45,7 +45,8 @@ public final class PartitionHost implements Partitions {
       BackfillConfig config) {
     this.groups = groups;
     this.locator = locator;
-    Backfill backfill = new Backfill(loop, transport, storage, config, replicas);
+    Backfill backfill =
+        new Backfill(loop, transport, groups.getHealth(), storage, config, replicas);
     services = new PartitionReplica.Services(groups, storage.getSegments(), backfill);
     reader = new ReplicaReader(loop, transport, groups, backfill);
     Rpc<ReplicaRequest, ReplicaResponse> rpc =
@@ -56,7 +57,7 @@ public final class PartitionHost implements Partitions {
             ReplicaRequest.parser(),
             ReplicaResponse.parser());
     rpc.setHandler(new ReplicaServer(transport, groups, replicas, reader));
-    client = new ReplicaClient(loop, transport, rpc, backfill);
+    client = new ReplicaClient(loop, transport, groups.getHealth(), rpc, backfill);
     sweep = new MaintenanceSweep(loop, groups, replicas.values(), client, worker);
   }
 

@@ -4,6 +4,8 @@ import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.backfill.Backfill;
 import io.stretchlog.replication.backfill.BatchCodec;
 import io.stretchlog.replication.backfill.NullOnFailure;
+import io.stretchlog.replication.health.HealthView;
+import io.stretchlog.replication.health.NodeStatus;
 import io.stretchlog.replication.partition.PartitionProto.ReplicaRequest;
 import io.stretchlog.replication.partition.PartitionProto.ReplicaResponse;
 import io.stretchlog.storage.OffsetRange;
@@ -34,6 +36,7 @@ final class ReplicaClient {
   private final EventLoop loop;
   private final Transport transport;
   private final Rpc<ReplicaRequest, ReplicaResponse> rpc;
+  private final HealthView health;
   private final Backfill backfill;
   private final OnDemandSessions sessions;
   private long forwardedReadCount;
@@ -41,10 +44,12 @@ final class ReplicaClient {
   ReplicaClient(
       EventLoop loop,
       Transport transport,
+      HealthView health,
       Rpc<ReplicaRequest, ReplicaResponse> rpc,
       Backfill backfill) {
     this.loop = loop;
     this.transport = transport;
+    this.health = health;
     this.rpc = rpc;
     this.backfill = backfill;
     sessions =
@@ -80,7 +85,7 @@ final class ReplicaClient {
           } else if (response.getRequiresTransfer()) {
             backfill.readRemoteRange(
                 groupId,
-                NodeOrder.sortConnectedNodes(transport, nodeIds),
+                NodeOrder.sortConnectedNodes(transport, health, nodeIds),
                 new OffsetRange(offset, response.getEndOffset()),
                 ReplicaReader.limitBytes(maxBytes),
                 batches -> callback.accept(decodeResult(response, batches)));
@@ -134,8 +139,12 @@ final class ReplicaClient {
       ReplicaRequest request,
       int remainingPollCount,
       Consumer<@Nullable ReplicaResponse> callback) {
-    List<Integer> connectedNodeIds = NodeOrder.sortConnectedNodes(transport, nodeIds);
-    if (connectedNodeIds.isEmpty() && remainingPollCount > 0) {
+    List<Integer> connectedNodeIds = NodeOrder.sortConnectedNodes(transport, health, nodeIds);
+    boolean awaitsBetterNode =
+        connectedNodeIds.stream()
+                .allMatch(nodeId -> health.getStatus(nodeId).state() == NodeStatus.State.DEGRADED)
+            && connectedNodeIds.size() * 2 <= nodeIds.size();
+    if (awaitsBetterNode && remainingPollCount > 0) {
       loop.scheduleMillis(
           CONNECT_POLL_MILLIS,
           () -> callWhenConnected(nodeIds, request, remainingPollCount - 1, callback));

@@ -169,7 +169,7 @@ final class ReplicaReader {
       }
       backfill.readRemoteRange(
           replica.getGroupId(),
-          NodeOrder.sortConnectedNodes(transport, replica.getSourceNodeIds()),
+          NodeOrder.sortConnectedNodes(transport, groups.getHealth(), replica.getSourceNodeIds()),
           new OffsetRange(offset, endOffset),
           maxBytes,
           batches -> callback.accept(createResult(replica, batches)));

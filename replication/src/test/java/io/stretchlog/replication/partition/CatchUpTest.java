@@ -9,11 +9,10 @@ import io.stretchlog.replication.GroupStatus.ReplicaProgress;
 import io.stretchlog.replication.ReplicationOptions;
 import io.stretchlog.replication.backfill.BackfillConfig;
 import io.stretchlog.replication.backfill.BackfillStats;
+import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.replication.partition.TestBatches.DecodedRecord;
 import io.stretchlog.storage.PartitionLog;
 import io.stretchlog.storage.StorageConfig;
-import io.stretchlog.transport.PeerFlags;
-import io.stretchlog.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -73,7 +72,7 @@ class CatchUpTest {
     PartitionCluster fixture = new PartitionCluster(1, 4);
     fixture.cluster.storageConfig = StorageConfig.DEFAULT;
     fixture.cluster.options = ReplicationOptions.createForHeap(1L << 30);
-    fixture.start().cluster.getNode(3).host().setDraining(true);
+    fixture.start().cluster.getNode(3).host().getHealth().setDraining(true);
     fixture.scheduler.runForMillis(1_000);
     fixture.cluster.kill(3);
     fixture.appendBatches(1, 3_000);
@@ -151,18 +150,18 @@ class CatchUpTest {
   @Test
   void brokerAnnouncesBackfillOnlyWhileItCopies() {
     PartitionCluster fixture = createClusterWithGap(1, 1_500);
-    Transport transport = fixture.cluster.getNode(3).transport();
+    NodeHealth health = fixture.cluster.getNode(3).host().getHealth();
     fixture.scheduler.runForMillis(4_000);
-    assertThat(transport.getLocalFlags() & PeerFlags.BACKFILLING).isNotZero();
+    assertThat(health.isBackfilling()).isTrue();
 
     fixture.cluster.network.isolateRegion("c");
     fixture.scheduler.runForMillis(30_000);
-    assertThat(transport.getLocalFlags() & PeerFlags.BACKFILLING).isZero();
+    assertThat(health.isBackfilling()).isFalse();
 
     fixture.cluster.network.heal();
     fixture.awaitNoGaps(3);
     fixture.scheduler.runForMillis(1_000);
-    assertThat(transport.getLocalFlags() & PeerFlags.BACKFILLING).isZero();
+    assertThat(health.isBackfilling()).isFalse();
   }
 
   @Test

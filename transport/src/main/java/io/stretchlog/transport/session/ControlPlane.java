@@ -37,7 +37,7 @@ final class ControlPlane {
   private int enforcedFeatureLevel;
   private @Nullable String unavailableReason = STOPPED;
   private @Nullable Timer tickTimer;
-  private int localFlags;
+  private PeerStatus localStatus = PeerStatus.EMPTY;
 
   ControlPlane(NodeContext context, DataPlane dataPlane, HealthMonitor health) {
     this.context = context;
@@ -110,12 +110,16 @@ final class ControlPlane {
     }
   }
 
-  int getLocalFlags() {
-    return localFlags;
+  PeerStatus getLocalStatus() {
+    return localStatus;
   }
 
-  void setLocalFlags(int flags) {
-    localFlags = flags;
+  void setLocalStatus(PeerStatus status) {
+    boolean isUrgent = status.differsUrgentlyFrom(localStatus);
+    localStatus = status;
+    if (!isUrgent) {
+      return;
+    }
     for (PeerControl peer : peers.values()) {
       ControlSession session = peer.getSession();
       if (session != null) {
@@ -134,7 +138,7 @@ final class ControlPlane {
         .setPort(local.address().port())
         .setDiskId(local.diskId())
         .setIncarnation(local.incarnation())
-        .setFlags(localFlags)
+        .setFlags(localStatus.flags())
         .setTargetNodeId(targetNodeId)
         .setRelayed(relayed)
         .setMaxFeatureLevel(context.release().maxFeatureLevel())
@@ -236,8 +240,8 @@ final class ControlPlane {
     context.coreLoop().execute(() -> dataPlane.endSession(state, reason));
   }
 
-  void publishPeerFlags(SessionState state, int flags) {
-    context.coreLoop().execute(() -> dataPlane.setPeerFlags(state, flags));
+  void publishPeerStatus(SessionState state, PeerStatus status) {
+    context.coreLoop().execute(() -> dataPlane.setPeerStatus(state, status));
   }
 
   void publishRoute(SessionState state, Route route) {

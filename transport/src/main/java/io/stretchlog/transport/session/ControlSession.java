@@ -1,7 +1,9 @@
 package io.stretchlog.transport.session;
 
+import com.google.protobuf.ByteString;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.PeerInterest;
+import io.stretchlog.transport.SessionOptions;
 import io.stretchlog.transport.proto.Heartbeat;
 import io.stretchlog.transport.proto.Join;
 import io.stretchlog.transport.proto.PeerFrame;
@@ -20,7 +22,6 @@ final class ControlSession implements Link.Listener {
    */
   private static final int CROSS_REGION_LINK_COUNT = 3;
 
-  private static final int SLOW_INTERVAL_FACTOR = 5;
   private static final int SLOW_TIMEOUT_FACTOR = 6;
 
   /** A session ends when neither node has had an interest in it or sent bulk data for this long. */
@@ -49,7 +50,7 @@ final class ControlSession implements Link.Listener {
   private long heartbeatCount;
   private int nextLinkIndex;
   private int ticksSinceHeartbeat;
-  private int peerFlags;
+  private PeerStatus peerStatus;
   private PeerInterest interest = PeerInterest.NONE;
   private boolean closed;
 
@@ -59,7 +60,7 @@ final class ControlSession implements Link.Listener {
     this.plane = plane;
     this.clock = clock;
     this.state = state;
-    peerFlags = flags;
+    peerStatus = new PeerStatus(flags, ByteString.EMPTY);
     startNanos = clock.readNanos();
     lastHeardNanos = startNanos;
     lastTickNanos = startNanos;
@@ -121,7 +122,7 @@ final class ControlSession implements Link.Listener {
 
   /** Runs once per heartbeat interval. */
   void tick() {
-    if (++ticksSinceHeartbeat >= (isSendingFast() ? 1 : SLOW_INTERVAL_FACTOR)) {
+    if (++ticksSinceHeartbeat >= (isSendingFast() ? 1 : SessionOptions.SLOW_INTERVAL_FACTOR)) {
       sendHeartbeat();
     }
     long now = clock.readNanos();
@@ -144,7 +145,8 @@ final class ControlSession implements Link.Listener {
             .setSendNanos(now)
             .setWallClockMillis(context.controlLoop().currentTimeMillis())
             .setSequence(++heartbeatCount)
-            .setFlags(plane.getLocalFlags())
+            .setFlags(plane.getLocalStatus().flags())
+            .setHealthReport(plane.getLocalStatus().healthReport())
             .setIsMissingRegion(plane.isMissingRegion())
             .setRequestsFast(interest == PeerInterest.FAST)
             .setHasNoInterest(interest == PeerInterest.NONE)
@@ -192,9 +194,10 @@ final class ControlSession implements Link.Listener {
     if (heartbeat.hasEchoNanos() && sample > 0) {
       state.roundTripTime = estimator.addSample(sample);
     }
-    if (heartbeat.getFlags() != peerFlags) {
-      peerFlags = heartbeat.getFlags();
-      plane.publishPeerFlags(state, peerFlags);
+    PeerStatus status = new PeerStatus(heartbeat.getFlags(), heartbeat.getHealthReport());
+    if (!status.equals(peerStatus)) {
+      peerStatus = status;
+      plane.publishPeerStatus(state, status);
     }
   }
 

@@ -1,10 +1,10 @@
 package io.stretchlog.transport.session;
 
+import com.google.protobuf.ByteString;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.MessageHandler;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.Payload;
-import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SessionListener;
 import io.stretchlog.transport.TransportStats;
@@ -114,7 +114,7 @@ final class DataPlane {
       return;
     }
     DataSession session = new DataSession(context, this, state, onEnd);
-    session.peerFlags = peerFlags;
+    session.peerStatus = new PeerStatus(peerFlags, ByteString.EMPTY);
     if (sessions.put(state.peer.nodeId(), session) != null) {
       throw new IllegalStateException("two sessions with node " + state.peer.nodeId());
     }
@@ -145,13 +145,13 @@ final class DataPlane {
     }
   }
 
-  void setPeerFlags(SessionState state, int flags) {
+  void setPeerStatus(SessionState state, PeerStatus status) {
     DataSession session = findCurrent(state);
     if (session != null) {
-      int changedFlags = session.peerFlags ^ flags;
-      session.peerFlags = flags;
-      if (session.isVisible() && (changedFlags & ~PeerFlags.WRITE_LATENCY) != 0) {
-        listeners.forEach(listener -> listener.onFlagsChanged(state.peer, flags));
+      boolean isUrgent = status.differsUrgentlyFrom(session.peerStatus);
+      session.peerStatus = status;
+      if (session.isVisible() && isUrgent) {
+        listeners.forEach(listener -> listener.onStatusChanged(state.peer));
       }
     }
   }

@@ -33,7 +33,7 @@ final class DataSession {
   private @Nullable Route route;
   private Phase phase = Phase.CONNECTING;
   private boolean bulkRequested;
-  int peerFlags;
+  PeerStatus peerStatus = PeerStatus.EMPTY;
 
   DataSession(NodeContext context, DataPlane plane, SessionState state, Consumer<String> onEnd) {
     this.context = context;

@@ -5,8 +5,7 @@ import java.util.Arrays;
 
 /** Reduces round-trip samples to a {@link RoundTripTime}. */
 final class RoundTripEstimator {
-  /** A minimum over three samples hides a retransmission or a late wake-up, but not a queue. */
-  private final long[] recentSamples = new long[3];
+  private final long[] recentSamples = new long[RoundTripTime.RECENT_SAMPLE_COUNT];
 
   private long minNanos;
   private long sampleCount;

@@ -1,5 +1,6 @@
 package io.stretchlog.transport.session;
 
+import com.google.protobuf.ByteString;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.ChunkedMessage;
 import io.stretchlog.transport.ClusterClock;
@@ -37,7 +38,7 @@ public final class SessionTransport implements Transport {
   private final ChunkedTransfers chunkedTransfers;
   private final ControlPlane controlPlane;
   private final Int2ObjectHashMap<Map<Service, PeerInterest>> interests = new Int2ObjectHashMap<>();
-  private int localFlags;
+  private PeerStatus localStatus = PeerStatus.EMPTY;
 
   /**
    * Creates a transport that neither dials nor accepts sessions before {@link #start}.
@@ -135,6 +136,11 @@ public final class SessionTransport implements Transport {
   }
 
   @Override
+  public SessionOptions getOptions() {
+    return context.options();
+  }
+
+  @Override
   public void declarePeer(PeerAddress address) {
     if (address.nodeId() != context.nodeId() && context.directory().declare(address)) {
       context
@@ -223,23 +229,33 @@ public final class SessionTransport implements Transport {
   }
 
   @Override
-  public void replaceLocalFlags(int mask, int bits) {
-    int flags = (localFlags & ~mask) | (bits & mask);
-    if (flags != localFlags) {
-      localFlags = flags;
-      context.controlLoop().execute(() -> controlPlane.setLocalFlags(flags));
+  public void setLocalStatus(int flags, ByteString healthReport) {
+    PeerStatus status = new PeerStatus(flags, healthReport);
+    if (!status.equals(localStatus)) {
+      localStatus = status;
+      context.controlLoop().execute(() -> controlPlane.setLocalStatus(status));
     }
   }
 
   @Override
-  public int getLocalFlags() {
-    return localFlags;
+  public int getPeerFlags(int nodeId) {
+    return getPeerStatus(nodeId).flags();
   }
 
   @Override
-  public int getPeerFlags(int nodeId) {
+  public ByteString getPeerHealthReport(int nodeId) {
+    return getPeerStatus(nodeId).healthReport();
+  }
+
+  private PeerStatus getPeerStatus(int nodeId) {
     DataSession session = dataPlane.findVisible(nodeId);
-    return session == null ? 0 : session.peerFlags;
+    return session == null ? PeerStatus.EMPTY : session.peerStatus;
+  }
+
+  @Override
+  public long getReceivedLiveMessageCount(int nodeId) {
+    DataSession session = dataPlane.findVisible(nodeId);
+    return session == null ? 0 : session.state.receivedCounts.get(Channel.LIVE.ordinal());
   }
 
   @Override

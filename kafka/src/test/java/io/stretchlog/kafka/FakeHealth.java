@@ -1,0 +1,80 @@
+package io.stretchlog.kafka;
+
+import io.stretchlog.replication.health.HealthView;
+import io.stretchlog.replication.health.NodeStatus;
+import io.stretchlog.replication.health.NodeStatus.Reason;
+import io.stretchlog.replication.health.NodeStatus.State;
+import io.stretchlog.replication.health.RegionStatus;
+import io.stretchlog.transport.PeerFlags;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** The health that a test sets, as broker 1 sees it. No other broker is serving at first. */
+final class FakeHealth implements HealthView {
+  private final List<Runnable> listeners = new ArrayList<>();
+  private Set<Integer> servingNodeIds = Set.of();
+  private Set<Integer> degradedNodeIds = Set.of();
+  private Reason degradationReason = Reason.NONE;
+  private Set<Integer> withholdingNodeIds = Set.of();
+
+  long lastAbsenceNanos = System.nanoTime();
+
+  void setServing(Integer... nodeIds) {
+    servingNodeIds = Set.of(nodeIds);
+    listeners.forEach(Runnable::run);
+  }
+
+  void setDegraded(Reason reason, Integer... nodeIds) {
+    degradationReason = reason;
+    degradedNodeIds = Set.of(nodeIds);
+    listeners.forEach(Runnable::run);
+  }
+
+  void setWithholding(Integer... nodeIds) {
+    withholdingNodeIds = Set.of(nodeIds);
+    listeners.forEach(Runnable::run);
+  }
+
+  @Override
+  public NodeStatus getStatus(int nodeId) {
+    if (nodeId != 1 && !servingNodeIds.contains(nodeId)) {
+      return NodeStatus.UNREACHABLE;
+    }
+    boolean isDegraded = degradedNodeIds.contains(nodeId);
+    return new NodeStatus(
+        isDegraded ? State.DEGRADED : State.HEALTHY,
+        isDegraded ? degradationReason : Reason.NONE,
+        true,
+        false,
+        withholdingNodeIds.contains(nodeId) ? PeerFlags.SHARE_COUNT : 0);
+  }
+
+  @Override
+  public RegionStatus getRegionStatus(String region) {
+    return RegionStatus.HEALTHY;
+  }
+
+  @Override
+  public boolean isAssumedToServe(int nodeId) {
+    return hasLostAllSessions();
+  }
+
+  @Override
+  public boolean hasLostAllSessions() {
+    return getStatus(1).reason() == Reason.ISOLATED && servingNodeIds.isEmpty();
+  }
+
+  @Override
+  public long getLastAbsenceNanos() {
+    return lastAbsenceNanos;
+  }
+
+  @Override
+  public void watchBrokers(List<Integer> nodeIds) {}
+
+  @Override
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+}

@@ -1,0 +1,268 @@
+package io.stretchlog.replication.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.stretchlog.replication.health.NodeStatus.Reason;
+import io.stretchlog.replication.health.NodeStatus.State;
+import io.stretchlog.replication.proto.HealthReport;
+import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.RoundTripTime;
+import io.stretchlog.transport.Transport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this node has observed of one peer. A peer is suspected only by comparison with a reference:
+ * a peer in the third region that behaves well. So a node whose own process or network is at fault
+ * suspects nobody, and neither does one that could form no quorum without the suspect.
+ */
+final class PeerMonitor {
+  /**
+   * Late responses count once the reference has delivered this many messages promptly since the
+   * first. Packet loss that affects all links would have shown there by then.
+   */
+  private static final int MIN_REFERENCE_MESSAGE_COUNT = 250;
+
+  /** A node that starts during a fault must not take the faulty link for the usual one. */
+  private static final long MAX_BASELINE_NANOS = MILLISECONDS.toNanos(150);
+
+  private static final int MAX_RETURN_DOUBLING_COUNT = 4;
+  private static final long DISCONNECTION_MEMORY_NANOS = MILLISECONDS.toNanos(600_000);
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  final int nodeId;
+  final String region;
+  final ProbeHistory probes;
+  private final HealthTimeouts timeouts;
+  private final Hysteresis suspicion;
+  private final Hysteresis linkFault;
+
+  // What the peer says; empty without a session.
+  int flags;
+  HealthReport report = HealthReport.getDefaultInstance();
+
+  /** Whether the peer shares a group with this node that has had work in the last second. */
+  boolean isActive;
+
+  private boolean isConnected;
+  private boolean isRelayed;
+  private long incarnation;
+  private long connectionNanos;
+  private long disconnectionNanos = NEVER;
+  private long previousDisconnectionNanos = NEVER;
+  private int disconnectionCount;
+  private long impairmentNanos = NEVER;
+  private long accusationNanos = NEVER;
+  private long baselineNanos = MAX_BASELINE_NANOS;
+  private RoundTripTime roundTripTime = RoundTripTime.UNKNOWN;
+  private long receivedMessageCount;
+  private long newMessageCount;
+  private long referenceMessageCount;
+  private long lastSampleNanos;
+  private long lastHeardNanos;
+
+  PeerMonitor(NodeInfo peer, HealthTimeouts timeouts) {
+    nodeId = peer.nodeId();
+    region = peer.region();
+    this.timeouts = timeouts;
+    probes = new ProbeHistory(timeouts);
+    suspicion = new Hysteresis(timeouts.holdNanos());
+    linkFault = new Hysteresis(timeouts.holdNanos());
+  }
+
+  void onConnected(NodeInfo peer, long nowNanos) {
+    if (incarnation != peer.incarnation()) {
+      incarnation = peer.incarnation();
+      suspicion.reset();
+      linkFault.reset();
+      probes.clearResponses();
+      disconnectionNanos = NEVER;
+      previousDisconnectionNanos = NEVER;
+    }
+    isConnected = true;
+    connectionNanos = nowNanos;
+    lastHeardNanos = nowNanos;
+  }
+
+  void onDisconnected(long nowNanos) {
+    boolean wasStable = nowNanos - connectionNanos > DISCONNECTION_MEMORY_NANOS;
+    disconnectionCount = wasStable ? 1 : disconnectionCount + 1;
+    previousDisconnectionNanos = disconnectionNanos;
+    disconnectionNanos = nowNanos;
+    isConnected = false;
+    flags = 0;
+    report = HealthReport.getDefaultInstance();
+    roundTripTime = RoundTripTime.UNKNOWN;
+    receivedMessageCount = 0;
+    probes.clearUnansweredProbes();
+  }
+
+  /** Reads the session's counters. Call it once per tick. */
+  void sampleSession(Transport transport, long nowNanos) {
+    RoundTripTime previous = roundTripTime;
+    roundTripTime = transport.getRoundTripTime(nodeId);
+    isRelayed = transport.isRelayed(nodeId);
+    flags = transport.getPeerFlags(nodeId);
+    newMessageCount = transport.getReceivedLiveMessageCount(nodeId) - receivedMessageCount;
+    receivedMessageCount += newMessageCount;
+    probes.recordMessages(newMessageCount, nowNanos);
+    if (newMessageCount > 0 || roundTripTime.sampleCount() > previous.sampleCount()) {
+      lastHeardNanos = Math.max(lastHeardNanos, lastSampleNanos);
+    }
+    if (roundTripTime.sampleCount() > 0) {
+      baselineNanos = Math.min(baselineNanos, roundTripTime.minNanos());
+    }
+    lastSampleNanos = nowNanos;
+  }
+
+  void onProbeResponse(long nowNanos) {
+    probes.recordResponse(getPathNanos(), nowNanos);
+  }
+
+  /** Updates the suspicion. {@code reference} is null if no third region is connected. */
+  void compareWith(@Nullable PeerMonitor reference, long nowNanos) {
+    if (reference == null) {
+      return;
+    }
+    long noiseNanos = 2 * reference.getPeakLagNanos(nowNanos);
+    long lateNanos = timeouts.lateResponseNanos() + noiseNanos;
+    long lateDurationNanos =
+        isActive
+            ? probes.countLateProbes(lateNanos, getPathNanos(), nowNanos)
+                * timeouts.activeTickNanos()
+            : 0;
+    referenceMessageCount =
+        lateDurationNanos == 0 ? 0 : referenceMessageCount + reference.newMessageCount;
+    if (isFlapping(nowNanos) && reference.connectionNanos < previousDisconnectionNanos) {
+      suspicion.trigger(Reason.FLAPPING, nowNanos);
+    } else if (hasSlowRoundTrips(reference, 1)) {
+      suspicion.trigger(Reason.SLOW_LINK, nowNanos);
+    } else if (getPendingLagNanos(nowNanos) > Math.max(timeouts.unresponsiveNanos(), 2 * noiseNanos)
+        && reference.lastHeardNanos > nowNanos - getPendingLagNanos(nowNanos)) {
+      suspicion.trigger(Reason.UNRESPONSIVE, nowNanos);
+    } else if (lateDurationNanos >= timeouts.impairmentNanos()
+        && referenceMessageCount >= MIN_REFERENCE_MESSAGE_COUNT) {
+      suspicion.trigger(Reason.LATE_RESPONSES, nowNanos);
+    } else if (lateDurationNanos >= timeouts.impairmentNanos() / 3
+        || hasSlowRoundTrips(reference, 2)) {
+      suspicion.extend(nowNanos);
+    }
+    if ((!hasDirectSession() || hasSlowRoundTrips(reference, 1))
+        && reference.report.getResponsiveNodeIdsList().contains(nodeId)) {
+      linkFault.trigger(Reason.SLOW_LINK, nowNanos);
+    }
+  }
+
+  /** Returns why this node suspects the peer or the link to it, or {@link Reason#NONE}. */
+  Reason getSuspicion(long nowNanos) {
+    if (suspicion.isActive(nowNanos)) {
+      return suspicion.getReason(nowNanos);
+    }
+    return hasLinkFault(nowNanos) || (isActive && !hasDirectSession())
+        ? Reason.NO_SESSION
+        : Reason.NONE;
+  }
+
+  /** Returns whether the link is cut or slow, although the third region reaches the peer. */
+  boolean hasLinkFault(long nowNanos) {
+    return linkFault.isActive(nowNanos);
+  }
+
+  /** Records whether any other peer suspects this one. */
+  void setAccused(boolean isAccused, long nowNanos) {
+    if (isAccused == (accusationNanos == NEVER)) {
+      accusationNanos = isAccused ? nowNanos : NEVER;
+    }
+  }
+
+  /**
+   * Returns whether another peer suspects this one, and this node has evidence to the contrary: a
+   * session that is older than the suspicion has remained prompt after it.
+   */
+  boolean contradictsAccusation(long nowNanos) {
+    long lateNanos = timeouts.lateResponseNanos();
+    return accusationNanos != NEVER
+        && hasDirectSession()
+        && nowNanos - connectionNanos > timeouts.regionRecoverySkewNanos()
+        && lastHeardNanos > accusationNanos + lateNanos
+        && !suspicion.isActive(nowNanos)
+        && Math.max(getPendingLagNanos(nowNanos), getExcessRoundTripNanos()) < lateNanos;
+  }
+
+  /** Returns what the peer reports about {@code suspectNodeId}. */
+  Reason getReportedSuspicion(int suspectNodeId) {
+    return decode(Reason.class, report.getSuspicionsOrDefault(suspectNodeId, 0));
+  }
+
+  Condition getReportedCondition() {
+    return Condition.of(
+        decode(State.class, report.getState()), decode(Reason.class, report.getReason()));
+  }
+
+  void recordImpairment(long nowNanos) {
+    impairmentNanos = nowNanos;
+  }
+
+  /** Returns whether the peer has been connected and unimpaired for long enough to lead. */
+  boolean isStable(long nowNanos) {
+    int doublingCount = Math.clamp(disconnectionCount - 1, 0, MAX_RETURN_DOUBLING_COUNT);
+    return nowNanos - connectionNanos >= timeouts.leaderReturnNanos() << doublingCount
+        && nowNanos - impairmentNanos >= timeouts.leaderReturnNanos();
+  }
+
+  boolean isConnected() {
+    return isConnected;
+  }
+
+  /** A session with slow heartbeats outlives its peer by seconds. */
+  boolean isHeard(long nowNanos) {
+    return isConnected && nowNanos - lastHeardNanos < timeouts.silenceNanos();
+  }
+
+  long getLastHeardNanos() {
+    return lastHeardNanos;
+  }
+
+  boolean hasFlag(int flag) {
+    return (flags & flag) != 0;
+  }
+
+  long getPeakLagNanos(long nowNanos) {
+    return probes.getPeakLagNanos(getPathNanos(), nowNanos);
+  }
+
+  private long getPendingLagNanos(long nowNanos) {
+    return probes.getPendingLagNanos(getPathNanos(), nowNanos);
+  }
+
+  private long getPathNanos() {
+    return isRelayed ? Math.max(baselineNanos, roundTripTime.minNanos()) : baselineNanos;
+  }
+
+  private boolean hasDirectSession() {
+    return isConnected && !isRelayed;
+  }
+
+  private boolean isFlapping(long nowNanos) {
+    return nowNanos - previousDisconnectionNanos < timeouts.flappingNanos();
+  }
+
+  /** A {@code sensitivity} of 1 requires at least twice the usual round trip. */
+  private boolean hasSlowRoundTrips(PeerMonitor reference, int sensitivity) {
+    return getExcessRoundTripNanos() * sensitivity
+        > Math.max(baselineNanos, 2 * timeouts.lateResponseNanos())
+            + 2 * reference.getExcessRoundTripNanos();
+  }
+
+  /** The first samples of a session include the delays of a starting process. */
+  private long getExcessRoundTripNanos() {
+    return roundTripTime.sampleCount() < RoundTripTime.RECENT_SAMPLE_COUNT
+        ? 0
+        : roundTripTime.recentNanos() - baselineNanos;
+  }
+
+  /** Returns the first constant for an ordinal of a later release. */
+  private static <E extends Enum<E>> E decode(Class<E> type, int ordinal) {
+    E[] constants = type.getEnumConstants();
+    return constants[ordinal >= 0 && ordinal < constants.length ? ordinal : 0];
+  }
+}
