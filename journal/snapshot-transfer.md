@@ -36,6 +36,7 @@ whenever the follower can catch up at all. The limit is 3 S, because the two str
 Pinning alone, which is all that level 0 gets, ends the repetition (5 MiB at 12 Mbit/s: once) but not the blocking.
 
 Wrong guess: fixed chunks of 16 KiB and a first window of 64 KiB. At 60 KB/s that window is a second of queue, heartbeats timed out, and
-the transfer restarted for ever. Chunks are now a sixteenth of the window, which starts at 16 KiB.
+the transfer restarted for ever. So did 16 KiB, which exceeds the 250 ms in which a silent region is detected. Chunks are now a sixteenth
+of the window, which starts at 4 KiB. Such a floor would starve a transfer under jitter, so a delay that persists at 16 KiB raises the target to 120 ms.
 
 Not solved here: the pinned entries follow on the live connection, limited only by Raft's window of 8 MiB.

@@ -99,6 +99,14 @@ class SnapshotTransferTest {
   }
 
   @Test
+  void jitterDoesNotStarveATransfer() {
+    runOutage(FIFTY_MBIT_BYTES_PER_SECOND, 30 * MIB);
+    cluster.network.setJitterMillis("a", "c", 50);
+
+    runLoadUntil(() -> getHost(3).getStats().installedSnapshotCount == 1, 10_000);
+  }
+
+  @Test
   void leaderKeepsItsTermWhileItsOnlyFollowerReceivesASnapshot() {
     runOutage(500_000, 8 * MIB);
     runLoadForMillis(2000);

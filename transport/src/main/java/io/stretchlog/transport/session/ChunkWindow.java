@@ -10,14 +10,15 @@ final class ChunkWindow {
   private static final int MIN_CHUNK_BYTES = 2 << 10;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final int CHUNKS_PER_WINDOW = 16;
-  private static final long MIN_BYTES = 8 << 10;
-  private static final long INITIAL_BYTES = 16 << 10;
+  private static final long MIN_BYTES = 4 << 10;
   private static final long MAX_BYTES = 8 << 20;
   private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long NOISY_TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
 
-  private long limitBytes = INITIAL_BYTES;
+  private long limitBytes = MIN_BYTES;
   private long inFlightBytes;
   private long minRoundTripNanos = Long.MAX_VALUE;
+  private long targetDelayNanos = TARGET_DELAY_NANOS;
   private boolean hasExceededTarget;
 
   boolean hasCapacity() {
@@ -36,11 +37,15 @@ final class ChunkWindow {
   void onAcknowledged(int sizeBytes, long roundTripNanos) {
     inFlightBytes -= sizeBytes;
     minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
-    if (roundTripNanos - minRoundTripNanos > TARGET_DELAY_NANOS) {
+    if (roundTripNanos - minRoundTripNanos <= targetDelayNanos) {
+      limitBytes += hasExceededTarget ? sizeBytes / 8 : sizeBytes;
+    } else if (limitBytes > 4 * MIN_BYTES || targetDelayNanos == NOISY_TARGET_DELAY_NANOS) {
       hasExceededTarget = true;
       limitBytes -= sizeBytes / 4;
     } else {
-      limitBytes += hasExceededTarget ? sizeBytes / 8 : sizeBytes;
+      // So few chunks fill no queue: the delay is jitter, or a busy event loop.
+      targetDelayNanos = NOISY_TARGET_DELAY_NANOS;
+      hasExceededTarget = false;
     }
     limitBytes = Math.clamp(limitBytes, MIN_BYTES, MAX_BYTES);
   }
