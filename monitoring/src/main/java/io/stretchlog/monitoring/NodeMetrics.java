@@ -125,6 +125,8 @@ public final class NodeMetrics {
     writer.addCounter("checkpoints", "Completed checkpoints.", stats.checkpointCount());
     writer.addCounter(
         "segment_written_bytes", "Bytes written to segments.", stats.segmentWrittenBytes());
+    writer.addGauge(
+        "extent_bytes", "Bytes in shared files that wait for a merge.", stats.extentBytes());
     writer.addCounter("segment_read_bytes", "Bytes read from segments.", stats.segmentReadBytes());
     writer.addCounter(
         "damaged_ranges", "Segment ranges that were found damaged.", stats.damagedRangeCount());

@@ -103,8 +103,11 @@ public final class Storage {
             executors.read(),
             new FreeSpaceMonitor(
                 disk, scheduler, executors.read(), config.minFreeBytes(), disk.getFreeBytes()));
-    segments = new Segments(io, config, checkpointFile);
+    segments =
+        new Segments(
+            io, config, checkpointFile, this::getFormatVersion, walRecovery.getBootStamp());
     wal = new SharedWal(io, walQueue, config, nanoClock, walRecovery, checkpointFile, segments);
+    segments.setStoragePressure(wal::getPressure);
     smallFiles = new SmallFiles(io);
     // A replayed WAL is checkpointed at once, which frees its entries from memory.
     boolean hasReplayed = wal.getCheckpointer().getRetainedBytes() > 0;
@@ -187,9 +190,7 @@ public final class Storage {
   public void runMaintenance() {
     io.freeSpace().measure();
     walQueue.retry();
-    if (io.background().isBlocked()) {
-      segments.reclaimSpace();
-    }
+    segments.runMaintenance();
     long nowNanos = nanoClock.getAsLong();
     if (listener != null && nowNanos - nextCheckpointNanos >= 0) {
       nextCheckpointNanos = nowNanos + MAX_CHECKPOINT_INTERVAL_NANOS;
@@ -309,6 +310,7 @@ public final class Storage {
         segments.getWrittenBytes(),
         segments.getReadBytes(),
         segments.getUnwrittenBytes(),
+        segments.getExtentBytes(),
         segments.getTailCacheBytes(),
         segments.getDamagedRangeCount(),
         io.freeSpace().getFreeBytes());

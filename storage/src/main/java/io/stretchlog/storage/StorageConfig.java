@@ -52,7 +52,7 @@ public record StorageConfig(
         128 * MIB,
         512 * KIB,
         heapBytes / 8,
-        Math.min(heapBytes / 16, 256 * MIB),
+        Math.min(heapBytes / 16, 384 * MIB),
         512 * MIB);
   }
 
@@ -62,6 +62,11 @@ public record StorageConfig(
    */
   public long getMaxCheckpointWalBytes() {
     return Math.clamp(tailCacheBytes, checkpointWalBytes, 4 * checkpointWalBytes);
+  }
+
+  /** Returns the average size of a merge of extents. Half of it is written without an extent. */
+  public int getMergeBytes() {
+    return Math.min(512 * KIB, Math.ceilDiv(segmentBytes, 2));
   }
 
   private static void requirePositive(String name, long value) {

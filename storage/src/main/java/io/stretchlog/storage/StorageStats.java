@@ -10,6 +10,7 @@ public record StorageStats(
     long segmentWrittenBytes,
     long segmentReadBytes,
     long segmentUnwrittenBytes,
+    long extentBytes,
     long tailCacheBytes,
     long damagedRangeCount,
     long freeBytes) {}

@@ -6,15 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing that was reported durable is lost, and no crash is mistaken for damage. */
 class CrashRecoveryTest {
   private static final int SEED_COUNT = Integer.getInteger("storage.seedCount", 60);
 
-  @Test
-  void recoversFromPowerLossAtEveryDiskOperation() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {DataDirectory.INITIAL_FORMAT_VERSION, DataDirectory.MAX_FORMAT_VERSION})
+  void recoversFromPowerLossAtEveryDiskOperation(int formatVersion) throws IOException {
     for (int operationCount = 0; ; operationCount++) {
       CrashWorkload workload = new CrashWorkload(1);
+      workload.node.formatVersion = formatVersion;
       workload.node.disk.crashAfterOperations(operationCount);
       if (tryRecover(workload)) {
         workload.run(700);
@@ -54,7 +58,12 @@ class CrashRecoveryTest {
 
   private static void runCrashes(CrashWorkload workload, Random random) throws IOException {
     SimulatedDisk disk = workload.node.disk;
+    int initialFormatCrashCount = random.nextInt(-4, 8);
     for (int crashCount = 0; crashCount < 12; crashCount++) {
+      workload.node.formatVersion =
+          crashCount < initialFormatCrashCount
+              ? DataDirectory.INITIAL_FORMAT_VERSION
+              : DataDirectory.MAX_FORMAT_VERSION;
       disk.crashAfterOperations(random.nextInt(random.nextBoolean() ? 30 : 400));
       if (tryRecover(workload)) {
         workload.run(random.nextInt(600));

@@ -110,7 +110,7 @@ class DamageTest {
 
   @Test
   void returnsOnlyCorrectBatchesAfterRandomBitFlips() throws IOException {
-    for (int seed = 0; seed < 100; seed++) {
+    for (int seed = 0; seed < 140; seed++) {
       CrashWorkload workload = new CrashWorkload(seed);
       workload.recover();
       workload.run(500);
@@ -118,7 +118,8 @@ class DamageTest {
       long previousDiskId = damagedNode.storage.getIdentity().diskId();
       long acknowledgedPosition = damagedNode.durablePosition;
       damagedNode.disk.losePower();
-      damagedNode.disk.flipRandomBit(List.of("wal/", "checkpoint", "segments/").get(seed % 3));
+      damagedNode.disk.flipRandomBit(
+          List.of("wal/", "checkpoint", "segments/", "extents/").get(seed % 4));
 
       Recovery recovery = damagedNode.open();
 

@@ -208,6 +208,7 @@ class PartitionLogTest {
     log = node.openLog(1);
     append(0, 3);
     restart();
+    node.runMaintenance();
 
     assertContent(0, 3);
     assertThat(node.disk.getPaths("segments/")).hasSize(1);
@@ -275,9 +276,7 @@ class PartitionLogTest {
   }
 
   private void assertContent(long fromOffset, long toOffset) {
-    assertThat(node.readCovered(log, fromOffset).stream().map(TestBatches::serialize).toArray())
-        .isEqualTo(
-            createBatches(fromOffset, toOffset).stream().map(TestBatches::serialize).toArray());
+    node.assertContent(log, createBatches(fromOffset, toOffset));
   }
 
   private static List<StoredBatch> createBatches(long fromOffset, long toOffset) {

@@ -34,6 +34,7 @@ public final class SimulatedDisk implements Disk {
   private Consumer<ByteBuffer> durableWriteListener = bytes -> {};
   private long capacityBytes = Long.MAX_VALUE;
   private long operationsUntilCrash = -1;
+  private long syncCount;
   private int processNumber;
   private int openFileCount;
   private boolean hasCrashed;
@@ -216,6 +217,11 @@ public final class SimulatedDisk implements Disk {
     return files.values().stream().mapToLong(SimulatedFile::getSize).sum();
   }
 
+  /** Returns the number of file syncs and synchronous writes so far. */
+  public long getSyncCount() {
+    return syncCount;
+  }
+
   public int getOpenFileCount() {
     return openFileCount;
   }
@@ -330,6 +336,7 @@ public final class SimulatedDisk implements Disk {
   }
 
   private void syncFile(String path, SimulatedFile file) throws IOException {
+    syncCount++;
     if (isNextSyncFailing) {
       isNextSyncFailing = false;
       file.loseUnsyncedData(random, 1);

@@ -105,6 +105,11 @@ final class TestNode implements WalListener {
     }
   }
 
+  void runMaintenance() {
+    storage.runMaintenance();
+    runUntilIdle();
+  }
+
   void flush() {
     wal.flush();
     runUntilIdle();
@@ -139,6 +144,13 @@ final class TestNode implements WalListener {
       batches.addAll(result.batches());
       offset = result.nextOffset();
     }
+  }
+
+  /** Asserts that the covered range from the first of {@code batches} on holds exactly those. */
+  void assertContent(PartitionLog log, List<StoredBatch> batches) {
+    List<StoredBatch> actual = readCovered(log, batches.getFirst().baseOffset());
+    assertThat(actual.stream().map(TestBatches::serialize).toArray())
+        .isEqualTo(batches.stream().map(TestBatches::serialize).toArray());
   }
 
   void scrub(PartitionLog log) {

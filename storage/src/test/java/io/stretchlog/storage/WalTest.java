@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stretchlog.raft.Entry;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -160,6 +161,21 @@ class WalTest {
     }
 
     assertThat(node.restartAfterPowerLoss().groups().get(1L).snapshot()).isEqualTo(snapshot);
+  }
+
+  @Test
+  void recoversSnapshotAbove64MibFromWalAndCheckpointAndEndsBackpressure() throws IOException {
+    byte[] snapshot = TestBatches.create(1, 1, 65 << 20, 1);
+    node.isBackgroundHeld = true;
+    node.wal.saveSnapshot(1, 0, 5, snapshot);
+    node.flush();
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      byte[] recovered = node.restartAfterPowerLoss().groups().get(1L).snapshot();
+      assertThat(Arrays.equals(recovered, snapshot)).isTrue();
+      node.awaitCompletion(node.storage::checkpoint);
+      assertThat(node.wal.getPressure()).isZero();
+    }
   }
 
   @Test

@@ -105,6 +105,7 @@ final class DiskScheduleTest {
     script.appendBatches(1, 12);
     SimulatedDisk backup = script.getNode(2).disk.copy();
     assertThat(backup.getPaths("segments/")).isEmpty();
+    assertThat(backup.getPaths("extents/")).isEmpty();
     script.appendBatches(1, 100);
     script.runForMillis(60_000);
     script.faults.restoreDisk(script.getNode(2), backup);

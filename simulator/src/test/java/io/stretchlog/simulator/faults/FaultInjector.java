@@ -167,7 +167,7 @@ final class FaultInjector {
       }
       case WIPE_DISK -> stopNodes(List.of(node), FaultInjector::wipeDisk);
       case WIPE_REGION -> stopNodes(cluster.listNodes(node.region), FaultInjector::wipeDisk);
-      case FLIP_SEGMENT_BIT -> flipBit(node, "segments/");
+      case FLIP_SEGMENT_BIT -> flipBit(node, random.nextInt(4) == 0 ? "extents/" : "segments/");
       case FLIP_ANY_BIT ->
           stopNodes(
               List.of(node),

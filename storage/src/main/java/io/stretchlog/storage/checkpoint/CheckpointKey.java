@@ -10,7 +10,8 @@ public enum CheckpointKey {
   GROUP("group/"),
   NODE_VALUE("value/"),
   LOG("log/"),
-  SEGMENT("segment/");
+  SEGMENT("segment/"),
+  EXTENTS("extents/");
 
   private final String prefix;
 

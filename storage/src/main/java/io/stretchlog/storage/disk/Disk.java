@@ -21,6 +21,8 @@ public interface Disk {
     READ,
     /** Creates the file if needed. Writes are durable after {@link DiskFile#sync}. */
     WRITE,
+    /** As {@link #WRITE}, for data that is read again soon: it stays in the page cache. */
+    CACHED_WRITE,
     /** Creates the file if needed. Writes are block-aligned, and durable when they return. */
     SYNCHRONOUS
   }

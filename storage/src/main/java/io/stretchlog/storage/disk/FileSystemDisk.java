@@ -56,6 +56,7 @@ public final class FileSystemDisk implements Disk {
       return switch (mode) {
         case READ -> createFile(file, FileChannel.open(file, READ));
         case WRITE -> createFile(file, FileChannel.open(file, CREATE, READ, WRITE));
+        case CACHED_WRITE -> new ChannelFile(file, FileChannel.open(file, CREATE, WRITE));
         case SYNCHRONOUS -> new ChannelFile(file, openSynchronous(file));
       };
     } catch (IOException e) {

@@ -4,6 +4,7 @@ import io.stretchlog.storage.OffsetRange;
 import io.stretchlog.storage.ReadResult;
 import io.stretchlog.storage.StoredBatch;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -42,21 +43,27 @@ final class LogReader {
       }
       limitOffset = Math.min(limitOffset, unwrittenOffset);
     }
-    long position = segment.findReadPosition(offset);
-    int lastBlock = segment.findLastBlockOfRead(offset, maxBytes);
-    long limitPosition = Math.min(file.writtenBytes, segment.getBlockEndPosition(lastBlock));
+    Segment index = context.indexFiles.findIndex(segment);
+    if (index == null) {
+      context.indexFiles.load(segment, () -> read(offset, toOffset, maxBytes, callback));
+      return;
+    }
+    long position = index.findReadPosition(offset);
+    int lastBlock = index.findLastBlockOfRead(offset, maxBytes);
+    long limitPosition = Math.min(file.writtenBytes, index.getBlockEndPosition(lastBlock));
     BatchCollector collector =
         new BatchCollector(
-            offset, Math.min(limitOffset, segment.getBlockEndOffset(lastBlock)), maxBytes);
+            offset, Math.min(limitOffset, index.getBlockEndOffset(lastBlock)), maxBytes);
+    SegmentReader.Source source = file.getSource();
+    context.extentFiles.retain(source.extents());
     context
         .io
         .scheduler()
         .submit(
             context.io.readExecutor(),
-            () ->
-                SegmentReader.read(
-                    context.io.disk(), file.path, position, limitPosition, collector),
+            () -> SegmentReader.read(context.io.disk(), source, position, limitPosition, collector),
             outcome -> {
+              context.extentFiles.release(source.extents());
               SegmentReader.Damage damage = outcome.damage();
               if (damage != null) {
                 removeDamage(segment, damage);
@@ -65,7 +72,7 @@ final class LogReader {
               }
               ReadResult result = collector.toResult();
               context.readBytes += outcome.position() - position;
-              segment.setCursor(result.nextOffset(), outcome.position());
+              index.setCursor(result.nextOffset(), outcome.position());
               callback.accept(result);
             });
   }
@@ -75,19 +82,20 @@ final class LogReader {
     if (segment.isRemoved()) {
       return;
     }
-    int firstBlock = segment.findBlockByPosition(damage.fromPosition());
-    int endBlock = segment.findBlockByPosition(damage.lastPosition()) + 1;
+    Segment index = Objects.requireNonNullElse(context.indexFiles.findIndex(segment), segment);
+    int firstBlock = index.findBlockByPosition(damage.fromPosition());
+    int endBlock = index.findBlockByPosition(damage.lastPosition()) + 1;
     LOG.error(
         "Offsets {} to {} of log {} are now a gap: in {} at position {}, {}",
-        segment.getBlockOffset(firstBlock),
-        segment.getBlockEndOffset(endBlock - 1) - 1,
+        index.getBlockOffset(firstBlock),
+        index.getBlockEndOffset(endBlock - 1) - 1,
         state.getLogId(),
-        segment.getFile().path,
+        segment.getFile().getPath(),
         damage.fromPosition(),
         damage.cause());
     // The slices are added first, so that the file stays in use.
-    addSlice(segment, 0, firstBlock);
-    addSlice(segment, endBlock, segment.getBlockCount());
+    addSlice(index, 0, firstBlock);
+    addSlice(index, endBlock, index.getBlockCount());
     state.remove(segment);
     context.damagedRangeCount++;
     context.syncer.sync(state, () -> {});
@@ -113,9 +121,20 @@ final class LogReader {
 
   void findBatchByTimestamp(
       long fromOffset, long timestamp, Consumer<@Nullable StoredBatch> callback) {
-    OffsetRange block = state.getMap().findBlockByTimestamp(fromOffset, timestamp);
-    if (block == null) {
+    long from = Math.max(fromOffset, state.getMap().getStartOffset());
+    Segment segment = state.getMap().findSegmentByTimestamp(from, timestamp);
+    if (segment == null) {
       context.io.scheduler().defer(() -> callback.accept(null));
+      return;
+    }
+    Segment index = context.indexFiles.findIndex(segment);
+    if (index == null) {
+      context.indexFiles.load(segment, () -> findBatchByTimestamp(from, timestamp, callback));
+      return;
+    }
+    OffsetRange block = index.findBlockByTimestamp(from, timestamp);
+    if (block == null) {
+      findBatchByTimestamp(segment.getToOffset(), timestamp, callback);
       return;
     }
     read(

@@ -34,7 +34,11 @@ final class LogRewrite {
 
   /** The immutable facts about a source segment that the I/O thread needs. */
   private record Source(
-      Segment segment, String path, long fromOffset, long position, long endPosition) {}
+      Segment segment,
+      SegmentReader.Source files,
+      long fromOffset,
+      long position,
+      long endPosition) {}
 
   /** The outcome of copying a run; {@code damage} lies in {@code damaged}. */
   private record Copy(
@@ -72,7 +76,8 @@ final class LogRewrite {
       return;
     }
     List<Source> sources = takeRun();
-    Segment target = context.createSegment(state.getLogId(), sources.getFirst().fromOffset());
+    Segment target = context.createSegment(state, sources.getFirst().fromOffset());
+    sources.forEach(source -> context.extentFiles.retain(source.files().extents()));
     context
         .io
         .scheduler()
@@ -90,14 +95,14 @@ final class LogRewrite {
       long offset = Math.max(segment.getFromOffset(), state.getMap().getStartOffset());
       byteCount += segment.getBytesFrom(offset);
       if (!sources.isEmpty()
-          && (byteCount > state.getSegmentBytes(context.config)
+          && (byteCount > state.getSegmentBytes()
               || sources.getLast().segment().getToOffset() != offset)) {
         break;
       }
       sources.add(
           new Source(
               remaining.remove(),
-              segment.getFile().path,
+              segment.getFile().getSource(),
               offset,
               segment.findReadPosition(offset),
               segment.getEndPosition()));
@@ -109,14 +114,14 @@ final class LogRewrite {
   private Copy copyRun(List<Source> sources, Segment target) throws IOException {
     Disk disk = context.io.disk();
     SegmentWriter writer = new SegmentWriter(CHUNK_BYTES);
-    try (DiskFile file = disk.open(target.getFile().path, Disk.Mode.WRITE)) {
+    try (DiskFile file = disk.open(target.getFile().getPath(), Disk.Mode.WRITE)) {
       for (Source source : sources) {
         long position = source.position();
         while (position < source.endPosition()) {
           BatchCollector chunk =
               new BatchCollector(source.fromOffset(), Long.MAX_VALUE, CHUNK_BYTES);
           SegmentReader.Outcome outcome =
-              SegmentReader.read(disk, source.path(), position, source.endPosition(), chunk);
+              SegmentReader.read(disk, source.files(), position, source.endPosition(), chunk);
           if (outcome.damage() != null) {
             return new Copy(false, source.segment(), outcome.damage());
           }
@@ -164,10 +169,12 @@ final class LogRewrite {
   }
 
   private void swapRun(List<Source> sources, Segment target, Copy copy) {
+    sources.forEach(source -> context.extentFiles.release(source.files().extents()));
     SegmentFile file = target.getFile();
     if (copy.isComplete() && sources.stream().noneMatch(source -> source.segment().isRemoved())) {
       sources.forEach(source -> state.remove(source.segment()));
       file.setWrittenBytes(target.getEndPosition());
+      file.isCreated = true;
       target.extendTo(sources.getLast().segment().getToOffset());
       target.seal();
       state.add(target);
@@ -180,7 +187,7 @@ final class LogRewrite {
     context
         .io
         .background()
-        .execute(() -> context.io.disk().delete(file.path), () -> onComplete.accept(false));
+        .execute(() -> context.io.disk().delete(file.getPath()), () -> onComplete.accept(false));
   }
 
   private static final class FilterException extends RuntimeException {

@@ -1,37 +1,39 @@
 package io.stretchlog.storage.segment;
 
-import io.stretchlog.storage.StorageConfig;
 import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.proto.LogRecord;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Changes the segments of one log, and tracks what of that is not yet durable. Loop-owned. */
 final class LogState {
   private final long logId;
-  private final WriteBuffer writeBuffer;
+  private final SegmentContext context;
   private final SegmentMap map = new SegmentMap();
   private final LinkedHashSet<Segment> dirtySegments = new LinkedHashSet<>();
-  private final List<Long> removedSegmentIds = new ArrayList<>();
-  private final List<String> obsoletePaths = new ArrayList<>();
+
+  /** What removed segments leave to do; null if there are none. */
+  private @Nullable SyncPlan removals;
+
   private int segmentBytes;
   private boolean isStartDirty;
   private boolean isSyncing;
   private boolean isSyncingBatches;
   private boolean isDeleted;
 
-  LogState(long logId, WriteBuffer writeBuffer) {
+  LogState(long logId, SegmentContext context) {
     this.logId = logId;
-    this.writeBuffer = writeBuffer;
+    this.context = context;
   }
 
   void setSegmentBytes(int segmentBytes) {
     this.segmentBytes = segmentBytes;
   }
 
-  int getSegmentBytes(StorageConfig config) {
-    return segmentBytes > 0 ? segmentBytes : config.segmentBytes();
+  int getSegmentBytes() {
+    return segmentBytes > 0 ? segmentBytes : context.config.segmentBytes();
   }
 
   long getLogId() {
@@ -46,6 +48,7 @@ final class LogState {
   void addDurable(Segment segment) {
     map.add(segment);
     segment.getFile().segmentCount++;
+    context.indexFiles.checkLog(this);
   }
 
   void add(Segment segment) {
@@ -65,12 +68,28 @@ final class LogState {
     map.remove(segment);
     segment.markRemoved();
     dirtySegments.remove(segment);
-    removedSegmentIds.add(segment.getId());
+    getRemovals().mutations.add(CheckpointKey.SEGMENT.delete(segment.getId()));
+    if (segment.hasIndexFile()) {
+      addObsoletePath(IndexFiles.getPath(segment));
+    }
     SegmentFile file = segment.getFile();
     if (--file.segmentCount == 0) {
-      writeBuffer.discard(file);
-      obsoletePaths.add(file.path);
+      context.writeBuffer.discard(file);
+      context.merger.removeExtents(file, file.extents.size(), getRemovals());
+      addObsoletePath(file.getPath());
     }
+  }
+
+  /** Deletes {@code path} once the changes made so far are durable. */
+  void addObsoletePath(String path) {
+    getRemovals().obsoletePaths.add(path);
+  }
+
+  private SyncPlan getRemovals() {
+    if (removals == null) {
+      removals = new SyncPlan();
+    }
+    return removals;
   }
 
   /** Advances the start offset and returns the segments that this removed. */
@@ -109,7 +128,7 @@ final class LogState {
   }
 
   boolean isDurable() {
-    return !isSyncing && !isStartDirty && dirtySegments.isEmpty() && removedSegmentIds.isEmpty();
+    return !isSyncing && !isStartDirty && dirtySegments.isEmpty() && removals == null;
   }
 
   boolean hasUnsyncedBatches() {
@@ -126,29 +145,32 @@ final class LogState {
     isSyncingBatches = !dirtySegments.isEmpty();
     for (Segment segment : dirtySegments) {
       segment.isDirty = false;
-      SegmentFile file = segment.getFile();
-      writeBuffer.submit(file);
-      if (file.syncedBytes < file.submittedBytes) {
-        plan.dirtyPaths.add(file.path);
-        plan.dirtyBytes += file.submittedBytes - file.syncedBytes;
-        file.syncedBytes = file.submittedBytes;
-      }
-      if (file.isNew && file.submittedBytes > 0) {
-        plan.hasNewFiles = true;
-        file.isNew = false;
-      }
-      plan.mutations.add(
-          CheckpointKey.SEGMENT.put(segment.getId(), segment.toRecord(logId).toByteString()));
+      drainFile(segment.getFile(), plan);
+      plan.mutations.add(segment.toMutation());
     }
-    removedSegmentIds.forEach(id -> plan.mutations.add(CheckpointKey.SEGMENT.delete(id)));
+    if (removals != null) {
+      plan.addRemovals(removals);
+    }
     if (isStartDirty) {
       LogRecord record = LogRecord.newBuilder().setStartOffset(map.getStartOffset()).build();
       plan.mutations.add(CheckpointKey.LOG.put(logId, record.toByteString()));
     }
-    plan.obsoletePaths.addAll(obsoletePaths);
     dirtySegments.clear();
-    removedSegmentIds.clear();
-    obsoletePaths.clear();
+    removals = null;
     isStartDirty = false;
+  }
+
+  private void drainFile(SegmentFile file, SyncPlan plan) {
+    context.writeBuffer.submit(file);
+    plan.files.add(file);
+    if (file.unsyncedBytes > 0) {
+      plan.dirtyPaths.add(file.getPath());
+      plan.dirtyBytes += file.unsyncedBytes;
+      file.unsyncedBytes = 0;
+    }
+    if (file.isCreated && !file.isLinked) {
+      plan.hasNewFiles = true;
+      file.isLinked = true;
+    }
   }
 }

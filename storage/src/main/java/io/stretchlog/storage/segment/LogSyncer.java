@@ -13,9 +13,11 @@ import java.util.Map;
  * competes with the WAL for the device. Loop-owned.
  */
 final class LogSyncer {
-  private static final int MAX_SLICE_LOG_COUNT = 64;
+  private static final int MAX_SLICE_LOG_COUNT = 512;
+  private static final int MAX_SLICE_FILE_COUNT = 64;
   private static final int MAX_SLICE_BYTES = 16 << 20;
 
+  private final SegmentContext context;
   private final IoContext io;
   private final CheckpointFile checkpointFile;
   private final LinkedHashMap<LogState, List<Runnable>> requests = new LinkedHashMap<>();
@@ -28,8 +30,9 @@ final class LogSyncer {
 
   private boolean isRunning;
 
-  LogSyncer(IoContext io, CheckpointFile checkpointFile) {
-    this.io = io;
+  LogSyncer(SegmentContext context, CheckpointFile checkpointFile) {
+    this.context = context;
+    this.io = context.io;
     this.checkpointFile = checkpointFile;
   }
 
@@ -61,7 +64,7 @@ final class LogSyncer {
   private void addExpendablePaths(List<Segment> removed) {
     for (Segment segment : removed) {
       if (segment.getFile().segmentCount == 0) {
-        expendablePaths.add(segment.getFile().path);
+        expendablePaths.add(segment.getFile().getPath());
       }
     }
     if (io.background().isBlocked()) {
@@ -101,22 +104,35 @@ final class LogSyncer {
     nextPlan = new SyncPlan();
     List<Map.Entry<LogState, List<Runnable>>> slice = new ArrayList<>();
     while (!requests.isEmpty()
-        && plan.dirtyPaths.size() < MAX_SLICE_LOG_COUNT
+        && slice.size() < MAX_SLICE_LOG_COUNT
+        && plan.dirtyPaths.size() < MAX_SLICE_FILE_COUNT
         && plan.dirtyBytes < MAX_SLICE_BYTES) {
       slice.add(requests.pollFirstEntry());
       LogState log = slice.getLast().getKey();
       log.drainChanges(plan);
       log.setSyncing(true);
     }
+    context.writeBuffer.flushSharedWrites();
+    plan.recordExtents();
+    executePlan(
+        plan,
+        () -> {
+          slice.forEach(request -> request.getKey().setSyncing(false));
+          isRunning = false;
+          scheduleSlice();
+          slice.forEach(request -> request.getValue().forEach(Runnable::run));
+        });
+  }
+
+  /** Queues {@code plan} behind all submitted writes. */
+  void executePlan(SyncPlan plan, Runnable onDurable) {
     io.background()
         .execute(
             () -> plan.execute(io.disk(), checkpointFile),
             () -> {
               plan.obsoletePaths.forEach(expendablePaths::remove);
-              slice.forEach(request -> request.getKey().setSyncing(false));
-              isRunning = false;
-              scheduleSlice();
-              slice.forEach(request -> request.getValue().forEach(Runnable::run));
+              context.extentFiles.release(plan.obsoleteExtents);
+              onDurable.run();
             });
   }
 }

@@ -1,9 +1,13 @@
 package io.stretchlog.storage.segment;
 
+import io.stretchlog.storage.OffsetRange;
 import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.storage.checkpoint.CheckpointKey;
+import io.stretchlog.storage.proto.Mutation;
 import io.stretchlog.storage.proto.SegmentRecord;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A covered offset range of a log, stored contiguously in one file, and its sparse index.
@@ -20,6 +24,9 @@ final class Segment {
   /** Bounds the size of the index when timestamps are erratic. */
   private static final int MIN_BLOCK_BYTES = 4096;
 
+  /** A summary has about this many blocks, and more if they would span over an hour. */
+  private static final int SUMMARY_BLOCK_COUNT = 8;
+
   private final long id;
   private final SegmentFile file;
   private long[] blockOffsets;
@@ -31,6 +38,7 @@ final class Segment {
   private long lastBlockFirstTimestamp;
   private boolean isSealed;
   private boolean isRemoved;
+  private boolean hasIndexFile;
 
   /** The last block, so that an append touches no array. Its timestamp is current only here. */
   private long lastBlockPosition;
@@ -61,6 +69,7 @@ final class Segment {
     toOffset = record.getToOffset();
     endPosition = record.getEndPosition();
     isSealed = record.getSealed();
+    hasIndexFile = record.getHasIndexFile();
   }
 
   private Segment(long id, SegmentFile file, long[] offsets, long[] positions, long[] timestamps) {
@@ -75,14 +84,19 @@ final class Segment {
     lastBlockPosition = positions[blockCount - 1];
   }
 
-  SegmentRecord toRecord(long logId) {
+  Mutation toMutation() {
+    return CheckpointKey.SEGMENT.put(id, toRecord().toByteString());
+  }
+
+  SegmentRecord toRecord() {
     SegmentRecord.Builder record =
         SegmentRecord.newBuilder()
-            .setLogId(logId)
+            .setLogId(file.log.getLogId())
             .setFileId(file.id)
             .setToOffset(toOffset)
             .setEndPosition(endPosition)
-            .setSealed(isSealed);
+            .setSealed(isSealed)
+            .setHasIndexFile(hasIndexFile);
     for (int block = 0; block < blockCount; block++) {
       record
           .addBlockOffsets(blockOffsets[block])
@@ -105,6 +119,54 @@ final class Segment {
     slice.endPosition = getBlockEndPosition(toBlock - 1);
     slice.isSealed = true;
     return slice;
+  }
+
+  /** Returns whether {@link #summarize} would at least halve the index. */
+  boolean canSummarize() {
+    return !hasIndexFile
+        && blockCount >= 2 * SUMMARY_BLOCK_COUNT
+        && blockCount >= 2 * findSummaryBlocks().length;
+  }
+
+  /** Returns the blocks at which the blocks of a summary start. */
+  private int[] findSummaryBlocks() {
+    long summaryBlockBytes = (endPosition - getStartPosition()) / SUMMARY_BLOCK_COUNT;
+    IntStream.Builder firstBlocks = IntStream.builder().add(0);
+    int first = 0;
+    for (int block = 1; block < blockCount; block++) {
+      if (blockPositions[block] - blockPositions[first] >= summaryBlockBytes
+          || getBlockMaxTimestamp(block) - getBlockMaxTimestamp(first) > MAX_BLOCK_SPAN_MILLIS) {
+        first = block;
+        firstBlocks.add(block);
+      }
+    }
+    return firstBlocks.build().toArray();
+  }
+
+  /** Joins adjacent blocks of this sealed segment, whose full index is now in a file. */
+  void summarize() {
+    int[] firstBlocks = findSummaryBlocks();
+    long[] timestamps = new long[firstBlocks.length];
+    for (int i = 0; i < firstBlocks.length; i++) {
+      int endBlock = i + 1 < firstBlocks.length ? firstBlocks[i + 1] : blockCount;
+      timestamps[i] =
+          IntStream.range(firstBlocks[i], endBlock)
+              .mapToLong(this::getBlockMaxTimestamp)
+              .max()
+              .orElseThrow();
+    }
+    blockOffsets = Arrays.stream(firstBlocks).mapToLong(block -> blockOffsets[block]).toArray();
+    blockPositions = Arrays.stream(firstBlocks).mapToLong(block -> blockPositions[block]).toArray();
+    blockMaxTimestamps = timestamps;
+    blockCount = firstBlocks.length;
+    lastBlockMaxTimestamp = timestamps[blockCount - 1];
+    hasIndexFile = true;
+    cursorOffset = -1;
+  }
+
+  /** Returns whether the blocks are a summary; see {@link IndexFiles}. */
+  boolean hasIndexFile() {
+    return hasIndexFile;
   }
 
   /** Indexes {@code batch}, which is stored at the end position. */
@@ -152,6 +214,16 @@ final class Segment {
     return findFloor(blockPositions, position);
   }
 
+  /** Returns the first block part from {@code fromOffset} that reaches {@code timestamp}. */
+  @Nullable OffsetRange findBlockByTimestamp(long fromOffset, long timestamp) {
+    for (int block = findBlockByOffset(fromOffset); block < blockCount; block++) {
+      if (getBlockEndOffset(block) > fromOffset && getBlockMaxTimestamp(block) >= timestamp) {
+        return new OffsetRange(Math.max(fromOffset, blockOffsets[block]), getBlockEndOffset(block));
+      }
+    }
+    return null;
+  }
+
   private int findFloor(long[] values, long value) {
     int index = Arrays.binarySearch(values, 0, blockCount, value);
     return index >= 0 ? index : Math.max(0, -index - 2);
@@ -159,7 +231,9 @@ final class Segment {
 
   /** Returns the position of a batch at or before the one that holds {@code offset}. */
   long findReadPosition(long offset) {
-    return offset == cursorOffset ? cursorPosition : blockPositions[findBlockByOffset(offset)];
+    return offset == cursorOffset
+        ? cursorPosition
+        : Math.max(blockPositions[findBlockByOffset(offset)], file.findExtentPosition(offset));
   }
 
   /**
@@ -197,6 +271,10 @@ final class Segment {
 
   long getToOffset() {
     return toOffset;
+  }
+
+  long getStartPosition() {
+    return blockPositions[0];
   }
 
   long getEndPosition() {

@@ -1,18 +1,22 @@
 package io.stretchlog.storage.segment;
 
 import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.storage.checkpoint.CheckpointKey;
+import io.stretchlog.storage.proto.ExtentsRecord;
+import io.stretchlog.storage.proto.Mutation;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The write state of one append-only file of batches. It backs one {@link Segment}, or several once
- * a damaged block has been cut out. Loop-owned; {@link WriteBuffer} advances the positions.
+ * a damaged block has been cut out. Ranges that {@code extents} cover are not yet in the file
+ * itself. Loop-owned; {@link WriteBuffer} advances the positions.
  */
 final class SegmentFile {
   static final String DIRECTORY = "segments";
 
+  final LogState log;
   final long id;
-  final String path;
 
   /** The batches after {@code writtenBytes}. The first {@code submittedCount} are being written. */
   List<StoredBatch> unwritten = new ArrayList<>();
@@ -22,20 +26,32 @@ final class SegmentFile {
   long submittedBytes;
   long appendedBytes;
 
-  /** The end of the data for which a sync has been submitted. */
-  long syncedBytes;
+  /** By position. Queued or durable transactions name the first {@code recordedExtentCount}. */
+  List<Extent> extents = new ArrayList<>();
 
-  /** Whether the directory entry still needs a sync. */
-  boolean isNew;
+  int recordedExtentCount;
+
+  /** Whether {@link ExtentMerger} is writing to the file, which excludes other writers. */
+  boolean isMerging;
+
+  /** The bytes submitted to the file itself since its last sync was submitted. */
+  long unsyncedBytes;
+
+  /** Whether any bytes have been submitted to the file itself. */
+  boolean isCreated;
+
+  /** Whether a sync of the directory entry has been submitted. */
+  boolean isLinked;
 
   int segmentCount;
 
-  SegmentFile(long logId, long id, long durableBytes, boolean isNew) {
+  SegmentFile(LogState log, long id) {
+    this.log = log;
     this.id = id;
-    this.path = DIRECTORY + "/" + logId + "-" + id + ".log";
-    this.isNew = isNew;
-    setWrittenBytes(durableBytes);
-    syncedBytes = durableBytes;
+  }
+
+  String getPath() {
+    return DIRECTORY + "/" + log.getLogId() + "-" + id + ".log";
   }
 
   /** Declares that the file has {@code byteCount} bytes that did not pass the write buffer. */
@@ -43,5 +59,41 @@ final class SegmentFile {
     writtenBytes = byteCount;
     submittedBytes = byteCount;
     appendedBytes = byteCount;
+  }
+
+  long getBufferedBytes() {
+    return appendedBytes - submittedBytes;
+  }
+
+  /** Returns where the written bytes are now. An I/O thread must retain the extents. */
+  SegmentReader.Source getSource() {
+    return new SegmentReader.Source(getPath(), List.copyOf(extents));
+  }
+
+  /** Returns the position of the last extent that starts at or before {@code offset}, or 0. */
+  long findExtentPosition(long offset) {
+    for (Extent extent : extents.reversed()) {
+      if (extent.baseOffset() <= offset) {
+        return extent.position();
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the mutation that names the first {@code recordedExtentCount} extents. */
+  Mutation encodeExtents() {
+    if (recordedExtentCount == 0) {
+      return CheckpointKey.EXTENTS.delete(id);
+    }
+    ExtentsRecord.Builder record = ExtentsRecord.newBuilder().setLogId(log.getLogId());
+    for (Extent extent : extents.subList(0, recordedExtentCount)) {
+      record
+          .addFileIds(extent.file().id)
+          .addFilePositions(extent.filePosition())
+          .addLengths(extent.length())
+          .addPositions(extent.position())
+          .addBaseOffsets(extent.baseOffset());
+    }
+    return CheckpointKey.EXTENTS.put(id, record.build().toByteString());
   }
 }

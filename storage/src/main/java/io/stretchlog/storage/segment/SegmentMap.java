@@ -44,7 +44,6 @@ final class SegmentMap {
   }
 
   long getEndOffset() {
-
     return last == null ? startOffset : Math.max(startOffset, last.getToOffset());
   }
 
@@ -96,16 +95,11 @@ final class SegmentMap {
     return ranges;
   }
 
-  /** Returns the first retained block part from {@code fromOffset} that reaches the timestamp. */
-  @Nullable OffsetRange findBlockByTimestamp(long fromOffset, long timestamp) {
-    long from = Math.max(fromOffset, startOffset);
-    for (Segment segment : getSegmentsFrom(from)) {
-      for (int block = segment.findBlockByOffset(from); block < segment.getBlockCount(); block++) {
-        if (segment.getBlockEndOffset(block) > from
-            && segment.getBlockMaxTimestamp(block) >= timestamp) {
-          return new OffsetRange(
-              Math.max(from, segment.getBlockOffset(block)), segment.getBlockEndOffset(block));
-        }
+  /** Returns the first segment for which {@link Segment#findBlockByTimestamp} has a result. */
+  @Nullable Segment findSegmentByTimestamp(long fromOffset, long timestamp) {
+    for (Segment segment : getSegmentsFrom(fromOffset)) {
+      if (segment.findBlockByTimestamp(fromOffset, timestamp) != null) {
+        return segment;
       }
     }
     return null;

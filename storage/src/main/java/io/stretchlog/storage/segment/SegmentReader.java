@@ -6,9 +6,11 @@ import io.stretchlog.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and verifies batches from a segment file. Blocks. */
+/** Reads and verifies batches from a segment file and its extents. Blocks. */
 final class SegmentReader {
   private static final int MIN_WINDOW_BYTES = 64 << 10;
 
@@ -19,6 +21,10 @@ final class SegmentReader {
 
   private final DiskFile file;
   private final long limitPosition;
+
+  /** Converts a position in {@code file} to one in the segment file. */
+  private final long positionDelta;
+
   private final byte[] header = new byte[StoredBatch.HEADER_BYTES];
   private ByteBuffer window = ByteBuffer.allocate(0);
   private long windowPosition;
@@ -30,25 +36,61 @@ final class SegmentReader {
   /** The read stopped at {@code position}: at its limits, or at {@code damage}. */
   record Outcome(long position, @Nullable Damage damage) {}
 
-  private SegmentReader(DiskFile file, long position, long limitPosition) {
+  /**
+   * The bytes of a segment file from {@code position} are in {@code path} at {@code filePosition}.
+   */
+  record Range(String path, long filePosition, long position, long length) {}
+
+  /** A segment file, and the extents that hold parts of it, by position. */
+  record Source(String path, List<Extent> extents) {
+    /** Returns where the bytes from {@code position} up to {@code limitPosition} are stored. */
+    List<Range> listRanges(long position, long limitPosition) {
+      List<Range> ranges = new ArrayList<>();
+      for (Extent extent : extents) {
+        long from = Math.max(position, extent.position());
+        long to = Math.min(limitPosition, extent.getEndPosition());
+        if (from < to) {
+          if (position < from) {
+            ranges.add(new Range(path, position, position, from - position));
+          }
+          long filePosition = extent.filePosition() + from - extent.position();
+          ranges.add(new Range(extent.file().path, filePosition, from, to - from));
+          position = to;
+        }
+      }
+      if (position < limitPosition) {
+        ranges.add(new Range(path, position, position, limitPosition - position));
+      }
+      return ranges;
+    }
+  }
+
+  private SegmentReader(DiskFile file, Range range) {
     this.file = file;
-    this.position = position;
-    this.limitPosition = limitPosition;
+    position = range.filePosition();
+    limitPosition = position + range.length();
+    positionDelta = range.position() - position;
   }
 
   /** Offers the batches between the two positions to {@code collector}, until it refuses one. */
   static Outcome read(
-      Disk disk, String path, long position, long limitPosition, BatchCollector collector)
+      Disk disk, Source source, long position, long limitPosition, BatchCollector collector)
       throws IOException {
-    if (position >= limitPosition) {
-      return new Outcome(position, null);
+    for (Range range : source.listRanges(position, limitPosition)) {
+      long endPosition = range.position() + range.length();
+      // Any other failure to open, such as a lack of descriptors, says nothing about the data.
+      try (DiskFile file = disk.open(range.path(), Disk.Mode.READ)) {
+        Outcome outcome = new SegmentReader(file, range).readInto(collector);
+        if (outcome.position() < endPosition) {
+          return outcome;
+        }
+      } catch (NoSuchFileException e) {
+        long fromPosition = source.extents().isEmpty() ? 0 : range.position();
+        return new Outcome(
+            position, new Damage(fromPosition, endPosition - 1, range.path() + " is missing"));
+      }
     }
-    // Any other failure to open, such as a lack of descriptors, says nothing about the data.
-    try (DiskFile file = disk.open(path, Disk.Mode.READ)) {
-      return new SegmentReader(file, position, limitPosition).readInto(collector);
-    } catch (NoSuchFileException e) {
-      return new Outcome(position, new Damage(0, limitPosition - 1, "the file is missing"));
-    }
+    return new Outcome(Math.max(position, limitPosition), null);
   }
 
   private Outcome readInto(BatchCollector collector) {
@@ -58,9 +100,10 @@ final class SegmentReader {
           break;
         }
       }
-      return new Outcome(position, null);
+      return new Outcome(position + positionDelta, null);
     } catch (IOException e) {
-      return new Outcome(position, new Damage(position, position, e.toString()));
+      long damagePosition = position + positionDelta;
+      return new Outcome(damagePosition, new Damage(damagePosition, damagePosition, e.toString()));
     }
   }
 

@@ -33,7 +33,8 @@ final class SegmentWriter {
     return drain(file, position, buffer);
   }
 
-  private static long drain(DiskFile file, long position, ByteBuffer source) throws IOException {
+  /** Writes and clears {@code source}, and returns the position after its bytes. */
+  static long drain(DiskFile file, long position, ByteBuffer source) throws IOException {
     int byteCount = source.position();
     if (byteCount > 0) {
       file.write(position, source.flip());

@@ -28,7 +28,7 @@ final class SegmentedLog implements PartitionLog {
   SegmentedLog(SegmentContext context, long logId, Runnable onDelete) {
     this.context = context;
     this.onDelete = onDelete;
-    state = new LogState(logId, context.writeBuffer);
+    state = new LogState(logId, context);
     map = state.getMap();
     reader = new LogReader(context, state, this::reportDamage);
   }
@@ -122,11 +122,11 @@ final class SegmentedLog implements PartitionLog {
     if (segment != null
         && segment.getToOffset() == offset
         && !segment.isSealed()
-        && segment.getEndPosition() < state.getSegmentBytes(context.config)) {
+        && segment.getEndPosition() < state.getSegmentBytes()) {
       state.markDirty(segment);
       return segment;
     }
-    Segment created = context.createSegment(state.getLogId(), offset);
+    Segment created = context.createSegment(state, offset);
     state.add(created);
     return created;
   }

@@ -1,117 +1,41 @@
 package io.stretchlog.storage.segment;
 
-import com.google.protobuf.ByteString;
-import io.stretchlog.storage.OffsetRange;
 import io.stretchlog.storage.PartitionLog;
 import io.stretchlog.storage.SegmentStore;
 import io.stretchlog.storage.StorageConfig;
 import io.stretchlog.storage.checkpoint.CheckpointFile;
-import io.stretchlog.storage.checkpoint.CheckpointKey;
-import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.IoContext;
-import io.stretchlog.storage.proto.LogRecord;
-import io.stretchlog.storage.proto.Mutation;
-import io.stretchlog.storage.proto.SegmentRecord;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.regex.Pattern;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.DoubleSupplier;
+import java.util.function.IntSupplier;
 
-/**
- * All partition logs of a node. Loop-owned.
- *
- * <p>The checkpoint file says which bytes of which segment files are valid, so recovery reads no
- * segment: bytes past a recorded end are overwritten, and unrecorded files are deleted.
- */
+/** All partition logs of a node. Loop-owned. */
 public final class Segments implements SegmentStore {
-  private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
-  private static final Pattern FILE_NAME = Pattern.compile("-?[0-9]+-[0-9]+\\.log");
-
   private final SegmentContext context;
   private final TreeMap<Long, SegmentedLog> logs = new TreeMap<>();
 
-  /** Recovers the logs that the loaded {@code checkpointFile} describes. Blocks. */
-  public Segments(IoContext io, StorageConfig config, CheckpointFile checkpointFile)
+  /**
+   * Recovers the logs that the loaded {@code checkpointFile} describes. Blocks.
+   *
+   * @param bootStamp the first of 2^32 numbers that no earlier boot has used
+   */
+  public Segments(
+      IoContext io,
+      StorageConfig config,
+      CheckpointFile checkpointFile,
+      IntSupplier formatVersion,
+      long bootStamp)
       throws IOException {
-    context = new SegmentContext(io, config, checkpointFile);
-    for (Map.Entry<String, ByteString> log :
-        checkpointFile.getValues(CheckpointKey.LOG).entrySet()) {
-      long startOffset = LogRecord.parseFrom(log.getValue()).getStartOffset();
-      getOrCreateLog(Long.parseLong(log.getKey())).getState().getMap().setStartOffset(startOffset);
-    }
-    recoverSegments(io.disk(), checkpointFile);
+    context = new SegmentContext(io, config, checkpointFile, formatVersion, bootStamp);
+    new SegmentRecovery(context, checkpointFile, id -> getOrCreateLog(id).getState()).recoverLogs();
   }
 
-  private void recoverSegments(Disk disk, CheckpointFile checkpointFile) throws IOException {
-    disk.createDirectory(SegmentFile.DIRECTORY);
-    Set<String> paths = new LinkedHashSet<>();
-    for (String name : disk.list(SegmentFile.DIRECTORY)) {
-      if (FILE_NAME.matcher(name).matches()) {
-        paths.add(SegmentFile.DIRECTORY + "/" + name);
-      }
-    }
-    TreeMap<Long, SegmentRecord> records = new TreeMap<>();
-    for (var record : checkpointFile.getValues(CheckpointKey.SEGMENT).entrySet()) {
-      records.put(Long.parseLong(record.getKey()), SegmentRecord.parseFrom(record.getValue()));
-    }
-    // A segment's id is at least that of its file.
-    context.nextId = records.isEmpty() ? 0 : records.lastKey() + 1;
-    Map<Long, SegmentFile> files = new HashMap<>();
-    List<Mutation> removals = new ArrayList<>();
-    Set<String> orphanPaths = new LinkedHashSet<>(paths);
-    // Newest first: after damage to the checkpoint file, replaced segments can reappear.
-    for (Map.Entry<Long, SegmentRecord> entry : records.descendingMap().entrySet()) {
-      SegmentRecord record = entry.getValue();
-      SegmentFile file = files.computeIfAbsent(record.getFileId(), id -> describeFile(record));
-      file.setWrittenBytes(Math.max(file.writtenBytes, record.getEndPosition()));
-      file.syncedBytes = file.writtenBytes;
-      if (addRecovered(new Segment(entry.getKey(), file, record), record.getLogId(), paths)) {
-        orphanPaths.remove(file.path);
-      } else {
-        removals.add(CheckpointKey.SEGMENT.delete(entry.getKey()));
-      }
-    }
-    if (!removals.isEmpty()) {
-      checkpointFile.commit(removals);
-    }
-    for (String path : orphanPaths) {
-      disk.delete(path);
-    }
-    disk.syncDirectory(SegmentFile.DIRECTORY);
-  }
-
-  private static SegmentFile describeFile(SegmentRecord record) {
-    return new SegmentFile(record.getLogId(), record.getFileId(), 0, record.getEndPosition() == 0);
-  }
-
-  /** Returns false if the segment has no file, is deleted or overlaps a newer one. */
-  private boolean addRecovered(Segment segment, long logId, Set<String> existingPaths) {
-    LogState state = getOrCreateLog(logId).getState();
-    if (segment.getEndPosition() > 0 && !existingPaths.contains(segment.getFile().path)) {
-      LOG.error("Segment file {} is missing; its offsets are now a gap", segment.getFile().path);
-      context.damagedRangeCount++;
-      return false;
-    }
-    long fromOffset = Math.max(segment.getFromOffset(), state.getMap().getStartOffset());
-    if (!state
-        .getMap()
-        .findUncovered(fromOffset, segment.getToOffset())
-        .equals(List.of(new OffsetRange(fromOffset, segment.getToOffset())))) {
-      return false;
-    }
-    if (fromOffset > segment.getFromOffset()) {
-      segment.seal();
-    }
-    state.addDurable(segment);
-    return true;
+  /** Sets the pressure of all storage, to which merges yield. */
+  public void setStoragePressure(DoubleSupplier storagePressure) {
+    context.merger.setStoragePressure(storagePressure);
   }
 
   @Override
@@ -159,14 +83,22 @@ public final class Segments implements SegmentStore {
     }
   }
 
-  /** Frees the space of deleted data while the background queue is blocked, then retries it. */
-  public void reclaimSpace() {
-    context.syncer.reclaimSpace();
+  /** Call about once a second: frees the space of deleted data, merges, and writes index files. */
+  public void runMaintenance() {
+    if (context.io.background().isBlocked()) {
+      context.syncer.reclaimSpace();
+    }
+    context.merger.runMaintenance();
+    context.indexFiles.runMaintenance();
   }
 
-  /** Returns the backlog of unwritten batches: at most 0 normally, and 1 at the memory limit. */
+  /** Returns the backlog of writes and merges: at most 0 normally, and 1 at its limit. */
   public double getPressure() {
-    return context.writeBuffer.getPressure();
+    return Math.max(context.writeBuffer.getPressure(), context.merger.getPressure());
+  }
+
+  public long getExtentBytes() {
+    return context.merger.getExtentBytes();
   }
 
   public long getWrittenBytes() {

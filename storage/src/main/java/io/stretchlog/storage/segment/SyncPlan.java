@@ -9,11 +9,30 @@ import java.util.List;
 
 /** The I/O that makes the current state of some logs durable. Built on the loop, run off it. */
 final class SyncPlan {
+  final List<SegmentFile> files = new ArrayList<>();
   final List<String> dirtyPaths = new ArrayList<>();
   final List<Mutation> mutations = new ArrayList<>();
   final List<String> obsoletePaths = new ArrayList<>();
+  final List<Extent> obsoleteExtents = new ArrayList<>();
   boolean hasNewFiles;
   long dirtyBytes;
+
+  /** Records the new extents of {@code files}, whose writes must be queued. */
+  void recordExtents() {
+    for (SegmentFile file : files) {
+      if (file.recordedExtentCount < file.extents.size()) {
+        file.recordedExtentCount = file.extents.size();
+        mutations.add(file.encodeExtents());
+      }
+    }
+  }
+
+  /** Adds the mutations of {@code removals}, and what they make obsolete. */
+  void addRemovals(SyncPlan removals) {
+    mutations.addAll(removals.mutations);
+    obsoletePaths.addAll(removals.obsoletePaths);
+    obsoleteExtents.addAll(removals.obsoleteExtents);
+  }
 
   /** The index may name only durable data, and a file may go only once the index has let go. */
   void execute(Disk disk, CheckpointFile checkpointFile) throws IOException {

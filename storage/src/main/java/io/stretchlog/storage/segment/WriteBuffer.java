@@ -1,41 +1,60 @@
 package io.stretchlog.storage.segment;
 
-import io.stretchlog.storage.StorageConfig;
 import io.stretchlog.storage.StoredBatch;
 import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.DiskFile;
 import io.stretchlog.storage.disk.IoContext;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 
-/** Collects batches per file, so that segment writes are few and large. Loop-owned. */
+/**
+ * Collects batches per file, so that every write is large. A file with enough of them is written
+ * itself. The batches of the others become extents of one shared file, with one sync for all, so
+ * the cost of making batches durable does not depend on the number of logs. Loop-owned.
+ */
 final class WriteBuffer {
-  private static final int WRITE_BYTES = 1 << 20;
-  private static final int MAX_ENCODE_BYTES = 2 << 20;
+  private static final int FULL_FILE_BYTES = 1 << 20;
+  private static final int MAX_WRITE_BYTES = 2 << 20;
 
   /** A busy file is synced in steps, so that no single flush occupies the device for long. */
   private static final int MAX_UNSYNCED_BYTES = 8 << 20;
 
+  /** Bounds the writes that a checkpoint waits behind. */
+  private static final int MAX_QUEUED_BYTES = 8 << 20;
+
+  private final SegmentContext context;
   private final IoContext io;
   private final long maxBytes;
+  private final long sharedWriteBytes;
   private final SegmentWriter writer;
 
   /** Files with batches that are not yet submitted, oldest first. */
   private final LinkedHashSet<SegmentFile> bufferedFiles = new LinkedHashSet<>();
 
+  /** Those of {@code bufferedFiles} that gain nothing by collecting more. */
+  private final LinkedHashSet<SegmentFile> fullFiles = new LinkedHashSet<>();
+
+  private List<Write> sharedWrites = new ArrayList<>();
+  private long sharedBytes;
   private long bufferedBytes;
   private long submittedBytes;
   private long writtenBytes;
 
-  WriteBuffer(IoContext io, StorageConfig config) {
-    this.io = io;
-    maxBytes = config.writeBufferBytes();
-    writer = new SegmentWriter((int) Math.min(MAX_ENCODE_BYTES, maxBytes));
+  private record Write(
+      SegmentFile file, long position, long byteCount, List<StoredBatch> batches) {}
+
+  WriteBuffer(SegmentContext context) {
+    this.context = context;
+    io = context.io;
+    maxBytes = context.config.writeBufferBytes();
+    sharedWriteBytes = Math.min(MAX_WRITE_BYTES, maxBytes / 4);
+    writer = new SegmentWriter((int) Math.min(2 * MAX_WRITE_BYTES, maxBytes));
   }
 
   void append(SegmentFile file, StoredBatch batch) {
-    if (file.appendedBytes == file.submittedBytes) {
+    if (file.getBufferedBytes() == 0) {
       bufferedFiles.add(file);
     }
     int storedBytes = BatchFormat.getStoredBytes(batch);
@@ -43,61 +62,132 @@ final class WriteBuffer {
     file.appendedBytes += storedBytes;
     bufferedBytes += storedBytes;
     io.freeSpace().countWrittenBytes(storedBytes);
-    if (file.appendedBytes - file.submittedBytes >= WRITE_BYTES) {
-      submit(file);
+    if (file.getBufferedBytes() >= FULL_FILE_BYTES && !file.isMerging) {
+      fullFiles.add(file);
     }
-    while (bufferedBytes > maxBytes / 2) {
-      submit(bufferedFiles.getFirst());
-    }
+    submitDueFiles();
   }
 
-  /** Queues the write of the buffered batches of {@code file}, if there are any. */
+  private void submitDueFiles() {
+    while (submittedBytes < MAX_QUEUED_BYTES && !fullFiles.isEmpty()) {
+      submit(fullFiles.getFirst());
+    }
+    // A shared write that has been started is filled up.
+    while (!bufferedFiles.isEmpty()
+        && (sharedBytes > 0
+            || (submittedBytes < MAX_QUEUED_BYTES && bufferedBytes > maxBytes / 2))) {
+      submit(bufferedFiles.getFirst());
+    }
+    flushSharedWrites();
+  }
+
+  /** Starts to write the buffered batches of {@code file}. Call {@link #flushSharedWrites} next. */
   void submit(SegmentFile file) {
-    if (!bufferedFiles.remove(file)) {
+    long byteCount = file.getBufferedBytes();
+    if (!discard(file)) {
       return;
     }
     List<StoredBatch> batches =
         List.copyOf(file.unwritten.subList(file.submittedCount, file.unwritten.size()));
-    long position = file.submittedBytes;
-    long byteCount = file.appendedBytes - position;
+    Write write = new Write(file, file.submittedBytes, byteCount, batches);
     file.submittedCount += batches.size();
     file.submittedBytes = file.appendedBytes;
-    bufferedBytes -= byteCount;
     submittedBytes += byteCount;
-    boolean shouldSync = file.submittedBytes - file.syncedBytes >= MAX_UNSYNCED_BYTES;
+    boolean isSmall = byteCount < context.config.getMergeBytes() / 2;
+    if (file.isMerging || (isSmall && context.isFormatRaised())) {
+      sharedWrites.add(write);
+      sharedBytes += byteCount;
+      if (sharedBytes >= sharedWriteBytes) {
+        flushSharedWrites();
+      }
+    } else {
+      submitOwnWrite(write);
+    }
+  }
+
+  private void submitOwnWrite(Write write) {
+    SegmentFile file = write.file();
+    file.isCreated = true;
+    file.unsyncedBytes += write.byteCount();
+    boolean shouldSync = file.unsyncedBytes >= MAX_UNSYNCED_BYTES;
     if (shouldSync) {
-      file.syncedBytes = file.submittedBytes;
+      file.unsyncedBytes = 0;
     }
     io.background()
         .execute(
             () -> {
-              try (DiskFile target = io.disk().open(file.path, Disk.Mode.WRITE)) {
-                writer.write(target, position, batches);
+              try (DiskFile target = io.disk().open(file.getPath(), Disk.Mode.WRITE)) {
+                writer.write(target, write.position(), write.batches());
                 if (shouldSync) {
                   target.sync();
                 }
               }
             },
-            () -> completeWrite(file, batches.size(), byteCount));
+            () -> completeWrites(List.of(write)));
   }
 
-  private void completeWrite(SegmentFile file, int batchCount, long byteCount) {
-    file.unwritten = new ArrayList<>(file.unwritten.subList(batchCount, file.unwritten.size()));
-    file.submittedCount -= batchCount;
-    file.writtenBytes += byteCount;
-    submittedBytes -= byteCount;
-    writtenBytes += byteCount;
+  /** Queues one write and sync for the small files that {@link #submit} has collected. */
+  void flushSharedWrites() {
+    if (sharedWrites.isEmpty()) {
+      return;
+    }
+    List<Write> writes = sharedWrites;
+    sharedWrites = new ArrayList<>();
+    sharedBytes = 0;
+    ExtentFile target = context.extentFiles.selectFile();
+    int position = target.allocatedBytes;
+    for (Write write : writes) {
+      int length = Math.toIntExact(write.byteCount());
+      long baseOffset = write.batches().getFirst().baseOffset();
+      context.merger.addExtent(
+          write.file(),
+          new Extent(target, target.allocatedBytes, length, write.position(), baseOffset));
+      target.allocatedBytes += length;
+    }
+    io.background()
+        .execute(() -> writeExtents(target.path, position, writes), () -> completeWrites(writes));
   }
 
-  /** Drops the buffered batches of a file that no segment uses any more. */
-  void discard(SegmentFile file) {
-    if (bufferedFiles.remove(file)) {
-      bufferedBytes -= file.appendedBytes - file.submittedBytes;
+  /** Runs on the background queue. The page cache keeps the bytes for the merge and for readers. */
+  private void writeExtents(String path, int position, List<Write> writes) throws IOException {
+    List<StoredBatch> batches = new ArrayList<>();
+    writes.forEach(write -> batches.addAll(write.batches()));
+    try (DiskFile target = io.disk().open(path, Disk.Mode.CACHED_WRITE)) {
+      writer.write(target, position, batches);
+      target.sync();
+    }
+    if (position == 0) {
+      io.disk().syncDirectory(ExtentFile.DIRECTORY);
     }
   }
 
+  private void completeWrites(List<Write> writes) {
+    for (Write write : writes) {
+      SegmentFile file = write.file();
+      int batchCount = write.batches().size();
+      file.unwritten = new ArrayList<>(file.unwritten.subList(batchCount, file.unwritten.size()));
+      file.submittedCount -= batchCount;
+      file.writtenBytes += write.byteCount();
+      submittedBytes -= write.byteCount();
+      writtenBytes += write.byteCount();
+    }
+    submitDueFiles();
+    context.merger.startDueMerges();
+  }
+
+  /** Stops buffering the batches of {@code file}, and returns whether it had any. */
+  boolean discard(SegmentFile file) {
+    if (!bufferedFiles.remove(file)) {
+      return false;
+    }
+    fullFiles.remove(file);
+    bufferedBytes -= file.getBufferedBytes();
+    return true;
+  }
+
   double getPressure() {
-    return 2.0 * getUnwrittenBytes() / maxBytes - 1;
+    long normalBytes = maxBytes / 2 + sharedWriteBytes;
+    return (double) (getUnwrittenBytes() - normalBytes) / (maxBytes - normalBytes);
   }
 
   long getUnwrittenBytes() {

@@ -225,7 +225,8 @@ public final class WalRecovery {
     return files;
   }
 
-  long getBootStamp() {
+  /** Returns a number that exceeds the stamp of every earlier WAL file. */
+  public long getBootStamp() {
     return bootCount << BOOT_COUNT_SHIFT;
   }
 

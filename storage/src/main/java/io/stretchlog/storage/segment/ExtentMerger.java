@@ -1,0 +1,187 @@
+package io.stretchlog.storage.segment;
+
+import io.stretchlog.storage.disk.IoContext;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.DoubleSupplier;
+
+/**
+ * Moves extents into their segment files, oldest first, so that history is contiguous per log and
+ * shared files are short-lived. Each {@link io.stretchlog.storage.StorageConfig#getMergeBytes} of
+ * new extents pays for the merge of one file, so the rate of syncs follows the rate of bytes. No
+ * checkpoint waits for a merge, and a burst of writes postpones them. Loop-owned.
+ */
+final class ExtentMerger {
+  /** A small extent counts as this fraction of a merge, which bounds the extents per file. */
+  private static final int MAX_EXTENTS_PER_MERGE = 16;
+
+  private static final int MAX_TASK_FILE_COUNT = 16;
+  private static final int MAX_TASK_COUNT = 3;
+
+  /** Above this storage pressure, merges wait until they are overdue. */
+  private static final double MAX_IDLE_PRESSURE = 0.02;
+
+  /** Each maintenance step merges this fraction of the files, so an idle node ends with none. */
+  private static final int IDLE_MERGE_DIVISOR = 600;
+
+  private final SegmentContext context;
+  private final IoContext io;
+  private final long mergeBytes;
+
+  /** Files with extents and no running merge, by the age of their first extent. */
+  private final LinkedHashSet<SegmentFile> waitingFiles = new LinkedHashSet<>();
+
+  private DoubleSupplier storagePressure = () -> 0;
+  private long extentBytes;
+
+  /** As {@code extentBytes}, with small extents rounded up. */
+  private long chargedBytes;
+
+  private long creditBytes;
+  private int taskCount;
+  private boolean isDiskFull;
+
+  private record Merge(SegmentFile file, SegmentReader.Source source) {}
+
+  ExtentMerger(SegmentContext context) {
+    this.context = context;
+    io = context.io;
+    mergeBytes = context.config.getMergeBytes();
+  }
+
+  void setStoragePressure(DoubleSupplier storagePressure) {
+    this.storagePressure = storagePressure;
+  }
+
+  /** Adds {@code extent}, whose write must be queued before merges are next started. */
+  void addExtent(SegmentFile file, Extent extent) {
+    file.extents.add(extent);
+    extent.file().referenceCount++;
+    if (!file.isMerging) {
+      waitingFiles.add(file);
+    }
+    extentBytes += extent.length();
+    chargedBytes += getChargedBytes(extent);
+    addCredit(getChargedBytes(extent));
+  }
+
+  /** Forgets the credit of recovered extents, so that a restart causes no burst of merges. */
+  void clearCredit() {
+    creditBytes = 0;
+  }
+
+  private void addCredit(long byteCount) {
+    creditBytes = Math.clamp(creditBytes + byteCount, 0, waitingFiles.size() * mergeBytes);
+  }
+
+  private long getChargedBytes(Extent extent) {
+    return Math.max(extent.length(), mergeBytes / MAX_EXTENTS_PER_MERGE);
+  }
+
+  /** Removes the first {@code count} extents of {@code file}, and adds that to {@code plan}. */
+  void removeExtents(SegmentFile file, int count, SyncPlan plan) {
+    for (Extent extent : file.extents.subList(0, count)) {
+      extentBytes -= extent.length();
+      chargedBytes -= getChargedBytes(extent);
+      plan.obsoleteExtents.add(extent);
+    }
+    file.extents = new ArrayList<>(file.extents.subList(count, file.extents.size()));
+    if (file.extents.isEmpty()) {
+      waitingFiles.remove(file);
+    }
+    if (file.recordedExtentCount > 0) {
+      file.recordedExtentCount = Math.max(0, file.recordedExtentCount - count);
+      plan.mutations.add(file.encodeExtents());
+    }
+  }
+
+  /** Call about once a second. With little free space, merges free the extents of deleted data. */
+  void runMaintenance() {
+    isDiskFull = false;
+    int divisor = io.freeSpace().isLow() ? 1 : IDLE_MERGE_DIVISOR;
+    int fileCount = Math.ceilDiv(waitingFiles.size(), divisor);
+    addCredit(fileCount * mergeBytes);
+    startDueMerges();
+  }
+
+  /** A merge takes space before it frees any, so it leaves half of the reserve untouched. */
+  private boolean hasSpace() {
+    return !isDiskFull && io.freeSpace().getFreeBytes() >= context.config.minFreeBytes() / 2;
+  }
+
+  /** Returns twice the size that the extents have under a steady load, plus slack. */
+  private long getOverdueBytes() {
+    return waitingFiles.size() * mergeBytes + context.config.writeBufferBytes();
+  }
+
+  /** Returns at most 0 until merges are overdue, and 1 at twice that backlog. */
+  double getPressure() {
+    return hasSpace() ? (double) chargedBytes / getOverdueBytes() - 1 : 0;
+  }
+
+  long getExtentBytes() {
+    return extentBytes;
+  }
+
+  void startDueMerges() {
+    while (taskCount < MAX_TASK_COUNT && !waitingFiles.isEmpty() && hasSpace()) {
+      int fileCount = Math.clamp(waitingFiles.size() / MAX_TASK_FILE_COUNT, 1, MAX_TASK_FILE_COUNT);
+      boolean isDue =
+          taskCount == 0
+              && creditBytes >= fileCount * mergeBytes
+              && storagePressure.getAsDouble() <= MAX_IDLE_PRESSURE;
+      if (!isDue && chargedBytes <= getOverdueBytes()) {
+        return;
+      }
+      startTask(fileCount);
+    }
+  }
+
+  private void startTask(int fileCount) {
+    List<Merge> merges = new ArrayList<>();
+    while (merges.size() < fileCount) {
+      SegmentFile file = waitingFiles.removeFirst();
+      file.isMerging = true;
+      context.extentFiles.retain(file.extents);
+      merges.add(new Merge(file, file.getSource()));
+    }
+    taskCount++;
+    addCredit(-fileCount * mergeBytes);
+    List<SegmentReader.Source> sources = merges.stream().map(Merge::source).toList();
+    boolean hasNewFiles = merges.stream().anyMatch(merge -> !merge.file().isLinked);
+    Runnable copy =
+        () ->
+            io.scheduler()
+                .submit(
+                    io.readExecutor(),
+                    () -> ExtentCopier.copy(io.disk(), sources, hasNewFiles),
+                    isCopied -> finishTask(merges, isCopied));
+    // The queued writes of these files and their extents must complete first.
+    io.background().execute(() -> {}, copy);
+  }
+
+  private void finishTask(List<Merge> merges, boolean isCopied) {
+    SyncPlan plan = new SyncPlan();
+    for (Merge merge : merges) {
+      SegmentFile file = merge.file();
+      file.isMerging = false;
+      if (file.segmentCount == 0) {
+        // The copy may have created the file again after its deletion.
+        file.log.addObsoletePath(file.getPath());
+        context.syncer.requestSync(file.log);
+      } else if (isCopied) {
+        file.isLinked = true;
+        removeExtents(file, merge.source().extents().size(), plan);
+      }
+      if (!file.extents.isEmpty()) {
+        waitingFiles.add(file);
+      }
+      context.extentFiles.release(merge.source().extents());
+    }
+    taskCount--;
+    isDiskFull |= !isCopied;
+    context.syncer.executePlan(plan, () -> {});
+    startDueMerges();
+  }
+}

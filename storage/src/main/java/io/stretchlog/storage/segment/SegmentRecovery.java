@@ -1,0 +1,193 @@
+package io.stretchlog.storage.segment;
+
+import com.google.protobuf.ByteString;
+import io.stretchlog.storage.OffsetRange;
+import io.stretchlog.storage.checkpoint.CheckpointFile;
+import io.stretchlog.storage.checkpoint.CheckpointKey;
+import io.stretchlog.storage.disk.Disk;
+import io.stretchlog.storage.proto.ExtentsRecord;
+import io.stretchlog.storage.proto.LogRecord;
+import io.stretchlog.storage.proto.Mutation;
+import io.stretchlog.storage.proto.SegmentRecord;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rebuilds all logs from the checkpoint file, which says which bytes of which files are valid. No
+ * batch is read: bytes past a recorded end are overwritten later, and unrecorded files are deleted.
+ * Blocks; used once, at startup.
+ */
+final class SegmentRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentRecovery.class);
+  private static final Pattern FILE_NAME =
+      Pattern.compile("-?[0-9]+-[0-9]+\\.(log|index)|[0-9]+\\.extents");
+  private static final List<String> DIRECTORIES =
+      List.of(SegmentFile.DIRECTORY, ExtentFile.DIRECTORY, IndexFiles.DIRECTORY);
+
+  private final SegmentContext context;
+  private final Disk disk;
+  private final CheckpointFile checkpointFile;
+  private final LongFunction<LogState> logs;
+
+  /** Each existing file, and whether a segment uses it. */
+  private final Map<String, Boolean> isUsedByPath = new LinkedHashMap<>();
+
+  private final Map<Long, SegmentFile> files = new LinkedHashMap<>();
+  private final Map<Long, ExtentFile> extentFiles = new HashMap<>();
+  private final Map<String, ByteString> extentRecords;
+  private final List<Mutation> repairs = new ArrayList<>();
+
+  SegmentRecovery(
+      SegmentContext context, CheckpointFile checkpointFile, LongFunction<LogState> logs) {
+    this.context = context;
+    this.checkpointFile = checkpointFile;
+    this.logs = logs;
+    disk = context.io.disk();
+    extentRecords = checkpointFile.getValues(CheckpointKey.EXTENTS);
+  }
+
+  void recoverLogs() throws IOException {
+    for (String directory : DIRECTORIES) {
+      disk.createDirectory(directory);
+      for (String name : disk.list(directory)) {
+        if (FILE_NAME.matcher(name).matches()) {
+          isUsedByPath.put(directory + "/" + name, false);
+        }
+      }
+    }
+    for (var log : checkpointFile.getValues(CheckpointKey.LOG).entrySet()) {
+      long startOffset = LogRecord.parseFrom(log.getValue()).getStartOffset();
+      logs.apply(Long.parseLong(log.getKey())).getMap().setStartOffset(startOffset);
+    }
+    TreeMap<Long, ByteString> records = new TreeMap<>();
+    checkpointFile
+        .getValues(CheckpointKey.SEGMENT)
+        .forEach((key, value) -> records.put(Long.parseLong(key), value));
+    // A segment's id is at least that of its file.
+    context.nextId = records.isEmpty() ? 0 : records.lastKey() + 1;
+    // Newest first: after damage to the checkpoint file, replaced segments can reappear.
+    for (Map.Entry<Long, ByteString> entry : records.descendingMap().entrySet()) {
+      if (!recoverSegment(entry.getKey(), SegmentRecord.parseFrom(entry.getValue()))) {
+        repairs.add(CheckpointKey.SEGMENT.delete(entry.getKey()));
+      }
+    }
+    queueMerges();
+    if (!repairs.isEmpty()) {
+      checkpointFile.commit(repairs);
+    }
+    deleteUnusedFiles();
+  }
+
+  /** Returns false if the segment has no file, is deleted or overlaps a newer one. */
+  private boolean recoverSegment(long id, SegmentRecord record) throws IOException {
+    LogState log = logs.apply(record.getLogId());
+    SegmentFile file = files.get(record.getFileId());
+    if (file == null) {
+      file = new SegmentFile(log, record.getFileId());
+      loadExtents(file);
+      files.put(file.id, file);
+    }
+    file.setWrittenBytes(Math.max(file.writtenBytes, record.getEndPosition()));
+    Segment segment = removeMissingBlocks(new Segment(id, file, record));
+    if (segment == null) {
+      return false;
+    }
+    long fromOffset = Math.max(segment.getFromOffset(), log.getMap().getStartOffset());
+    if (!log.getMap()
+        .findUncovered(fromOffset, segment.getToOffset())
+        .equals(List.of(new OffsetRange(fromOffset, segment.getToOffset())))) {
+      return false;
+    }
+    if (fromOffset > segment.getFromOffset()) {
+      segment.seal();
+    }
+    // After damage to the checkpoint file, extents can be newer than the segment's record.
+    if (!file.extents.isEmpty() && file.extents.getLast().getEndPosition() > file.writtenBytes) {
+      segment.seal();
+    }
+    log.addDurable(segment);
+    isUsedByPath.replace(file.getPath(), true);
+    if (segment.hasIndexFile()) {
+      isUsedByPath.replace(IndexFiles.getPath(segment), true);
+    }
+    return true;
+  }
+
+  private void loadExtents(SegmentFile file) throws IOException {
+    ExtentsRecord record =
+        ExtentsRecord.parseFrom(
+            extentRecords.getOrDefault(Long.toString(file.id), ByteString.EMPTY));
+    for (int i = 0; i < record.getFileIdsCount() && record.getLogId() == file.log.getLogId(); i++) {
+      file.extents.add(
+          new Extent(
+              extentFiles.computeIfAbsent(record.getFileIds(i), ExtentFile::new),
+              record.getFilePositions(i),
+              record.getLengths(i),
+              record.getPositions(i),
+              record.getBaseOffsets(i)));
+    }
+  }
+
+  /** Returns the blocks of {@code segment} before the first that needs a missing file, or null. */
+  private @Nullable Segment removeMissingBlocks(Segment segment) {
+    SegmentReader.Source source = segment.getFile().getSource();
+    for (SegmentReader.Range range :
+        source.listRanges(segment.getStartPosition(), segment.getEndPosition())) {
+      if (!isUsedByPath.containsKey(range.path())) {
+        LOG.error("File {} is missing; its offsets are now a gap", range.path());
+        context.damagedRangeCount++;
+        int blockCount = segment.findBlockByPosition(range.position());
+        if (blockCount == 0) {
+          return null;
+        }
+        Segment prefix = segment.slice(segment.getId(), 0, blockCount);
+        repairs.add(prefix.toMutation());
+        return prefix;
+      }
+    }
+    return segment;
+  }
+
+  /** Passes the extents of the recovered files to the merger, and drops all other extents. */
+  private void queueMerges() {
+    List<SegmentFile> oldestFirst =
+        files.values().stream()
+            .filter(file -> file.segmentCount > 0 && !file.extents.isEmpty())
+            .sorted(Comparator.comparingLong(file -> file.extents.getFirst().file().id))
+            .toList();
+    for (SegmentFile file : oldestFirst) {
+      extentRecords.remove(Long.toString(file.id));
+      List<Extent> extents = file.extents;
+      file.extents = new ArrayList<>();
+      file.recordedExtentCount = extents.size();
+      for (Extent extent : extents) {
+        context.merger.addExtent(file, extent);
+        isUsedByPath.replace(extent.file().path, true);
+      }
+    }
+    context.merger.clearCredit();
+    extentRecords.keySet().forEach(key -> repairs.add(CheckpointKey.EXTENTS.delete(key)));
+  }
+
+  private void deleteUnusedFiles() throws IOException {
+    for (Map.Entry<String, Boolean> file : isUsedByPath.entrySet()) {
+      if (!file.getValue()) {
+        disk.delete(file.getKey());
+      }
+    }
+    for (String directory : DIRECTORIES) {
+      disk.syncDirectory(directory);
+    }
+  }
+}

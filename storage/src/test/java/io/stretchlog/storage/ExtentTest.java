@@ -1,0 +1,178 @@
+package io.stretchlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Small writes of many logs share files, until merges move them into their segment files. */
+class ExtentTest {
+  private static final int STORED_BYTES = 512;
+  private static final int MERGE_BYTES = 8192;
+
+  private final TestNode node = new TestNode(1);
+  private int logCount = 100;
+  private long endOffset;
+
+  @BeforeEach
+  void openStorage() throws IOException {
+    node.config = new StorageConfig(64 << 10, 1 << 20, 2 * MERGE_BYTES, 1024, 1, 1 << 18, 1 << 18);
+    node.open();
+  }
+
+  @Test
+  void syncsFollowBytesAndNotLogs() {
+    logCount = 5000;
+    long previousSyncCount = node.disk.getSyncCount();
+    appendToAllLogs(4);
+
+    long mergeCount = logCount * endOffset * STORED_BYTES / MERGE_BYTES;
+    assertThat(node.disk.getSyncCount() - previousSyncCount).isLessThan(2 * mergeCount);
+    assertThat(node.storage.getStats().walRetainedBytes()).isZero();
+  }
+
+  @Test
+  void boundsSharedFilesUnderSteadyLoad() throws IOException {
+    appendToAllLogs(100);
+
+    long fileBytes = node.disk.getPaths("extents/").stream().mapToLong(node.disk::getSize).sum();
+    assertThat(fileBytes).isBetween(1L, logCount * MERGE_BYTES * 3L / 2);
+    node.restartAfterPowerLoss();
+    assertAllLogsAreComplete();
+  }
+
+  @Test
+  void idleNodeMergesRecoveredExtentsAndDeletesTheirFiles() throws IOException {
+    appendToAllLogs(5);
+    node.restartAfterPowerLoss();
+    mergeAllExtents();
+
+    assertThat(node.disk.getPaths("extents/")).isEmpty();
+    node.restartAfterPowerLoss();
+    assertAllLogsAreComplete();
+  }
+
+  @Test
+  void deletionDuringAMergeLeavesNoFile() {
+    appendToAllLogs(3);
+    node.storage.runMaintenance();
+    listLogIds().forEach(logId -> node.openLog(logId).delete());
+    node.runUntilIdle();
+
+    assertThat(node.disk.getPaths("extents/")).isEmpty();
+    assertThat(node.disk.getPaths("segments/")).isEmpty();
+  }
+
+  @Test
+  void mergesWaitWhileTheWalHasABacklog() {
+    appendToAllLogs(3);
+    long extentBytes = node.storage.getStats().extentBytes();
+    node.wal.putNodeValue("backlog", new byte[100_000]);
+    listLogIds().forEach(logId -> node.runMaintenance());
+    assertThat(node.storage.getStats().extentBytes()).isEqualTo(extentBytes);
+
+    node.flush();
+    mergeAllExtents();
+  }
+
+  @Test
+  void mergeThatFindsTheDiskFullIsRepeated() throws IOException {
+    appendToAllLogs(3);
+    node.disk.setFreeBytes(0);
+    node.runMaintenance();
+    assertAllLogsAreComplete();
+
+    node.disk.setFreeBytes(Long.MAX_VALUE);
+    mergeAllExtents();
+    node.restartAfterPowerLoss();
+    assertAllLogsAreComplete();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"flip", "flip-merge", "delete", "delete-merge", "delete-restart"})
+  void damagedExtentsBecomeGapsThatBackfillRepairs(String steps) throws IOException {
+    appendToAllLogs(1);
+    String path = node.disk.getPaths("extents/").getLast();
+    if (steps.startsWith("flip")) {
+      node.disk.flipBit(path, 8 * node.disk.getSize(path) - 1);
+    } else {
+      node.disk.delete(path);
+      node.disk.syncDirectory("extents");
+    }
+    if (steps.endsWith("merge")) {
+      mergeAllExtents();
+    }
+    if (steps.endsWith("restart")) {
+      node.restartAfterPowerLoss();
+    } else {
+      listLogIds().forEach(logId -> node.scrub(node.openLog(logId)));
+    }
+    assertThat(node.openLog(logCount - 1).getGaps(1)).containsExactly(new OffsetRange(0, 1));
+
+    for (long logId : listLogIds()) {
+      node.awaitCompletion(done -> node.openLog(logId).backfill(0, 1, createBatches(logId), done));
+    }
+    mergeAllExtents();
+    node.restartAfterPowerLoss();
+    assertAllLogsAreComplete();
+  }
+
+  @Test
+  void writesExtentsOnlyAfterTheFormatVersionIsRaised() throws IOException {
+    node.disk.wipe();
+    node.formatVersion = DataDirectory.INITIAL_FORMAT_VERSION;
+    node.open();
+    appendToAllLogs(3);
+    assertThat(node.disk.getPaths("extents/")).isEmpty();
+
+    node.awaitCompletion(node.storage::raiseFormatVersion);
+    appendToAllLogs(3);
+    assertThat(node.disk.getPaths("extents/")).isNotEmpty();
+    node.restartAfterPowerLoss();
+    assertAllLogsAreComplete();
+  }
+
+  /** Appends one batch to each log and checkpoints, {@code batchCount} times. */
+  private void appendToAllLogs(int batchCount) {
+    for (int i = 0; i < batchCount; i++, endOffset++) {
+      for (long logId : listLogIds()) {
+        node.openGroups.put(logId, new GroupState(1, null, 0, new byte[0], List.of(), 0));
+        node.wal.saveHardState(logId, 1, null);
+        node.openLog(logId).append(endOffset, createBatch(logId, endOffset).bytes());
+      }
+      node.awaitCompletion(node.storage::checkpoint);
+    }
+  }
+
+  private void mergeAllExtents() {
+    for (int i = 0; i <= 2 * logCount; i++) {
+      node.runMaintenance();
+    }
+    assertThat(node.storage.getStats().extentBytes()).isZero();
+  }
+
+  private void assertAllLogsAreComplete() {
+    for (long logId : listLogIds()) {
+      node.assertContent(node.openLog(logId), createBatches(logId));
+    }
+    assertThat(node.failures).isEmpty();
+  }
+
+  private List<Long> listLogIds() {
+    return LongStream.range(0, logCount).boxed().toList();
+  }
+
+  private List<StoredBatch> createBatches(long logId) {
+    return LongStream.range(0, endOffset).mapToObj(offset -> createBatch(logId, offset)).toList();
+  }
+
+  private static StoredBatch createBatch(long logId, long offset) {
+    int bodyBytes = STORED_BYTES - StoredBatch.HEADER_BYTES - Integer.BYTES;
+    return new StoredBatch(offset, TestBatches.create(1, offset, bodyBytes, logId << 32 | offset));
+  }
+}
