@@ -93,6 +93,26 @@ class ExtentTest {
     assertAllLogsAreComplete();
   }
 
+  @Test
+  void writesThatFoundTheDiskFullSkipDeletedBatches() throws IOException {
+    node.disk.setFreeBytes(0);
+    endOffset = 1;
+    for (long logId : listLogIds().reversed()) {
+      node.openLog(logId).append(0, createBatch(logId, 0).bytes());
+      node.openLog(logId).syncBatches();
+    }
+    node.openLog(1).append(1, TestBatches.create(1, 1, 10 * MERGE_BYTES, 1));
+    node.runUntilIdle();
+    listLogIds().subList(1, logCount).forEach(logId -> node.openLog(logId).delete());
+    logCount = 1;
+    node.disk.setFreeBytes(10 * MERGE_BYTES);
+    node.runMaintenance();
+
+    assertThat(node.openLog(0).syncBatches()).isTrue();
+    node.restartAfterPowerLoss();
+    assertAllLogsAreComplete();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"flip", "flip-merge", "delete", "delete-merge", "delete-restart"})
   void damagedExtentsBecomeGapsThatBackfillRepairs(String steps) throws IOException {

@@ -4,7 +4,6 @@ import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.disk.IoContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 
@@ -22,8 +21,8 @@ final class LogSyncer {
   private final CheckpointFile checkpointFile;
   private final LinkedHashMap<LogState, List<Runnable>> requests = new LinkedHashMap<>();
 
-  /** Files of deleted data that wait for their transaction. */
-  private final LinkedHashSet<String> expendablePaths = new LinkedHashSet<>();
+  /** Files of deleted data that wait for their transaction, by path. */
+  private final Map<String, SegmentFile> expendableFiles = new LinkedHashMap<>();
 
   /** Holds log deletions, which must precede the changes of a new log with the same id. */
   private SyncPlan nextPlan = new SyncPlan();
@@ -51,20 +50,20 @@ final class LogSyncer {
   void deleteBefore(LogState log, long offset) {
     List<Segment> removed = log.deleteBefore(offset);
     if (!removed.isEmpty()) {
-      addExpendablePaths(removed);
+      addExpendableFiles(removed);
       sync(log, () -> {});
     }
   }
 
   void delete(LogState log) {
-    addExpendablePaths(log.delete(nextPlan));
+    addExpendableFiles(log.delete(nextPlan));
     sync(log, () -> {});
   }
 
-  private void addExpendablePaths(List<Segment> removed) {
+  private void addExpendableFiles(List<Segment> removed) {
     for (Segment segment : removed) {
       if (segment.getFile().segmentCount == 0) {
-        expendablePaths.add(segment.getFile().getPath());
+        expendableFiles.put(segment.getFile().getPath(), segment.getFile());
       }
     }
     if (io.background().isBlocked()) {
@@ -78,8 +77,9 @@ final class LogSyncer {
    * again.
    */
   void reclaimSpace() {
-    List<String> paths = List.copyOf(expendablePaths);
-    expendablePaths.clear();
+    List<String> paths = List.copyOf(expendableFiles.keySet());
+    expendableFiles.values().forEach(file -> file.isReclaimed = true);
+    expendableFiles.clear();
     io.scheduler()
         .submit(
             io.readExecutor(),
@@ -130,7 +130,7 @@ final class LogSyncer {
         .execute(
             () -> plan.execute(io.disk(), checkpointFile),
             () -> {
-              plan.obsoletePaths.forEach(expendablePaths::remove);
+              plan.obsoletePaths.forEach(expendableFiles::remove);
               context.extentFiles.release(plan.obsoleteExtents);
               onDurable.run();
             });

@@ -43,6 +43,9 @@ final class SegmentFile {
   /** Whether a sync of the directory entry has been submitted. */
   boolean isLinked;
 
+  /** Whether the file was deleted to free a full disk, so its queued writes must be skipped. */
+  volatile boolean isReclaimed;
+
   int segmentCount;
 
   SegmentFile(LogState log, long id) {

@@ -116,6 +116,9 @@ final class WriteBuffer {
     io.background()
         .execute(
             () -> {
+              if (file.isReclaimed) {
+                return;
+              }
               try (DiskFile target = io.disk().open(file.getPath(), Disk.Mode.WRITE)) {
                 writer.write(target, write.position(), write.batches());
                 if (shouldSync) {
@@ -151,9 +154,17 @@ final class WriteBuffer {
   /** Runs on the background queue. The page cache keeps the bytes for the merge and for readers. */
   private void writeExtents(String path, int position, List<Write> writes) throws IOException {
     List<StoredBatch> batches = new ArrayList<>();
-    writes.forEach(write -> batches.addAll(write.batches()));
     try (DiskFile target = io.disk().open(path, Disk.Mode.CACHED_WRITE)) {
-      writer.write(target, position, batches);
+      long batchesPosition = position;
+      for (Write write : writes) {
+        if (write.file().isReclaimed) {
+          batchesPosition = writer.write(target, batchesPosition, batches) + write.byteCount();
+          batches.clear();
+        } else {
+          batches.addAll(write.batches());
+        }
+      }
+      writer.write(target, batchesPosition, batches);
       target.sync();
     }
     if (position == 0) {
