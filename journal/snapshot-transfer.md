@@ -40,3 +40,21 @@ the transfer restarted for ever. So did 16 KiB, which exceeds the 250 ms in whic
 of the window, which starts at 4 KiB. Such a floor would starve a transfer under jitter, so a delay that persists at 16 KiB raises the target to 120 ms.
 
 Not solved here: the pinned entries follow on the live connection, limited only by Raft's window of 8 MiB.
+
+## Client input that reaches replicated state
+
+| Input | Before | Now |
+| --- | --- | --- |
+| A batch | At most 16 MiB; pending, uncommitted and retained entries have node-wide limits | Unchanged |
+| Committed offsets | Unbounded | `StateQuota`, checked by the leader before it proposes, so no rule of `apply` changes |
+| Subscriptions, assignments, ids | 8 MiB per request, unbounded in sum | A second quota, so that full offsets stop no rebalance |
+| Metadata of joins that never sync | In the library's memory, in no record | Counted by `JoinSizes` |
+| Member records of one eviction | One entry of any size: 10,000 members with ids of 32 KB | Split at 16 MiB |
+| Topic ids of a forwarded OffsetFetch | 24 bytes for each 3 of the body | Unchanged. We expected a crash, but the parser allows a million topics: 32 MB. |
+| Uncommitted offsets and metadata changes | 50,000 of up to 8 MiB each | 4 MiB per shard, 16 MiB of metadata |
+| ACLs, users, quotas | 8 Mi characters | Unchanged |
+| Topic names and settings | Unbounded: `1.000…` was a valid ratio | 16 Mi characters |
+| Partitions | 200,000, whatever the heap | One replica per 16 KiB of heap |
+
+A limit per shard would be the same on every replica, but 48 equal shares leave too little for one large group. The limit per broker
+is checked only where a shard is led, so a follower of several leaders can hold more than its own limit.

@@ -111,6 +111,8 @@ public final class BrokerServer implements AutoCloseable {
             BackfillConfig.readTuning(tuning),
             runtime::fail);
     BrokerAgent agent = node.getAgent();
+    agent.addCounterSource(
+        counters -> counters.put(BrokerAgent.MAX_HEAP_BYTES, Runtime.getRuntime().maxMemory()));
     HealthView health = node.getGroups().getHealth();
     health.addListener(new StandbySessions(transport, health, agent.getMetadata())::updateSessions);
     KafkaService kafka =

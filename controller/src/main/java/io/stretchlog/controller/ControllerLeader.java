@@ -69,7 +69,7 @@ final class ControllerLeader {
     this.writer = writer;
     this.recovery = recovery;
     Tuning tuning = options.agent().tuning();
-    topics = new TopicChanges(tuning, loop.getRandom());
+    topics = new TopicChanges(tuning, loop.getRandom(), reports::getMaxHeapBytes);
     permits = new PermitCoordinator(loop, writer, reports, prober, tuning);
     moves = new MoveCoordinator(loop, writer, reports, prober);
     rebalancer = new Rebalancer(loop, writer, reports, tuning);

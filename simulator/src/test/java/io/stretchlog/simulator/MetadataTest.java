@@ -156,6 +156,24 @@ class MetadataTest {
     cluster.awaitInSync();
   }
 
+  @Test
+  void topicThatExceedsTheHeapOfABrokerIsRefused() {
+    cluster
+        .getProcess(3)
+        .broker()
+        .getAgent()
+        .addCounterSource(counters -> counters.put(BrokerAgent.MAX_HEAP_BYTES, 256L << 20));
+    cluster.scheduler.runForMillis(2_000);
+
+    NewTopic topic = new NewTopic("large", 40_000, -1, List.of(), Map.of());
+
+    assertThat(
+            cluster.callController(
+                1, (client, callback) -> client.createTopic(topic, true, callback)))
+        .isEqualTo(ControllerError.LIMIT_EXCEEDED);
+    admin.createTopic("small", 10);
+  }
+
   private long sumLiveSentBytes() {
     return SimulatedCluster.REGIONS.stream()
         .flatMap(region -> cluster.listNodeIds(region).stream())

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -29,11 +30,18 @@ public final class TopicChanges {
 
   private static final int MAX_SETTING_COUNT = 100_000;
   private static final long MAX_SETTINGS_CHARACTERS = 8 << 20;
+  private static final long MAX_TOPIC_CHARACTERS = 16 << 20;
+
+  /** An idle replica takes about 4 KB. The rest is for its load, and for the broker's buffers. */
+  private static final long HEAP_BYTES_PER_REPLICA = 16 << 10;
 
   private final Tuning tuning;
+  private final IntToLongFunction maxHeapBytesByBroker;
   private final RandomGenerator random;
 
-  public TopicChanges(Tuning tuning, RandomGenerator random) {
+  public TopicChanges(
+      Tuning tuning, RandomGenerator random, IntToLongFunction maxHeapBytesByBroker) {
+    this.maxHeapBytesByBroker = maxHeapBytesByBroker;
     this.tuning = tuning;
     this.random = random;
   }
@@ -116,7 +124,7 @@ public final class TopicChanges {
     settings.putAll(request.getUpdatesMap());
     TopicConfig config = parseConfig(settings);
     if (!config.equals(topic.config())) {
-      delta.putTopic(new Topic(topic.id(), topic.name(), topic.groupIds(), config));
+      putTopic(image, delta, new Topic(topic.id(), topic.name(), topic.groupIds(), config));
     }
   }
 
@@ -125,10 +133,7 @@ public final class TopicChanges {
     Map<String, String> settings = new HashMap<>(image.getSettings());
     request.getRemovalsList().forEach(settings::remove);
     settings.putAll(request.getUpdatesMap());
-    long characterCount =
-        settings.entrySet().stream()
-            .mapToLong(entry -> entry.getKey().length() + entry.getValue().length())
-            .sum();
+    long characterCount = countCharacters(settings);
     if (settings.size() > MAX_SETTING_COUNT || characterCount > MAX_SETTINGS_CHARACTERS) {
       throw new RequestException(
           ControllerError.LIMIT_EXCEEDED,
@@ -169,6 +174,7 @@ public final class TopicChanges {
                 .map(assignment ->
                     Assignments.requireOnePerRegion(image, assignment.getBrokerIdsList()))
                 .toList();
+    checkHeapCapacity(image, placements);
     List<Long> groupIds = new ArrayList<>(topic.groupIds());
     for (List<Node> brokers : placements) {
       brokers.forEach(Assignments::requireActive);
@@ -182,7 +188,57 @@ public final class TopicChanges {
               brokers.getFirst().nodeId()));
       groupIds.add(groupId);
     }
-    delta.putTopic(new Topic(topic.id(), topic.name(), groupIds, topic.config()));
+    putTopic(image, delta, new Topic(topic.id(), topic.name(), groupIds, topic.config()));
+  }
+
+  private static void putTopic(MetadataImage image, MetadataDelta.Builder delta, Topic topic) {
+    Topic previous = image.findTopic(topic.id());
+    long addedCount = countCharacters(topic) - (previous == null ? 0 : countCharacters(previous));
+    if (addedCount > 0) {
+      long totalCount =
+          addedCount + image.getTopics().stream().mapToLong(TopicChanges::countCharacters).sum();
+      if (totalCount > MAX_TOPIC_CHARACTERS) {
+        throw new RequestException(
+            ControllerError.LIMIT_EXCEEDED,
+            "the names and settings of all topics would have %d characters; the limit is %d"
+                .formatted(totalCount, MAX_TOPIC_CHARACTERS));
+      }
+    }
+    delta.putTopic(topic);
+  }
+
+  private static long countCharacters(Topic topic) {
+    return topic.name().length() + countCharacters(topic.config().overrides());
+  }
+
+  private static long countCharacters(Map<String, String> settings) {
+    long count = 0;
+    for (Map.Entry<String, String> entry : settings.entrySet()) {
+      count += entry.getKey().length() + entry.getValue().length();
+    }
+    return count;
+  }
+
+  private void checkHeapCapacity(MetadataImage image, List<List<Node>> placements) {
+    Map<Integer, Integer> replicaCounts = new HashMap<>();
+    placements.forEach(brokers ->
+        brokers.forEach(broker -> replicaCounts.merge(broker.nodeId(), 1, Integer::sum)));
+    for (Partition partition : image.getPartitions()) {
+      partition
+          .replicas()
+          .forEach(
+              replica -> replicaCounts.computeIfPresent(replica.nodeId(), (_, count) -> count + 1));
+    }
+    replicaCounts.forEach((brokerId, replicaCount) -> {
+      long heapBytes = maxHeapBytesByBroker.applyAsLong(brokerId);
+      if (replicaCount > heapBytes / HEAP_BYTES_PER_REPLICA) {
+        throw new RequestException(
+            ControllerError.LIMIT_EXCEEDED,
+            "broker %d would have %d replicas, but its heap of %d MiB holds %d; add brokers or raise -Xmx"
+                .formatted(
+                    brokerId, replicaCount, heapBytes >> 20, heapBytes / HEAP_BYTES_PER_REPLICA));
+      }
+    });
   }
 
   private void checkPartitionCount(

@@ -26,9 +26,11 @@ public final class MetadataWriter {
   private static final ControllerResult NOT_LEADER =
       new ControllerResult(ControllerError.NOT_LEADER, "the controller no longer leads");
   private static final int MAX_PENDING_WRITES = 50_000;
+  private static final long MAX_PENDING_BYTES = 16 << 20;
 
   private static final class Write {
     final List<Consumer<ControllerResult>> callbacks = new ArrayList<>();
+    int sizeBytes;
   }
 
   private final EventLoop loop;
@@ -38,6 +40,7 @@ public final class MetadataWriter {
   private final LinkedHashSet<Write> pendingWrites = new LinkedHashSet<>();
   private MetadataImage pendingImage;
   private long pendingEntryId;
+  private long pendingBytes;
   private boolean isClosed;
 
   public MetadataWriter(EventLoop loop, Groups groups, MetadataStateMachine state, long term) {
@@ -95,9 +98,11 @@ public final class MetadataWriter {
       if (isClosed) {
         throw new RequestException(NOT_LEADER.error(), NOT_LEADER.message());
       }
-      if (pendingWrites.size() >= MAX_PENDING_WRITES) {
+      if (pendingWrites.size() >= MAX_PENDING_WRITES || pendingBytes >= MAX_PENDING_BYTES) {
         throw new RequestException(
-            ControllerError.UNAVAILABLE, MAX_PENDING_WRITES + " metadata changes are pending");
+            ControllerError.UNAVAILABLE,
+            "%d metadata changes of %d bytes are pending"
+                .formatted(pendingWrites.size(), pendingBytes));
       }
       change.accept(image, builder);
     } catch (RequestException e) {
@@ -128,6 +133,8 @@ public final class MetadataWriter {
             .setDelta(MetadataCodec.encodeDelta(delta))
             .build()
             .toByteArray();
+    write.sizeBytes = command.length;
+    pendingBytes += command.length;
     groups.proposeAsLeader(
         Partition.CONTROLLER_GROUP_ID,
         term,
@@ -170,6 +177,7 @@ public final class MetadataWriter {
   }
 
   private void completeWrite(Write write, ControllerResult result) {
+    pendingBytes -= write.sizeBytes;
     loop.execute(() -> write.callbacks.forEach(callback -> callback.accept(result)));
   }
 }

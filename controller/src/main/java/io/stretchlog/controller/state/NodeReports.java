@@ -3,6 +3,7 @@ package io.stretchlog.controller.state;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.wire.Wire;
+import io.stretchlog.replication.agent.BrokerAgent;
 import io.stretchlog.replication.agent.NodeAgent;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
@@ -56,6 +57,14 @@ public final class NodeReports {
             && process.incarnation() == received.sender().incarnation()
             && loop.nanoTime() - received.receivedNanos() <= MAX_REPORT_AGE_NANOS;
     return received != null && isCurrent ? received.report() : null;
+  }
+
+  /** Returns the heap limit that the node last reported, or {@link Long#MAX_VALUE}. */
+  public long getMaxHeapBytes(int nodeId) {
+    Received received = reports.get(nodeId);
+    return received == null
+        ? Long.MAX_VALUE
+        : received.report().getCountersOrDefault(BrokerAgent.MAX_HEAP_BYTES, Long.MAX_VALUE);
   }
 
   /** Returns the recent reports, by node id. */

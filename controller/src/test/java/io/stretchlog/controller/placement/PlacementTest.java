@@ -28,7 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Where new partitions go, and which requests are refused. */
 class PlacementTest {
-  private TopicChanges topics = new TopicChanges(Tuning.DEFAULTS, new SplittableRandom(1));
+  private TopicChanges topics =
+      new TopicChanges(Tuning.DEFAULTS, new SplittableRandom(1), _ -> Long.MAX_VALUE);
 
   @ParameterizedTest
   @CsvSource({"1,15000,1", "300,50,1", "214,7,1", "1500,1,1", "300,50,3", "214,7,3", "1500,1,3"})
@@ -177,7 +178,10 @@ class PlacementTest {
 
   private void setTuning(String key, String value) {
     topics =
-        new TopicChanges(Tuning.DEFAULTS.with("controller." + key, value), new SplittableRandom(1));
+        new TopicChanges(
+            Tuning.DEFAULTS.with("controller." + key, value),
+            new SplittableRandom(1),
+            _ -> Long.MAX_VALUE);
   }
 
   /** Counts the ranges of consecutive partitions that have the same brokers. */

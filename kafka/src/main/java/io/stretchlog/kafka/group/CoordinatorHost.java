@@ -26,7 +26,6 @@ import org.slf4j.LoggerFactory;
 /** Runs the coordinators of the offsets shards that this node leads. Confined to the event loop. */
 final class CoordinatorHost implements Leadership.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorHost.class);
-  private static final int MAX_OPEN_CALLS_PER_SHARD = 50_000;
   private static final long RELOAD_DELAY_MILLIS = 100;
   private static final int SWEEP_INTERVAL_TICKS = 60_000 / RegionMonitor.TICK_MILLIS;
 
@@ -78,7 +77,7 @@ final class CoordinatorHost implements Leadership.Listener {
   void execute(ShardRequest request, String gatewayRegion, Consumer<ShardResponse> responder) {
     regions.recordContact(gatewayRegion);
     ShardRuntime runtime = runtimes.get(request.getRaftGroupId());
-    if (runtime == null || runtime.getOpenCallCount() >= MAX_OPEN_CALLS_PER_SHARD) {
+    if (runtime == null || runtime.isOverloaded()) {
       ShardResponse.Builder response =
           ShardResponse.newBuilder().setStatus(ShardStatus.SHARD_STATUS_NOT_LEADER);
       int leaderNodeId = groups.getLeaderNodeId(request.getRaftGroupId());

@@ -11,7 +11,9 @@ import io.stretchlog.replication.Groups;
 import io.stretchlog.replication.agent.ReplicaHost;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.Transport;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.server.authorizer.Authorizer;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,8 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
   private final CoordinatorHost host;
   private final ShardRouter router;
   private final GroupGateway gateway;
+  private final StateQuota.Pair quotas;
+  private final Map<Long, OffsetsStateMachine> statesByGroupId = new HashMap<>();
 
   /**
    * Creates the service and registers its peer protocol.
@@ -59,6 +63,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
       @Nullable Authorizer regexAuthorizer) {
     this.loop = loop;
     this.groups = groups;
+    quotas = StateQuota.Pair.readFrom(tuning);
     nodeId = transport.getLocalNode().nodeId();
     library = new CoordinatorLibrary(loop, tuning, regexAuthorizer);
     RegionMonitor regions =
@@ -101,18 +106,19 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
       List<ReplicaId> initialVoters,
       int preferredLeaderNodeId,
       TopicConfig config) {
-    groups.openGroup(
-        groupId,
-        self,
-        initialVoters,
-        preferredLeaderNodeId,
-        new OffsetsStateMachine(groupId, host));
+    OffsetsStateMachine state = new OffsetsStateMachine(groupId, host, quotas);
+    statesByGroupId.put(groupId, state);
+    groups.openGroup(groupId, self, initialVoters, preferredLeaderNodeId, state);
   }
 
   @Override
   public void deleteReplica(long groupId) {
     groups.deleteGroup(groupId);
     host.onLeadershipLost(groupId);
+    OffsetsStateMachine state = statesByGroupId.remove(groupId);
+    if (state != null) {
+      state.clear();
+    }
   }
 
   public Stats getStats() {

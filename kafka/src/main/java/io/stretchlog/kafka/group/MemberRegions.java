@@ -155,7 +155,7 @@ final class MemberRegions {
   /**
    * Returns the members of a group of either protocol; a description of the other type has none.
    */
-  private Set<String> listMemberIds(String groupId) {
+  Set<String> listMemberIds(String groupId) {
     Set<String> memberIds = new LinkedHashSet<>();
     shard
         .describeGroups(ClientContext.INTERNAL, List.of(groupId), ShardRuntime.LATEST_STATE)

@@ -27,6 +27,8 @@ final class MembershipOperations {
 
   static void joinGroup(ShardRuntime runtime, ShardCall call) {
     JoinGroupRequestData request = call.decodeBody(new JoinGroupRequestData());
+    int requestBytes = call.getRequest().getSerializedSize();
+    runtime.getMemberQuota().checkGrowth(requestBytes);
     if (call.getClientVersion() == 0) {
       request.setRebalanceTimeoutMs(request.sessionTimeoutMs());
     }
@@ -53,7 +55,11 @@ final class MembershipOperations {
     } else if (error == Errors.NONE || error == Errors.MEMBER_ID_REQUIRED) {
       recordRegion(runtime, call, request.groupId(), memberId);
     }
-    if (error == Errors.MEMBER_ID_REQUIRED) {
+    if (error == Errors.NONE) {
+      runtime
+          .getJoinSizes()
+          .recordJoin(new MemberKey(request.groupId(), memberId), requestBytes, future);
+    } else if (error == Errors.MEMBER_ID_REQUIRED) {
       runtime.getUnusedMemberIds().recordIssue(new MemberKey(request.groupId(), memberId));
     }
     future.thenAccept(
@@ -62,6 +68,9 @@ final class MembershipOperations {
 
   static void syncGroup(ShardRuntime runtime, ShardCall call) {
     SyncGroupRequestData request = call.decodeBody(new SyncGroupRequestData());
+    if (!request.assignments().isEmpty()) {
+      runtime.getMemberQuota().checkGrowth(call.getRequest().getSerializedSize());
+    }
     CompletableFuture<SyncGroupResponseData> future = new CompletableFuture<>();
     runtime.write(runtime.getShard().classicGroupSync(call.getContext(), request, future));
     future.thenAccept(call::respond);
@@ -85,6 +94,11 @@ final class MembershipOperations {
       // The library would refuse the member's own instance id as unreleased. Without the field, it
       // finds the member by its id and keeps the stored instance id.
       request.setInstanceId(null);
+    }
+    if (request.subscribedTopicNames() != null
+        || request.subscribedTopicRegex() != null
+        || request.rackId() != null) {
+      runtime.getMemberQuota().checkGrowth(call.getRequest().getSerializedSize());
     }
     var result = runtime.getShard().consumerGroupHeartbeat(call.getContext(), request);
     runtime.write(result);

@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
-import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 
 /** Converts Kafka messages to and from the bodies of forwarded requests and responses. */
 final class MessageCodec {
@@ -16,9 +16,12 @@ final class MessageCodec {
   private MessageCodec() {}
 
   static ByteString encode(ApiMessage message, int version) {
-    ByteBuffer bytes = MessageUtil.toByteBufferAccessor(message, (short) version).buffer();
-    checkSize(bytes.remaining());
-    return UnsafeByteOperations.unsafeWrap(bytes);
+    ObjectSerializationCache cache = new ObjectSerializationCache();
+    int sizeBytes = message.size(cache, (short) version);
+    checkSize(Integer.toUnsignedLong(sizeBytes));
+    ByteBuffer bytes = ByteBuffer.allocate(sizeBytes);
+    message.write(new ByteBufferAccessor(bytes), cache, (short) version);
+    return UnsafeByteOperations.unsafeWrap(bytes.array());
   }
 
   static void checkSize(long byteCount) {

@@ -15,6 +15,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.coordinator.group.generated.CoordinatorRecordType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one offsets shard: the latest value of each coordinator record, and the
@@ -27,8 +29,15 @@ final class OffsetsStateMachine implements StateMachine {
 
   private static final int FORMAT_VERSION = 1;
 
+  private static final ByteString OFFSET_KEY_PREFIX =
+      ByteString.copyFrom(new byte[] {0, (byte) CoordinatorRecordType.OFFSET_COMMIT.id()});
+
+  /** Counted for each record beside its bytes. */
+  private static final int RECORD_OVERHEAD_BYTES = 32;
+
   private final long raftGroupId;
   private final Leadership.Listener listener;
+  private final StateQuota.Pair quotas;
 
   /** In the order of last writes, as in a compacted log, which the library can replay. */
   private final Map<ByteString, OffsetsRecord> records = new LinkedHashMap<>();
@@ -38,7 +47,8 @@ final class OffsetsStateMachine implements StateMachine {
   /** The number of commands that have changed the state. */
   private long version;
 
-  OffsetsStateMachine(long raftGroupId, Leadership.Listener listener) {
+  OffsetsStateMachine(long raftGroupId, Leadership.Listener listener, StateQuota.Pair quotas) {
+    this.quotas = quotas;
     this.raftGroupId = raftGroupId;
     this.listener = listener;
   }
@@ -53,6 +63,25 @@ final class OffsetsStateMachine implements StateMachine {
 
   Collection<MemberRecord> getMembers() {
     return Collections.unmodifiableCollection(members.values());
+  }
+
+  StateQuota.Pair getQuotas() {
+    return quotas;
+  }
+
+  /** Returns by how much {@code record} would grow the committed offsets. */
+  long getOffsetGrowthBytes(OffsetsRecord record) {
+    return isOffset(record)
+        ? getCountedBytes(record) - getCountedBytes(records.get(record.getKey()))
+        : 0;
+  }
+
+  /** Removes all state, and returns its bytes to the quotas. */
+  void clear() {
+    records.values().forEach(record -> getQuota(record).addBytes(-getCountedBytes(record)));
+    members.values().forEach(member -> quotas.members().addBytes(-getCountedBytes(member)));
+    records.clear();
+    members.clear();
   }
 
   /** Returns the state's version after the command, or {@link #REJECTED}. */
@@ -110,8 +139,7 @@ final class OffsetsStateMachine implements StateMachine {
           "snapshot of offsets group %d has format version %d, expected %d"
               .formatted(raftGroupId, snapshot.getFormatVersion(), FORMAT_VERSION));
     }
-    records.clear();
-    members.clear();
+    clear();
     putAll(snapshot.getRecordsList(), snapshot.getMembersList());
     version = snapshot.getVersion();
   }
@@ -133,17 +161,39 @@ final class OffsetsStateMachine implements StateMachine {
 
   private void putAll(List<OffsetsRecord> newRecords, List<MemberRecord> newMembers) {
     for (OffsetsRecord record : newRecords) {
-      records.remove(record.getKey());
+      OffsetsRecord previous = records.remove(record.getKey());
+      getQuota(record).addBytes(getCountedBytes(record) - getCountedBytes(previous));
       if (record.hasValue()) {
         records.put(record.getKey(), record);
       }
     }
     for (MemberRecord member : newMembers) {
-      if (member.getState() == MemberState.MEMBER_STATE_FORGOTTEN) {
-        members.remove(MemberKey.of(member));
-      } else {
-        members.put(MemberKey.of(member), member);
-      }
+      MemberRecord previous =
+          member.getState() == MemberState.MEMBER_STATE_FORGOTTEN
+              ? members.remove(MemberKey.of(member))
+              : members.put(MemberKey.of(member), member);
+      quotas.members().addBytes(getCountedBytes(member) - getCountedBytes(previous));
     }
+  }
+
+  private StateQuota getQuota(OffsetsRecord record) {
+    return isOffset(record) ? quotas.offsets() : quotas.members();
+  }
+
+  /** A key starts with its 16-bit record type. */
+  private static boolean isOffset(OffsetsRecord record) {
+    return record.getKey().startsWith(OFFSET_KEY_PREFIX);
+  }
+
+  private static long getCountedBytes(@Nullable OffsetsRecord record) {
+    return record == null || !record.hasValue()
+        ? 0
+        : record.getSerializedSize() + RECORD_OVERHEAD_BYTES;
+  }
+
+  private static long getCountedBytes(@Nullable MemberRecord member) {
+    return member == null || member.getState() == MemberState.MEMBER_STATE_FORGOTTEN
+        ? 0
+        : member.getSerializedSize() + RECORD_OVERHEAD_BYTES;
   }
 }

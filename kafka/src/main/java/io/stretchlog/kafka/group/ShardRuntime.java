@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -32,6 +34,8 @@ final class ShardRuntime {
 
   private static final Logger LOG = LoggerFactory.getLogger(ShardRuntime.class);
   private static final GroupCoordinatorRecordSerde SERDE = new GroupCoordinatorRecordSerde();
+  private static final int MAX_OPEN_CALL_COUNT = 50_000;
+  private static final long MAX_UNCOMMITTED_BYTES = 4 << 20;
   private static final int MAX_SWEEPS_PER_CALL = 6;
   private static final long NO_PRODUCER_ID = -1;
   private static final short NO_PRODUCER_EPOCH = -1;
@@ -44,6 +48,7 @@ final class ShardRuntime {
   private final GroupCoordinatorShard shard;
   private final MemberRegions memberRegions;
   private final UnusedMemberIds unusedMemberIds;
+  private final JoinSizes joinSizes;
   private final Set<ShardCall> openCalls = new LinkedHashSet<>();
   private long replayedRecordCount;
   private boolean isClosed;
@@ -62,6 +67,7 @@ final class ShardRuntime {
     timers = new ShardTimers(loop, this::write);
     shard = library.createShard(leadership.raftGroupId(), timers);
     memberRegions = new MemberRegions(shard, writer, this::write);
+    joinSizes = new JoinSizes(getMemberQuota());
     unusedMemberIds = new UnusedMemberIds(loop, memberRegions::removeUnusedId);
   }
 
@@ -88,8 +94,18 @@ final class ShardRuntime {
     return unusedMemberIds;
   }
 
-  int getOpenCallCount() {
-    return openCalls.size();
+  JoinSizes getJoinSizes() {
+    return joinSizes;
+  }
+
+  StateQuota getMemberQuota() {
+    return leadership.state().getQuotas().members();
+  }
+
+  /** Returns whether a further call must wait for earlier ones. */
+  boolean isOverloaded() {
+    return openCalls.size() >= MAX_OPEN_CALL_COUNT
+        || writer.getUncommittedBytes() >= MAX_UNCOMMITTED_BYTES;
   }
 
   /** Returns a call that fails with an unknown outcome if this runtime closes before its answer. */
@@ -104,15 +120,18 @@ final class ShardRuntime {
    * Applies the records of a library operation to the library's state, and replicates them.
    *
    * @throws RecordTooLargeException if the operation is too large and has changed nothing
+   * @throws InvalidCommitOffsetSizeException likewise, if its offsets exceed the quota
    */
   void write(CoordinatorResult<?, CoordinatorRecord> result) {
     CompletableFuture<Void> appendFuture = result.appendFuture();
     try {
       appendRecords(result);
     } catch (RuntimeException e) {
-      if (e instanceof RecordTooLargeException && appendFuture != null) {
+      boolean isRefused =
+          e instanceof RecordTooLargeException || e instanceof InvalidCommitOffsetSizeException;
+      if (isRefused && appendFuture != null) {
         appendFuture.completeExceptionally(e);
-      } else if (e instanceof RecordTooLargeException && result.replayRecords()) {
+      } else if (isRefused && result.replayRecords()) {
         throw e;
       } else {
         LOG.error("Offsets group {} cannot apply its own records", leadership.raftGroupId(), e);
@@ -161,6 +180,7 @@ final class ShardRuntime {
    */
   void sweep() {
     memberRegions.sweep();
+    joinSizes.removeFormerMembers(memberRegions::listMemberIds);
     for (ShardCall call : List.copyOf(openCalls)) {
       if (call.incrementSweepCount() > MAX_SWEEPS_PER_CALL) {
         call.respondWithStatus(ShardStatus.SHARD_STATUS_OUTCOME_UNKNOWN);
@@ -176,6 +196,7 @@ final class ShardRuntime {
     writer.close();
     timers.close();
     unusedMemberIds.close();
+    joinSizes.close();
     // Before onUnloaded, which would answer waiting joins with an error that the gateway passes on.
     List.copyOf(openCalls)
         .forEach(call -> call.respondWithStatus(ShardStatus.SHARD_STATUS_OUTCOME_UNKNOWN));
@@ -188,9 +209,13 @@ final class ShardRuntime {
 
   private void appendRecords(CoordinatorResult<?, CoordinatorRecord> result) {
     List<OffsetsRecord> records = result.records().stream().map(ShardRuntime::serialize).toList();
-    if (result.isAtomic()) {
-      MessageCodec.checkSize(records.stream().mapToLong(OffsetsRecord::getSerializedSize).sum());
-    }
+    LongStream sizes = records.stream().mapToLong(OffsetsRecord::getSerializedSize);
+    MessageCodec.checkSize(result.isAtomic() ? sizes.sum() : sizes.max().orElse(0));
+    OffsetsStateMachine state = leadership.state();
+    state
+        .getQuotas()
+        .offsets()
+        .checkGrowth(records.stream().mapToLong(state::getOffsetGrowthBytes).sum());
     if (result.replayRecords()) {
       result.records().forEach(this::replay);
     }

@@ -1,5 +1,6 @@
 package io.stretchlog.kafka.group;
 
+import com.google.protobuf.MessageLite;
 import io.stretchlog.kafka.group.proto.MemberRecord;
 import io.stretchlog.kafka.group.proto.OffsetsCommand;
 import io.stretchlog.kafka.group.proto.OffsetsRecord;
@@ -11,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Replicates the writes of one {@link ShardRuntime}, one command per event loop batch, with any
@@ -32,6 +34,7 @@ final class ShardWriter {
   private final Deque<OffsetsCommand.Builder> unsentCommands = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private int lastCommandBytes;
+  private long uncommittedBytes;
 
   /** The state's version once all commands, unsent ones included, have been applied. */
   private long writtenVersion;
@@ -55,14 +58,20 @@ final class ShardWriter {
         lastCommandBytes < TARGET_COMMAND_BYTES ? getLastCommand() : startCommand();
     for (OffsetsRecord record : records) {
       command.addRecords(record);
-      lastCommandBytes += record.getSerializedSize();
+      countBytes(record.getSerializedSize());
     }
   }
 
-  /** Appends a member record to the command that holds the latest unsent records. */
+  /** Appends a member record to the command that holds the latest unsent records, if it fits. */
   void appendMember(MemberRecord member) {
-    getLastCommand().addMembers(member);
-    lastCommandBytes += member.getSerializedSize();
+    OffsetsCommand.Builder command =
+        lastCommandBytes < 2 * MessageCodec.MAX_MESSAGE_BYTES ? getLastCommand() : startCommand();
+    command.addMembers(member);
+    countBytes(member.getSerializedSize());
+  }
+
+  long getUncommittedBytes() {
+    return uncommittedBytes;
   }
 
   /** Runs {@code action}, possibly at once, when everything appended so far has been committed. */
@@ -80,6 +89,11 @@ final class ShardWriter {
   void close() {
     isClosed = true;
     waiters.clear();
+  }
+
+  private void countBytes(int sizeBytes) {
+    lastCommandBytes += sizeBytes;
+    uncommittedBytes += sizeBytes;
   }
 
   private OffsetsCommand.Builder getLastCommand() {
@@ -100,6 +114,10 @@ final class ShardWriter {
     while (!isClosed && !unsentCommands.isEmpty()) {
       OffsetsCommand command = unsentCommands.remove().build();
       long expectedVersion = command.getBaseVersion() + 1;
+      long recordBytes =
+          Stream.concat(command.getRecordsList().stream(), command.getMembersList().stream())
+              .mapToLong(MessageLite::getSerializedSize)
+              .sum();
       groups.proposeAsLeader(
           leadership.raftGroupId(),
           leadership.term(),
@@ -108,6 +126,7 @@ final class ShardWriter {
             @Override
             public void onApplied(long version) {
               if (version == expectedVersion) {
+                uncommittedBytes -= recordBytes;
                 advanceCommittedVersion(version);
               } else {
                 reportFailure(

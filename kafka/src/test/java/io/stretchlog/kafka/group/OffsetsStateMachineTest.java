@@ -9,12 +9,14 @@ import io.stretchlog.kafka.group.proto.MemberState;
 import io.stretchlog.kafka.group.proto.OffsetsCommand;
 import io.stretchlog.kafka.group.proto.OffsetsRecord;
 import io.stretchlog.kafka.group.proto.OffsetsSnapshot;
+import io.stretchlog.metadata.config.Tuning;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The replicated key-value state of an offsets shard. */
 class OffsetsStateMachineTest {
-  private final OffsetsStateMachine state = new OffsetsStateMachine(1, null);
+  private final OffsetsStateMachine state =
+      new OffsetsStateMachine(1, null, StateQuota.Pair.readFrom(Tuning.DEFAULTS));
 
   @Test
   void keepsTheLatestValuesInTheOrderOfTheirLastWrites() {

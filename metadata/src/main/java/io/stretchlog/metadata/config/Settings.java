@@ -296,6 +296,15 @@ public final class Settings {
               300_000,
               "Time for which an empty classic group waits for further members."));
 
+  public static final Setting<Integer> GROUPS_MAX_STATE_MIB =
+      register(
+          Setting.ofInt(
+              "groups.max_state_mib",
+              0,
+              0,
+              512,
+              "Limit on a broker's committed offsets, and on its group members; 0 is 1/32 of the"
+                  + " heap."));
   public static final Setting<Integer> GROUPS_OFFSETS_RETENTION_MINUTES =
       register(
           Setting.ofInt(

@@ -31,6 +31,9 @@ public final class BrokerAgent {
   /** The counter that holds the number of local replicas with a gap. */
   public static final String GAP_REPLICA_COUNT = "gapReplicaCount";
 
+  /** The counter by which the controller limits the replicas of a broker. */
+  public static final String MAX_HEAP_BYTES = "maxHeapBytes";
+
   /**
    * How long a starting broker waits for current metadata before it serves from its stored copy.
    */
