@@ -23,7 +23,11 @@ CERTIFICATE_REGION = "c"
 TOPIC_OPTIONS = {
     "keep": [f"--partitions={PARTITION_COUNT}"],
     "expire": [f"--partitions={PARTITION_COUNT}", f"--set=retention.ms={RETENTION_MS}"],
-    "compact": [f"--partitions={PARTITION_COUNT}", "--set=cleanup.policy=compact"],
+    "compact": [
+        f"--partitions={PARTITION_COUNT}",
+        "--set=cleanup.policy=compact",
+        "--set=segment.ms=1",
+    ],
     "idle": ["--partitions=1000"],
 }
 

@@ -54,7 +54,14 @@ public final class BrokerNode {
             loop, transport, storage, this::getReplicaNodeIds, options, onFatalError);
     partitions =
         new PartitionHost(
-            loop, transport, groups, this::getReplicaNodeIds, storage, worker, backfillConfig);
+            loop,
+            transport,
+            groups,
+            this::getReplicaNodeIds,
+            storage,
+            worker,
+            backfillConfig,
+            options.maxProducerCount());
     agent =
         new BrokerAgent(
             loop,

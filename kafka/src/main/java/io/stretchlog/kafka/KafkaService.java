@@ -101,7 +101,9 @@ public final class KafkaService {
     fetchHandler.registerHandlers(registry);
     ControllerClient controller = backend.controller();
     TopicAutoCreator autoCreator =
-        tuning.get(Settings.KAFKA_AUTO_CREATE_TOPICS) ? new TopicAutoCreator(controller) : null;
+        tuning.get(Settings.KAFKA_AUTO_CREATE_TOPICS)
+            ? new TopicAutoCreator(controller, tuning.get(Settings.KAFKA_AUTO_CREATE_RETENTION_MS))
+            : null;
     new MetadataHandlers(view, config.getClusterId(), autoCreator).registerHandlers(registry);
     new OffsetHandlers(view, backend.partitions()).registerHandlers(registry);
     new TopicHandlers(view, controller).registerHandlers(registry);

@@ -122,9 +122,27 @@ class AdminTest {
     }
     alterSetting("max.message.bytes", null, AlterConfigOp.OpType.DELETE);
     assertThat(describeSetting("max.message.bytes").isDefault()).isTrue();
-    assertThatThrownBy(() -> alterSetting("preallocate", "true", AlterConfigOp.OpType.SET))
+    assertThatThrownBy(
+            () -> alterSetting("unclean.leader.election.enable", "true", AlterConfigOp.OpType.SET))
         .hasCauseInstanceOf(InvalidConfigurationException.class)
-        .hasMessageContaining("preallocate");
+        .hasMessageContaining("unclean.leader.election.enable");
+  }
+
+  @Test
+  void everyDescribedSettingCanBeSetExplicitly() throws Exception {
+    broker.createTopic("t", 1);
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, "t");
+    var settings = admin.describeConfigs(List.of(resource)).all().get().get(resource).entries();
+
+    // The number of public topic settings in Kafka 4.4.
+    assertThat(settings)
+        .filteredOn(setting -> !setting.name().startsWith("stretchlog."))
+        .hasSize(37);
+    for (var setting : settings) {
+      alterSetting(setting.name(), setting.value(), AlterConfigOp.OpType.SET);
+      assertThat(describeSetting(setting.name()).value()).isEqualTo(setting.value());
+      assertThat(describeSetting(setting.name()).isDefault()).isFalse();
+    }
   }
 
   @Test

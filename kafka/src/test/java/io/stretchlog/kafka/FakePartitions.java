@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /** In-memory partitions whose delays and failures a test controls. Used on the event loop. */
@@ -72,6 +73,16 @@ final class FakePartitions implements Partitions {
     } else {
       loop.execute(() -> commitAppend(new HeldAppend(groupId, batch, callback)));
     }
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return loop.currentTimeMillis();
+  }
+
+  @Override
+  public void findAppendTime(long groupId, long baseOffset, LongConsumer callback) {
+    callback.accept(readLog(getLog(groupId), baseOffset, 1).findAppendTime(baseOffset));
   }
 
   void commitAppend(HeldAppend append) {

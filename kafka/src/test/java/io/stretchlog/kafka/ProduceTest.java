@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.replication.partition.BatchHeader;
 import io.stretchlog.replication.partition.PartitionError;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -195,6 +197,64 @@ class ProduceTest {
     assertThat(record.timestamp()).isBetween(startMillis, System.currentTimeMillis());
   }
 
+  @Test
+  void topicLimitsTheAgeAndTheDecompressedSizeOfEachRecord() {
+    broker.createTopic(
+        "limited",
+        Map.of(
+            "message.timestamp.before.max.ms", "3600000", "max.decompressed.message.bytes", "100"));
+    long nowMillis = System.currentTimeMillis();
+    assertFailure(
+        client.produceBatch("limited", 0, createTimestampedBatch(nowMillis, 1, nowMillis)),
+        Errors.INVALID_TIMESTAMP);
+    MemoryRecords large =
+        MemoryRecords.withRecords(Compression.lz4().build(), new SimpleRecord(new byte[101]));
+    assertFailure(client.produceBatch("limited", 0, large), Errors.INVALID_RECORD);
+    assertThat(client.produceBatch("limited", 0, createTimestampedBatch(nowMillis)).baseOffset())
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+  void batchesAreStoredInTheTopicsCompression(String codec) {
+    long storedGroupId =
+        broker
+            .createTopic(
+                "converted", Map.of("compression.type", codec.replace("none", "uncompressed")))
+            .getGroupId(0);
+    String value = "value".repeat(20_000);
+    for (CompressionType type : CompressionType.values()) {
+      client.produceBatch(
+          "converted",
+          0,
+          MemoryRecords.withRecords(
+              Compression.of(type).build(), new SimpleRecord(Utils.utf8(value))));
+    }
+
+    assertThat(broker.consumeRecords("converted", 5, Map.of()))
+        .hasSize(5)
+        .allMatch(record -> record.value().equals(value));
+    assertThat(
+            broker
+                .callOnLoop(() -> broker.partitions.readFromMemory(storedGroupId, 0, 1 << 20))
+                .batches())
+        .map(batch ->
+            MemoryRecords.readableRecords(ByteBuffer.wrap(batch.bytes()))
+                .firstBatch()
+                .compressionType()
+                .name)
+        .containsOnly(codec);
+  }
+
+  @Test
+  void batchThatExceedsTheSizeLimitInTheTopicsCompressionIsRefused() {
+    broker.createTopic(
+        "plain", Map.of("compression.type", "uncompressed", "max.message.bytes", "1000"));
+    MemoryRecords records =
+        MemoryRecords.withRecords(Compression.gzip().build(), new SimpleRecord(new byte[50_000]));
+    assertFailure(client.produceBatch("plain", 0, records), Errors.MESSAGE_TOO_LARGE);
+  }
+
   private static MemoryRecords createTimestampedBatch(long... timestamps) {
     return MemoryRecords.withRecords(
         Compression.NONE,
@@ -275,6 +335,42 @@ class ProduceTest {
                 PartitionError.NONE,
                 PartitionError.OUT_OF_ORDER_SEQUENCE))
         .endsWith(Errors.NONE, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  /** Returns whether the gateway lets a partition without producer state accept the batch. */
+  private boolean isResumable(RawClient producer, String topic, int epoch, int sequence) {
+    broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
+    producer.sendBatch(topic, 0, createIdempotentBatch(epoch, sequence));
+    broker.waitUntil(() -> !broker.partitions.heldAppends.isEmpty());
+    FakePartitions.HeldAppend append =
+        broker.callOnLoop(broker.partitions.heldAppends::removeFirst);
+    broker.runOnLoop(() -> append.callback().onComplete(PartitionError.UNKNOWN_PRODUCER_ID, -1));
+    producer.receiveProduceResult();
+    return BatchHeader.isResumable(append.batch());
+  }
+
+  /** The base offset imitates the gateway's flag. */
+  private static MemoryRecords createIdempotentBatch(int epoch, int sequence) {
+    return MemoryRecords.withIdempotentRecords(
+        1L << 56, Compression.NONE, 7, (short) epoch, sequence, -1, new SimpleRecord(new byte[1]));
+  }
+
+  @Test
+  void producerResumesOnlyFromABatchThatFollowsNoFailure() throws Exception {
+    assertFailure(
+        client.produceBatch("late", 0, createIdempotentBatch(0, 5)),
+        Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    broker.createTopic("late", 1);
+
+    assertThat(isResumable(client, "late", 0, 6)).isFalse();
+    assertThat(isResumable(client, "t", 0, 6)).isTrue();
+    assertThat(isResumable(client, "t", 0, 7)).isFalse();
+    assertThat(isResumable(client, "late", 0, 5)).isTrue();
+    assertThat(isResumable(client, "late", 1, 9)).isTrue();
+    try (RawClient javaClient = broker.connect()) {
+      javaClient.identifyAsJavaClient();
+      assertThat(isResumable(javaClient, "t", 0, 6)).isFalse();
+    }
   }
 
   /** Five batches fail with an unknown outcome, and the first two were stored. */

@@ -295,6 +295,15 @@ class RoutingTest {
                       .find("new")
                       .errorCode()))
           .isEqualTo(isEnabled ? Errors.NONE : Errors.UNKNOWN_TOPIC_OR_PARTITION);
+      if (isEnabled) {
+        // A mirror may write old records before it copies the topic's settings.
+        assertThat(
+                other
+                    .callOnLoop(() -> other.controller.getImage().findTopic("new"))
+                    .config()
+                    .overrides())
+            .isEqualTo(Map.of("retention.ms", "-1"));
+      }
     }
   }
 

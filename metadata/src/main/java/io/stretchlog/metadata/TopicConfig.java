@@ -20,12 +20,26 @@ public record TopicConfig(Map<String, String> overrides) {
   /**
    * Validates user input.
    *
-   * @throws IllegalArgumentException naming a setting that is not honoured or has an illegal value
+   * @throws IllegalArgumentException naming a setting that is unknown or has an illegal value
    */
   public static TopicConfig parse(Map<String, String> settings) {
     Map<String, String> overrides = new TreeMap<>(settings);
     overrides.replaceAll((name, value) -> requireKey(name).normalizeValue(value));
     return new TopicConfig(overrides);
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if a setting needs a level above {@code featureLevel}.
+   */
+  public void checkFeatureLevel(int featureLevel) {
+    overrides.forEach((name, value) -> {
+      int requiredLevel = requireKey(name).getFeatureLevel(value);
+      if (requiredLevel > featureLevel) {
+        throw new IllegalArgumentException(
+            "topic setting %s=%s needs feature level %d: run 'stretchlog upgrade finalize'"
+                .formatted(name, value, requiredLevel));
+      }
+    });
   }
 
   /** Returns the key named {@code name}, or throws {@link IllegalArgumentException}. */

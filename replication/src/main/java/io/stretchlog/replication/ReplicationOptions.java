@@ -17,6 +17,7 @@ import io.stretchlog.raft.RaftOptions;
  * @param walStallMillis duration of one WAL write at which the node reports itself unhealthy
  * @param leaderReturnDelayMillis how long a preferred leader must stay connected before it gets
  *     leaderships back; doubles with each recent disconnection
+ * @param maxProducerCount node-wide limit of remembered pairs of producer and partition
  */
 public record ReplicationOptions(
     RaftOptions raft,
@@ -27,12 +28,25 @@ public record ReplicationOptions(
     int maxInlineSnapshotBytes,
     long diskCheckTimeoutMillis,
     long walStallMillis,
-    long leaderReturnDelayMillis) {
+    long leaderReturnDelayMillis,
+    long maxProducerCount) {
 
   /** Retains few entries, so that simulations reach snapshots and gaps after a short outage. */
   public static final ReplicationOptions SIMULATION =
       new ReplicationOptions(
-          RaftOptions.DEFAULT, 2000, 10_000, 16 << 20, 16 << 10, 16 << 10, 1500, 3000, 2000);
+          RaftOptions.DEFAULT,
+          2000,
+          10_000,
+          16 << 20,
+          16 << 10,
+          16 << 10,
+          1500,
+          3000,
+          2000,
+          100_000);
+
+  /** An upper estimate of the heap that one producer takes in one partition. */
+  private static final int PRODUCER_STATE_BYTES = 100;
 
   /** Scales the memory limits to a heap of {@code heapBytes}. */
   public static ReplicationOptions createForHeap(long heapBytes) {
@@ -45,6 +59,7 @@ public record ReplicationOptions(
         16 << 10,
         1500,
         3000,
-        10_000);
+        10_000,
+        heapBytes / 6 / PRODUCER_STATE_BYTES);
   }
 }

@@ -198,7 +198,8 @@ class ForwardingTest {
                 16 << 10,
                 1500,
                 600_000,
-                2000));
+                2000,
+                100_000));
     list.cluster.getDisk(2).setStalled(true);
     list.cluster.getDisk(3).setStalled(true);
 

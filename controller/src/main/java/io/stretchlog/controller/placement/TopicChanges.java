@@ -81,7 +81,7 @@ public final class TopicChanges {
     addPartitions(
         image,
         delta,
-        new Topic(generateTopicId(), name, List.of(), parseConfig(request.getConfigsMap())),
+        new Topic(generateTopicId(), name, List.of(), parseConfig(image, request.getConfigsMap())),
         partitionCount,
         request.getAssignmentsList());
   }
@@ -122,7 +122,7 @@ public final class TopicChanges {
         new TreeMap<>(request.getReplaceAll() ? Map.of() : topic.config().overrides());
     request.getRemovalsList().forEach(settings::remove);
     settings.putAll(request.getUpdatesMap());
-    TopicConfig config = parseConfig(settings);
+    TopicConfig config = parseConfig(image, settings);
     if (!config.equals(topic.config())) {
       putTopic(image, delta, new Topic(topic.id(), topic.name(), topic.groupIds(), config));
     }
@@ -289,9 +289,11 @@ public final class TopicChanges {
     return topic;
   }
 
-  private static TopicConfig parseConfig(Map<String, String> settings) {
+  private static TopicConfig parseConfig(MetadataImage image, Map<String, String> settings) {
     try {
-      return TopicConfig.parse(settings);
+      TopicConfig config = TopicConfig.parse(settings);
+      config.checkFeatureLevel(image.getFeatureLevel());
+      return config;
     } catch (IllegalArgumentException e) {
       throw new RequestException(ControllerError.INVALID_CONFIG, String.valueOf(e.getMessage()));
     }

@@ -128,19 +128,9 @@ public final class ConfigHandlers {
               .setConfigSource(
                   (isOverridden ? ConfigSource.TOPIC_CONFIG : ConfigSource.DEFAULT_CONFIG).id())
               .setDocumentation(null)
-              .setConfigType(getConfigType(key).id()));
+              .setConfigType(ConfigType.valueOf(key.getTypeName()).id()));
     }
     return settings;
-  }
-
-  private static ConfigType getConfigType(TopicConfigKey key) {
-    return switch (key) {
-      case SEGMENT_BYTES, MAX_MESSAGE_BYTES, MIN_INSYNC_REPLICAS -> ConfigType.INT;
-      case CLEANUP_POLICY -> ConfigType.LIST;
-      case MIN_CLEANABLE_DIRTY_RATIO -> ConfigType.DOUBLE;
-      case UNCLEAN_LEADER_ELECTION_ENABLE -> ConfigType.BOOLEAN;
-      default -> key.isNumeric() ? ConfigType.LONG : ConfigType.STRING;
-    };
   }
 
   private void handleAlterConfigs(KafkaRequest request) {

@@ -3,6 +3,7 @@ package io.stretchlog.kafka.group;
 import com.yammer.metrics.core.MetricsRegistry;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
 import java.util.List;
 import java.util.Map;
@@ -34,13 +35,15 @@ final class CoordinatorLibrary {
   private final GroupCoordinatorConfig config;
   private final GroupConfigManager groupConfigs;
   private final Time time;
+  private final ClusterClock clock;
   private final Optional<Plugin<Authorizer>> authorizer;
 
   /** Private registries: the library requires metrics, but nothing reads them. */
   private final GroupCoordinatorMetrics metrics =
       new GroupCoordinatorMetrics(new MetricsRegistry(), new Metrics());
 
-  CoordinatorLibrary(EventLoop loop, Tuning tuning, @Nullable Authorizer authorizer) {
+  CoordinatorLibrary(
+      EventLoop loop, ClusterClock clock, Tuning tuning, @Nullable Authorizer authorizer) {
     int heartbeatIntervalMs = tuning.get(Settings.GROUPS_CONSUMER_HEARTBEAT_INTERVAL_MS);
     config =
         GroupCoordinatorConfig.fromProps(
@@ -66,7 +69,8 @@ final class CoordinatorLibrary {
                 GroupCoordinatorConfig.CONSUMER_GROUP_MAX_SIZE_CONFIG,
                 MAX_GROUP_SIZE));
     groupConfigs = new GroupConfigManager(config, ShareGroupConfig.fromProps(Map.of()));
-    time = new LoopTime(loop);
+    this.clock = clock;
+    time = new LoopTime(loop, clock);
     this.authorizer =
         Optional.ofNullable(authorizer)
             .map(instance -> Plugin.wrapInstance(instance, null, "authorizer"));
@@ -91,6 +95,10 @@ final class CoordinatorLibrary {
         .build();
   }
 
+  ClusterClock getClock() {
+    return clock;
+  }
+
   /** Returns the names of the server-side assignors of the consumer protocol. */
   List<String> listAssignorNames() {
     return config.consumerGroupAssignors().stream().map(assignor -> assignor.name()).toList();
@@ -101,10 +109,10 @@ final class CoordinatorLibrary {
         && sessionTimeoutMs <= config.classicGroupMaxSessionTimeoutMs();
   }
 
-  private record LoopTime(EventLoop loop) implements Time {
+  private record LoopTime(EventLoop loop, ClusterClock clock) implements Time {
     @Override
     public long milliseconds() {
-      return loop.currentTimeMillis();
+      return clock.getTimeMillis();
     }
 
     @Override

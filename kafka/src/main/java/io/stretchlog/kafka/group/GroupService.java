@@ -9,6 +9,7 @@ import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.Groups;
 import io.stretchlog.replication.agent.ReplicaHost;
+import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.Transport;
 import java.util.HashMap;
@@ -65,7 +66,8 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     this.groups = groups;
     quotas = StateQuota.Pair.readFrom(tuning);
     nodeId = transport.getLocalNode().nodeId();
-    library = new CoordinatorLibrary(loop, tuning, regexAuthorizer);
+    library =
+        new CoordinatorLibrary(loop, new ClusterClock(loop, transport), tuning, regexAuthorizer);
     RegionMonitor regions =
         new RegionMonitor(transport, tuning.get(Settings.GROUPS_REGION_EVICTION_TIMEOUT_MS));
     host = new CoordinatorHost(loop, groups, metadata, library, regions);

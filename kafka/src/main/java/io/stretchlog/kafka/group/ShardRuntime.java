@@ -64,7 +64,7 @@ final class ShardRuntime {
     this.leadership = leadership;
     this.failureHandler = failureHandler;
     writer = new ShardWriter(loop, groups, leadership, failureHandler);
-    timers = new ShardTimers(loop, this::write);
+    timers = new ShardTimers(loop, library.getClock(), this::write);
     shard = library.createShard(leadership.raftGroupId(), timers);
     memberRegions = new MemberRegions(shard, writer, this::write);
     joinSizes = new JoinSizes(getMemberQuota());

@@ -1,5 +1,6 @@
 package io.stretchlog.kafka.group;
 
+import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.Timer;
 import java.util.HashMap;
@@ -22,13 +23,21 @@ final class ShardTimers
   private static final Logger LOG = LoggerFactory.getLogger(ShardTimers.class);
   private static final long DEFAULT_RETRY_BACKOFF_MS = 500;
 
+  /** The library's timer that deletes offsets and groups by the wall clock. */
+  private static final String EXPIRATION_KEY = "expire-group-metadata";
+
   private final EventLoop loop;
+  private final ClusterClock clock;
   private final Consumer<CoordinatorResult<Void, CoordinatorRecord>> writer;
   private final Map<String, Timer> timers = new HashMap<>();
   private boolean isClosed;
 
-  ShardTimers(EventLoop loop, Consumer<CoordinatorResult<Void, CoordinatorRecord>> writer) {
+  ShardTimers(
+      EventLoop loop,
+      ClusterClock clock,
+      Consumer<CoordinatorResult<Void, CoordinatorRecord>> writer) {
     this.loop = loop;
+    this.clock = clock;
     this.writer = writer;
   }
 
@@ -108,6 +117,10 @@ final class ShardTimers
       long retryBackoffMs,
       TimeoutOperation<CoordinatorRecord> operation) {
     timers.remove(key);
+    if (key.equals(EXPIRATION_KEY) && !clock.isTimeConfirmed()) {
+      schedule(key, retryBackoffMs, TimeUnit.MILLISECONDS, retry, retryBackoffMs, operation);
+      return;
+    }
     try {
       writer.accept(operation.generateRecords());
     } catch (RuntimeException e) {

@@ -36,6 +36,7 @@ final class BatchValidator {
   private final int maxDecompressedBytes;
   private final BufferSupplier buffers = BufferSupplier.create();
   private final RecordScanner scanner = new RecordScanner();
+  private final BatchRecompressor recompressor = new BatchRecompressor(buffers);
   private long remainingDecompressedBytes;
 
   BatchValidator(int maxDecompressedBytes) {
@@ -71,7 +72,7 @@ final class BatchValidator {
       if (batch.compressionType() == CompressionType.SNAPPY) {
         checkSnappyBlocks(bytes);
       }
-      long maxTimestamp = checkRecords(batch, bytes, topic.isCompacted());
+      long maxTimestamp = checkRecords(batch, bytes, topic, nowMillis);
       batch.setPartitionLeaderEpoch(RecordBatch.NO_PARTITION_LEADER_EPOCH);
       // Without any timestamp, a batch would never expire.
       if (topic.usesLogAppendTime() || maxTimestamp == RecordBatch.NO_TIMESTAMP) {
@@ -80,7 +81,10 @@ final class BatchValidator {
         checkTimestampLead(maxTimestamp, nowMillis, topic.getMaxTimestampLeadMillis());
         batch.setMaxTimestamp(TimestampType.CREATE_TIME, maxTimestamp);
       }
-      return bytes;
+      CompressionType type = topic.getCompressionType();
+      return type == null || type == batch.compressionType()
+          ? bytes
+          : recompressor.recompressBatch(batch, bytes, type, topic.getMaxMessageBytes());
     } catch (ApiException e) {
       throw e;
     } catch (IOException | RuntimeException | SnappyError e) {
@@ -126,20 +130,31 @@ final class BatchValidator {
     }
   }
 
-  /** Returns the largest timestamp. */
-  private long checkRecords(DefaultRecordBatch batch, byte[] bytes, boolean requiresKeys)
-      throws IOException {
-    if (!batch.isCompressed()) {
-      scanner.startArray(bytes);
-      return scanRecords(batch, requiresKeys);
-    }
-    try (InputStream decompressed = batch.recordInputStream(buffers)) {
-      scanner.startStream(decompressed);
-      return scanRecords(batch, requiresKeys);
+  private static void checkTimestampLag(long timestamp, long nowMillis, TopicRoute topic) {
+    if (nowMillis - timestamp > topic.getMaxTimestampLagMillis()
+        && timestamp != RecordBatch.NO_TIMESTAMP
+        && !topic.usesLogAppendTime()) {
+      throw new InvalidTimestampException(
+          "Timestamp %d is over message.timestamp.before.max.ms (%d) behind the broker's time %d"
+              .formatted(timestamp, topic.getMaxTimestampLagMillis(), nowMillis));
     }
   }
 
-  private long scanRecords(DefaultRecordBatch batch, boolean requiresKeys) throws IOException {
+  /** Returns the largest timestamp. */
+  private long checkRecords(
+      DefaultRecordBatch batch, byte[] bytes, TopicRoute topic, long nowMillis) throws IOException {
+    if (!batch.isCompressed()) {
+      scanner.startArray(bytes);
+      return scanRecords(batch, topic, nowMillis);
+    }
+    try (InputStream decompressed = batch.recordInputStream(buffers)) {
+      scanner.startStream(decompressed);
+      return scanRecords(batch, topic, nowMillis);
+    }
+  }
+
+  private long scanRecords(DefaultRecordBatch batch, TopicRoute topic, long nowMillis)
+      throws IOException {
     long maxTimestamp = RecordBatch.NO_TIMESTAMP;
     long scannedBytes = 0;
     int recordCount = 0;
@@ -148,12 +163,18 @@ final class BatchValidator {
       checkDecompressedSize(recordBytes);
       remainingDecompressedBytes -= recordBytes;
       scannedBytes += recordBytes;
+      if (batch.isCompressed() && scanner.getBodyBytes() > topic.getMaxDecompressedRecordBytes()) {
+        throw new InvalidRecordException(
+            "Record %d has %d bytes but max.decompressed.message.bytes is %d"
+                .formatted(
+                    recordCount, scanner.getBodyBytes(), topic.getMaxDecompressedRecordBytes()));
+      }
       scanner.readRecordBody();
       if (scanner.getOffsetDelta() != recordCount) {
         throw new InvalidRecordException(
             "Record " + recordCount + " has offset delta " + scanner.getOffsetDelta());
       }
-      if (requiresKeys && !scanner.hasKey()) {
+      if (topic.isCompacted() && !scanner.hasKey()) {
         throw new InvalidRecordException(
             "Record " + recordCount + " has no key, which a compacted topic requires");
       }
@@ -162,6 +183,7 @@ final class BatchValidator {
         throw new InvalidTimestampException(
             "Record " + recordCount + " has timestamp " + timestamp);
       }
+      checkTimestampLag(timestamp, nowMillis, topic);
       maxTimestamp = Math.max(maxTimestamp, timestamp);
       recordCount++;
     }

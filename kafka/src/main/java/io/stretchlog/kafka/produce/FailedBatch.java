@@ -29,20 +29,17 @@ final class FailedBatch {
   /** Of an attempt that was stored although it had failed with an unknown outcome. */
   long storedOffset = Partitions.UNKNOWN;
 
-  long storedLogAppendTime;
-
   FailedBatch(long arrivalIndex, BatchIdentity identity) {
     this.arrivalIndex = arrivalIndex;
     this.identity = identity;
   }
 
   /** Returns the receiver of the offset at which the last attempt was stored, if it was. */
-  LongConsumer awaitOutcome(long logAppendTime) {
+  LongConsumer awaitOutcome() {
     isOutcomePending = true;
     return baseOffset -> {
       isOutcomePending = false;
       storedOffset = baseOffset;
-      storedLogAppendTime = logAppendTime;
       onOutcome.run();
     };
   }

@@ -7,9 +7,11 @@ import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.kafka.security.ByteRateQuota;
+import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.replication.partition.AppendCallback;
+import io.stretchlog.replication.partition.BatchHeader;
 import io.stretchlog.replication.partition.PartitionError;
 import io.stretchlog.replication.partition.Partitions;
 import io.stretchlog.transport.EventLoop;
@@ -30,6 +32,7 @@ import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
@@ -139,6 +142,7 @@ public final class ProduceHandler {
     private final long startNanos = loop.nanoTime();
     private final FailureFences fences;
     private final SequenceErrorFilter sequenceErrors;
+    private final FailedSequences failedSequences;
     private final long requestIndex;
     private final ProduceResponseData response = new ProduceResponseData();
     private @Nullable List<Runnable> sentTasks;
@@ -159,6 +163,8 @@ public final class ProduceHandler {
       this.sequenceErrors =
           connection.getAttachment(
               SequenceErrorFilter.class, () -> new SequenceErrorFilter(connection));
+      this.failedSequences =
+          connection.getAttachment(FailedSequences.class, () -> new FailedSequences(connection));
       this.requestIndex = fences.startRequest();
     }
 
@@ -171,6 +177,7 @@ public final class ProduceHandler {
       for (TopicProduceData topic : body.data().topicData()) {
         String name = usesTopicIds ? null : topic.name();
         TopicRoute route = name == null ? view.findTopic(topic.topicId()) : view.findTopic(name);
+        Object topicKey = name == null ? topic.topicId() : name;
         List<PartitionProduceResponse> results = new ArrayList<>(topic.partitionData().size());
         response
             .responses()
@@ -185,9 +192,12 @@ public final class ProduceHandler {
           results.add(result);
           Errors error = checkRequest(route, name, partition);
           if (route != null && (error == Errors.NONE || error == Errors.NOT_LEADER_OR_FOLLOWER)) {
-            submitBatch(route, partition, result, error == Errors.NONE);
+            submitBatch(route, topicKey, partition, result, error == Errors.NONE);
           } else {
             failBatch(result, error);
+            if (name == null || Topic.isLegalName(name)) {
+              recordFailedSequence(topicKey, partition);
+            }
           }
         }
       }
@@ -206,18 +216,25 @@ public final class ProduceHandler {
       return view.checkAccess(request, AclOperation.WRITE, route, name, partition.index());
     }
 
+    private void recordFailedSequence(Object topicKey, PartitionProduceData partition) {
+      if (partition.records() instanceof MemoryRecords records) {
+        failedSequences.recordFailure(topicKey, partition.index(), records.buffer().array());
+      }
+    }
+
     private void submitBatch(
         TopicRoute route,
+        Object topicKey,
         PartitionProduceData partition,
         PartitionProduceResponse result,
         boolean isGateway) {
-      long nowMillis = loop.currentTimeMillis();
-      long logAppendTime = route.usesLogAppendTime() ? nowMillis : RecordBatch.NO_TIMESTAMP;
+      long nowMillis = partitions.getTimeMillis();
       byte[] bytes;
       try {
         bytes =
             validator.validateBatch(partition.records(), request.getVersion(), route, nowMillis);
       } catch (ApiException e) {
+        recordFailedSequence(topicKey, partition);
         failBatch(result.setErrorMessage(e.getMessage()), Errors.forException(e));
         return;
       }
@@ -230,7 +247,8 @@ public final class ProduceHandler {
       isRedirected |= isRedirectDue;
       // A refusal would lose a batch with acks=0, and reorder one that is retried out of order.
       boolean isServedHere = !isRedirectDue || body.acks() == 0 || isRetriedOutOfOrder;
-      fences.submitBatch(new Batch(groupId, bytes, logAppendTime, result, isServedHere));
+      fences.submitBatch(
+          new Batch(groupId, bytes, topicKey, route.usesLogAppendTime(), result, isServedHere));
     }
 
     private void raiseThrottleTime(int millis) {
@@ -296,16 +314,21 @@ public final class ProduceHandler {
 
     /** One partition's part of the request. */
     private final class Batch extends ReceivedBatch implements AppendCallback {
+      private final Object topicKey;
+      private final boolean usesLogAppendTime;
       private final PartitionProduceResponse result;
       private final boolean isServedHere;
 
       Batch(
           long groupId,
           byte[] bytes,
-          long logAppendTime,
+          Object topicKey,
+          boolean usesLogAppendTime,
           PartitionProduceResponse result,
           boolean isServedHere) {
-        super(groupId, bytes, logAppendTime);
+        super(groupId, bytes);
+        this.topicKey = topicKey;
+        this.usesLogAppendTime = usesLogAppendTime;
         this.result = result;
         this.isServedHere = isServedHere;
       }
@@ -313,6 +336,8 @@ public final class ProduceHandler {
       @Override
       void append() {
         if (isServedHere) {
+          BatchHeader.setResumable(
+              bytes, failedSequences.isResumable(topicKey, result.index(), bytes));
           partitions.append(groupId, bytes, this);
         } else {
           fences.recordFailure(this);
@@ -324,36 +349,51 @@ public final class ProduceHandler {
       public void onComplete(PartitionError appendError, long baseOffset) {
         PartitionError error = sequenceErrors.filterError(groupId, appendError);
         if (error == PartitionError.NONE) {
-          acknowledge(baseOffset, logAppendTime);
+          acknowledge(baseOffset);
           return;
         }
         Errors kafkaError = convertError(error);
         if (body.acks() != 0 && kafkaError.exception() instanceof RetriableException) {
           fences.recordFailure(this);
         }
-        failBatch(result, kafkaError);
-        finishBatch();
+        respondWithError(kafkaError);
       }
 
       @Override
       public LongConsumer createOutcomeListener() {
-        return getOrCreateFailure().awaitOutcome(logAppendTime);
+        return getOrCreateFailure().awaitOutcome();
       }
 
       @Override
-      void acknowledge(long baseOffset, long storedLogAppendTime) {
-        result.setBaseOffset(baseOffset).setLogAppendTimeMs(storedLogAppendTime);
+      void acknowledge(long baseOffset) {
+        result.setBaseOffset(baseOffset);
+        failedSequences.recordSuccess(topicKey, result.index(), bytes);
         acknowledgedBatchCount++;
         acknowledgedRecordCount +=
             ByteBuffer.wrap(bytes).getInt(DefaultRecordBatch.RECORDS_COUNT_OFFSET);
         acknowledgedBytes += bytes.length;
-        finishBatch();
+        if (!usesLogAppendTime) {
+          finishBatch();
+          return;
+        }
+        // The stored time is that of the first attempt, raised to that of the preceding batch.
+        partitions.findAppendTime(
+            groupId,
+            baseOffset,
+            timeMillis -> {
+              result.setLogAppendTimeMs(timeMillis);
+              finishBatch();
+            });
       }
 
       @Override
       void refuse() {
-        failBatch(
-            result, isServedHere ? Errors.NOT_ENOUGH_REPLICAS : Errors.NOT_LEADER_OR_FOLLOWER);
+        respondWithError(isServedHere ? Errors.NOT_ENOUGH_REPLICAS : Errors.NOT_LEADER_OR_FOLLOWER);
+      }
+
+      private void respondWithError(Errors error) {
+        failedSequences.recordFailure(topicKey, result.index(), bytes);
+        failBatch(result, error);
         finishBatch();
       }
 

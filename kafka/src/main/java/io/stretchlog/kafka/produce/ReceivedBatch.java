@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 abstract class ReceivedBatch {
   final long groupId;
   final byte[] bytes;
-  final long logAppendTime;
 
   /** The position among the connection's batches. */
   long arrivalIndex;
@@ -17,10 +16,9 @@ abstract class ReceivedBatch {
   /** Set once the batch has failed, or has been recognized as a retry. */
   @Nullable FailedBatch failure;
 
-  ReceivedBatch(long groupId, byte[] bytes, long logAppendTime) {
+  ReceivedBatch(long groupId, byte[] bytes) {
     this.groupId = groupId;
     this.bytes = bytes;
-    this.logAppendTime = logAppendTime;
   }
 
   final FailedBatch getOrCreateFailure() {
@@ -34,7 +32,7 @@ abstract class ReceivedBatch {
   abstract void append();
 
   /** Responds that the batch is stored at {@code baseOffset}. */
-  abstract void acknowledge(long baseOffset, long storedLogAppendTime);
+  abstract void acknowledge(long baseOffset);
 
   /** Responds with a retriable error, without appending. */
   abstract void refuse();

@@ -65,6 +65,11 @@ final class RecordScanner {
     return recordEnd;
   }
 
+  /** Returns the size that {@link #readRecordSize} has just read. */
+  long getBodyBytes() {
+    return recordEnd - getPosition();
+  }
+
   /** Reads the rest of the record whose size has just been read. */
   void readRecordBody() throws IOException {
     readByte(); // Attributes, which are unused.

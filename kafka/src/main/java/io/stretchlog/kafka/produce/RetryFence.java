@@ -181,7 +181,7 @@ final class RetryFence {
       if (first.storedOffset == Partitions.UNKNOWN) {
         batch.append();
       } else {
-        batch.acknowledge(first.storedOffset, first.storedLogAppendTime);
+        batch.acknowledge(first.storedOffset);
       }
     }
     owner.removeFence(groupId, this);

@@ -5,7 +5,10 @@ import io.stretchlog.kafka.security.AuthorizedOperations;
 import io.stretchlog.metadata.ControllerClient;
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.Topic;
+import io.stretchlog.metadata.TopicConfigKey;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -14,9 +17,11 @@ public final class TopicAutoCreator {
   private static final int MAX_PENDING_CREATIONS = 16;
 
   private final ControllerClient controller;
+  private final Map<String, String> configs;
   private final Set<String> pendingNames = new HashSet<>();
 
-  public TopicAutoCreator(ControllerClient controller) {
+  public TopicAutoCreator(ControllerClient controller, long retentionMillis) {
+    configs = Map.of(TopicConfigKey.RETENTION_MS.getSettingName(), Long.toString(retentionMillis));
     this.controller = controller;
   }
 
@@ -29,7 +34,8 @@ public final class TopicAutoCreator {
       return Errors.TOPIC_AUTHORIZATION_FAILED;
     }
     if (pendingNames.size() < MAX_PENDING_CREATIONS && pendingNames.add(name)) {
-      controller.createTopic(NewTopic.of(name, -1), false, _ -> pendingNames.remove(name));
+      NewTopic topic = new NewTopic(name, -1, -1, List.of(), configs);
+      controller.createTopic(topic, false, _ -> pendingNames.remove(name));
     }
     return Errors.LEADER_NOT_AVAILABLE;
   }

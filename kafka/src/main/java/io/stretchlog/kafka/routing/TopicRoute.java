@@ -7,6 +7,8 @@ import io.stretchlog.metadata.TopicConfigKey;
 import io.stretchlog.replication.Groups;
 import java.util.Arrays;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.jspecify.annotations.Nullable;
 
 /** A topic as one broker's request handlers need it, with its settings parsed. Immutable. */
 public final class TopicRoute {
@@ -21,6 +23,9 @@ public final class TopicRoute {
   private final boolean usesLogAppendTime;
   private final long maxTimestampLeadMillis;
   private final boolean isCompacted;
+  private final long maxTimestampLagMillis;
+  private final long maxDecompressedRecordBytes;
+  private final @Nullable CompressionType compressionType;
 
   TopicRoute(Topic topic, MetadataImage image, String localRegion) {
     this.topic = topic;
@@ -33,11 +38,23 @@ public final class TopicRoute {
             .mapToInt(replica -> replica == null ? Groups.NO_NODE : replica.nodeId())
             .toArray();
     TopicConfig config = topic.config();
-    this.maxMessageBytes = Math.toIntExact(config.getLong(TopicConfigKey.MAX_MESSAGE_BYTES));
+    this.maxMessageBytes =
+        (int)
+            Math.min(
+                config.getLong(TopicConfigKey.MAX_MESSAGE_BYTES), TopicConfigKey.MAX_BATCH_BYTES);
     this.usesLogAppendTime =
         config.getString(TopicConfigKey.MESSAGE_TIMESTAMP_TYPE).equals("LogAppendTime");
     this.maxTimestampLeadMillis = config.getLong(TopicConfigKey.MESSAGE_TIMESTAMP_AFTER_MAX_MS);
     this.isCompacted = config.getString(TopicConfigKey.CLEANUP_POLICY).contains("compact");
+    this.maxTimestampLagMillis = config.getLong(TopicConfigKey.MESSAGE_TIMESTAMP_BEFORE_MAX_MS);
+    this.maxDecompressedRecordBytes = config.getLong(TopicConfigKey.MAX_DECOMPRESSED_MESSAGE_BYTES);
+    String compressionName = config.getString(TopicConfigKey.COMPRESSION_TYPE);
+    this.compressionType =
+        switch (compressionName) {
+          case "producer" -> null;
+          case "uncompressed" -> CompressionType.NONE;
+          default -> CompressionType.forName(compressionName);
+        };
   }
 
   public Topic getTopic() {
@@ -74,6 +91,20 @@ public final class TopicRoute {
   /** Returns how far a record's timestamp may be ahead of the broker's clock. */
   public long getMaxTimestampLeadMillis() {
     return maxTimestampLeadMillis;
+  }
+
+  /** Returns how far a record's timestamp may be behind the broker's clock. */
+  public long getMaxTimestampLagMillis() {
+    return maxTimestampLagMillis;
+  }
+
+  public long getMaxDecompressedRecordBytes() {
+    return maxDecompressedRecordBytes;
+  }
+
+  /** Returns the compression of stored batches, or null if they keep the producer's. */
+  public @Nullable CompressionType getCompressionType() {
+    return compressionType;
   }
 
   public boolean isCompacted() {

@@ -9,6 +9,7 @@ import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.replication.ProposalCallback;
 import io.stretchlog.replication.ProposalFailure;
 import io.stretchlog.transport.SimulatedNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -266,6 +267,34 @@ class CommittedOffsetsTest {
     assertThat(client.fetchOffset(GROUP_ID)).isEqualTo(42);
     cluster.scheduler.runForMillis(75_000);
     assertThat(client.fetchOffset(GROUP_ID)).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void offsetsOutliveAFastClockOfTheCoordinatorsRegion(boolean isThirdRegionDown) {
+    cluster.connect(0).commit(GROUP_ID, 42);
+    if (isThirdRegionDown) {
+      // After a restart, the coordinator has never seen the third region's clock.
+      List.of(2, 5, 0).forEach(cluster::kill);
+      cluster.startBroker(0);
+      cluster.scheduler.runForMillis(30_000);
+    }
+    assertThat(cluster.getStats(0).coordinatedShardCount()).isPositive();
+    cluster.setClockOffset(0, Duration.ofDays(30).toMillis());
+    cluster.setClockOffset(3, Duration.ofDays(30).toMillis());
+    cluster.scheduler.runForMillis(125_000);
+
+    assertThat(cluster.connect(1).fetchOffset(GROUP_ID)).isEqualTo(42);
+  }
+
+  @Test
+  void offsetsThatWereCommittedUnderASlowClockDoNotExpireEarly() {
+    cluster.setClockOffset(0, -Duration.ofDays(30).toMillis());
+    cluster.connect(0).commit(GROUP_ID, 42);
+    cluster.setClockOffset(0, 0);
+    cluster.scheduler.runForMillis(125_000);
+
+    assertThat(cluster.connect(1).fetchOffset(GROUP_ID)).isEqualTo(42);
   }
 
   /** One writer commits rising offsets and abandons slow commits; readers check what they see. */

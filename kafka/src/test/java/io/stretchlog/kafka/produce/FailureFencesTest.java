@@ -32,7 +32,7 @@ class FailureFencesTest implements Connection {
     String state = "held";
 
     TestBatch(long groupId, String value, long timestamp) {
-      super(groupId, encodeBatch(value, timestamp), -1);
+      super(groupId, encodeBatch(value, timestamp));
       this.value = value;
     }
 
@@ -43,7 +43,7 @@ class FailureFencesTest implements Connection {
     }
 
     @Override
-    void acknowledge(long baseOffset, long storedLogAppendTime) {
+    void acknowledge(long baseOffset) {
       state = "stored at " + baseOffset;
     }
 
@@ -78,7 +78,7 @@ class FailureFencesTest implements Connection {
   /** Retries "first", and fails it with an unknown outcome. */
   private LongConsumer failRetryWithUnknownOutcome() {
     TestBatch retry = submitBatch("first", 1);
-    LongConsumer listener = retry.getOrCreateFailure().awaitOutcome(-1);
+    LongConsumer listener = retry.getOrCreateFailure().awaitOutcome();
     fences.recordFailure(retry);
     appendedValues.clear();
     return listener;

@@ -247,6 +247,15 @@ public final class Settings {
               "kafka.auto_create_topics",
               false,
               "Whether a Metadata request for an unknown topic creates it."));
+  public static final Setting<Long> KAFKA_AUTO_CREATE_RETENTION_MS =
+      register(
+          Setting.ofLong(
+              "kafka.auto_create_retention_ms",
+              -1,
+              -1,
+              Long.MAX_VALUE,
+              "The retention.ms of a topic created on first use. A limit deletes the old records"
+                  + " that a mirror copies before the topic's settings."));
 
   public static final Setting<Integer> KAFKA_FORWARDING_GRACE_MS =
       register(

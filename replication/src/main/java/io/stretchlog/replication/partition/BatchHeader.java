@@ -4,10 +4,19 @@ import io.stretchlog.storage.StoredBatch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.utils.internals.Crc32C;
 
-/** Reads the header fields of a Kafka batch of magic 2 in place, without allocating. */
+/** Accesses the header fields of a Kafka batch of magic 2 in place. */
 public final class BatchHeader {
   public static final int PRODUCER_ID_POSITION = 43;
+
+  /** In the base offset field, which the CRC does not cover and consumers never see. */
+  private static final int RESUMABLE_FLAG_POSITION = 0;
+
+  private static final int ATTRIBUTES_POSITION = 21;
+  private static final int LOG_APPEND_TIME_ATTRIBUTE = 0x08;
+  private static final int MAX_TIMESTAMP_POSITION = 35;
   private static final int LAST_OFFSET_DELTA_POSITION = 23;
   private static final int BASE_TIMESTAMP_POSITION = 27;
   private static final int PRODUCER_EPOCH_POSITION = 51;
@@ -37,16 +46,54 @@ public final class BatchHeader {
   }
 
   /** Returns the producer id, which is negative for a producer without idempotence. */
-  static long getProducerId(byte[] batch) {
+  public static long getProducerId(byte[] batch) {
     return (long) LONGS.get(batch, PRODUCER_ID_POSITION);
   }
 
-  static short getProducerEpoch(byte[] batch) {
+  public static short getProducerEpoch(byte[] batch) {
     return (short) SHORTS.get(batch, PRODUCER_EPOCH_POSITION);
   }
 
-  static int getFirstSequence(byte[] batch) {
+  public static int getFirstSequence(byte[] batch) {
     return (int) INTS.get(batch, FIRST_SEQUENCE_POSITION);
+  }
+
+  /** Returns whether {@code batch} starts after {@code sequence}, allowing for a wrap. */
+  public static boolean isAfterSequence(byte[] batch, int sequence) {
+    return ProducerState.isSequenceBefore(sequence, getFirstSequence(batch));
+  }
+
+  /**
+   * Sets whether a partition that has no state of the batch's producer accepts it at any sequence.
+   * That is safe only if the producer will not retry an earlier batch.
+   */
+  public static void setResumable(byte[] batch, boolean isResumable) {
+    batch[RESUMABLE_FLAG_POSITION] = (byte) (isResumable ? 1 : 0);
+  }
+
+  public static boolean isResumable(byte[] batch) {
+    return batch[RESUMABLE_FLAG_POSITION] == 1;
+  }
+
+  static boolean hasLogAppendTime(byte[] batch) {
+    return ((short) SHORTS.get(batch, ATTRIBUTES_POSITION) & LOG_APPEND_TIME_ATTRIBUTE) != 0;
+  }
+
+  static long getMaxTimestamp(byte[] batch) {
+    return (long) LONGS.get(batch, MAX_TIMESTAMP_POSITION);
+  }
+
+  /** Returns a copy of {@code batch} with another maximum timestamp and the matching CRC. */
+  static byte[] copyWithMaxTimestamp(byte[] batch, long timestamp) {
+    byte[] copy = batch.clone();
+    LONGS.set(copy, MAX_TIMESTAMP_POSITION, timestamp);
+    updateCrc(copy);
+    return copy;
+  }
+
+  public static void updateCrc(byte[] batch) {
+    long crc = Crc32C.compute(batch, ATTRIBUTES_POSITION, batch.length - ATTRIBUTES_POSITION);
+    INTS.set(batch, DefaultRecordBatch.CRC_OFFSET, (int) crc);
   }
 
   private static VarHandle createView(Class<?> arrayType) {

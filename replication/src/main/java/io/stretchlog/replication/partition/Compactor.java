@@ -4,22 +4,30 @@ import io.stretchlog.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 
-/** Decides which local replicas to compact, and runs one pass at a time. */
+/**
+ * Decides which local replicas to compact and how far, and runs one pass at a time. The head of a
+ * log, which corresponds to Kafka's active segment, is neither compacted nor supersedes older
+ * records. See journal/compaction-head.md.
+ */
 final class Compactor {
   private final EventLoop loop;
   private final Executor worker;
   private final SequencedMap<Long, PartitionReplica> candidates = new LinkedHashMap<>();
   private boolean isRunning;
   private long passCount;
+  private long confirmedTimeMillis;
 
   Compactor(EventLoop loop, Executor worker) {
     this.loop = loop;
     this.worker = worker;
   }
 
-  void compactIfNeeded(PartitionReplica replica) {
-    if (isPassNeeded(replica, replica.getGapFreeOffset())) {
+  void compactIfNeeded(PartitionReplica replica, long confirmedTimeMillis) {
+    this.confirmedTimeMillis = confirmedTimeMillis;
+    if (canCompact(replica)
+        && (mayBeOverdue(replica) || isPassNeeded(replica, findHeadOffset(replica)))) {
       candidates.put(replica.getGroupId(), replica);
       if (!isRunning) {
         startNextPass();
@@ -31,17 +39,48 @@ final class Compactor {
     return passCount;
   }
 
-  private static boolean isPassNeeded(PartitionReplica replica, long limitOffset) {
-    // A replica that lacks records could drop a tombstone and then receive the value it deletes.
-    if (replica.isDeleted() || replica.hasGaps() || !replica.getSettings().isCompactEnabled()) {
-      return false;
+  /** A replica that lacks records could drop a tombstone and then receive the value it deletes. */
+  private static boolean canCompact(PartitionReplica replica) {
+    return !replica.isDeleted() && !replica.hasGaps() && replica.getSettings().isCompactEnabled();
+  }
+
+  private static long getDirtyOffset(PartitionReplica replica) {
+    return Math.max(replica.getCompaction().getCompactedOffset(), replica.getLogStartOffset());
+  }
+
+  private boolean mayBeOverdue(PartitionReplica replica) {
+    return replica.getSettings().maxCompactionLagMillis() < confirmedTimeMillis
+        && getDirtyOffset(replica) < replica.getEndOffset();
+  }
+
+  /**
+   * Returns where the records start that are within both {@code segment.bytes} and {@code
+   * segment.ms} of the end.
+   */
+  private long findHeadOffset(PartitionReplica replica) {
+    PartitionSettings settings = replica.getSettings();
+    long endOffset = replica.getEndOffset();
+    long offset =
+        Math.max(
+            replica.getLog().findRetentionOffset(-1, settings.segmentBytes()),
+            replica
+                .getTimeline()
+                .findOffsetOlderThan(settings.segmentMillis(), confirmedTimeMillis));
+    // A pass copies the head too, so the head advances by at least half its length at a time.
+    long dirtyOffset = getDirtyOffset(replica);
+    if (offset - dirtyOffset < (endOffset - offset) / 2) {
+      offset = dirtyOffset;
     }
+    return Math.clamp(offset, replica.getState().getTombstoneMark().getOffset(), endOffset);
+  }
+
+  private static boolean isPassNeeded(PartitionReplica replica, long limitOffset) {
     CompactionProgress progress = replica.getCompaction();
     long horizon = Math.min(replica.getState().getTombstoneHorizon(), limitOffset);
     if (horizon > progress.getPurgedHorizon()) {
       return true;
     }
-    long dirtyOffset = Math.max(progress.getCompactedOffset(), replica.getLogStartOffset());
+    long dirtyOffset = getDirtyOffset(replica);
     if (limitOffset <= dirtyOffset) {
       return false;
     }
@@ -64,24 +103,36 @@ final class Compactor {
       return;
     }
     PartitionReplica replica = candidates.pollFirstEntry().getValue();
-    long endOffset = replica.getEndOffset();
-    long lagMillis = replica.getSettings().minCompactionLagMillis();
-    if (lagMillis <= 0) {
-      startPass(replica, endOffset);
-      return;
-    }
-    replica
-        .getLog()
-        .findBatchByTimestamp(
-            loop.currentTimeMillis() - lagMillis,
-            recent ->
-                startPass(
-                    replica,
-                    recent == null ? endOffset : Math.min(endOffset, recent.baseOffset())));
+    PartitionSettings settings = replica.getSettings();
+    findOffsetByLag(
+        replica,
+        settings.maxCompactionLagMillis(),
+        overdueOffset -> {
+          boolean isOverdue = overdueOffset > getDirtyOffset(replica);
+          // Stopping at overdueOffset would make another pass overdue at every sweep.
+          long lagMillis =
+              Math.max(
+                  settings.minCompactionLagMillis(),
+                  isOverdue ? settings.maxCompactionLagMillis() / 2 : 0);
+          findOffsetByLag(replica, lagMillis, offset -> startPass(replica, offset, isOverdue));
+        });
   }
 
-  private void startPass(PartitionReplica replica, long limitOffset) {
-    if (!isPassNeeded(replica, limitOffset)) {
+  /** Passes the offset below which all timestamps are at least {@code lagMillis} old. */
+  private void findOffsetByLag(PartitionReplica replica, long lagMillis, LongConsumer callback) {
+    if (lagMillis == 0) {
+      callback.accept(replica.getEndOffset());
+    } else if (lagMillis >= confirmedTimeMillis) {
+      callback.accept(0);
+    } else {
+      replica.findOffsetByTimestamp(confirmedTimeMillis - lagMillis, callback);
+    }
+  }
+
+  private void startPass(PartitionReplica replica, long maxOffset, boolean isOverdue) {
+    long limitOffset = isOverdue ? maxOffset : Math.min(maxOffset, findHeadOffset(replica));
+    boolean isForced = isOverdue && limitOffset > getDirtyOffset(replica);
+    if (!canCompact(replica) || !(isForced || isPassNeeded(replica, limitOffset))) {
       loop.execute(this::startNextPass);
       return;
     }

@@ -1,7 +1,7 @@
 package io.stretchlog.replication.partition;
 
 import io.stretchlog.replication.Groups;
-import io.stretchlog.replication.partition.PartitionProto.ControlCommand;
+import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -16,7 +16,8 @@ final class MaintenanceSweep {
   private static final int TICKS_PER_SWEEP = 20;
 
   private final EventLoop loop;
-  private final Groups groups;
+  private final ClusterClock clock;
+  private final Retention retention;
   private final Collection<PartitionReplica> replicas;
   private final Compactor compactor;
   private final TombstoneHorizon horizon;
@@ -26,16 +27,19 @@ final class MaintenanceSweep {
 
   MaintenanceSweep(
       EventLoop loop,
+      ClusterClock clock,
       Groups groups,
       Collection<PartitionReplica> replicas,
       ReplicaClient client,
-      Executor worker) {
+      Executor worker,
+      long maxProducerCount) {
     this.loop = loop;
-    this.groups = groups;
+    this.clock = clock;
     this.replicas = replicas;
+    retention = new Retention(groups);
     compactor = new Compactor(loop, worker);
-    horizon = new TombstoneHorizon(loop, groups, client);
-    evictor = new ProducerEvictor(loop, groups);
+    horizon = new TombstoneHorizon(clock, groups, client);
+    evictor = new ProducerEvictor(groups, maxProducerCount);
     loop.scheduleMillis(TICK_MILLIS, this::runTick);
   }
 
@@ -66,31 +70,20 @@ final class MaintenanceSweep {
   private void maintainReplica(PartitionReplica replica) {
     PartitionSettings settings = replica.getSettings();
     boolean isLeader = replica.getLeaderTerm() != PartitionReplica.NO_TERM;
-    evictor.evictIfNeeded(replica);
+    // An unknown time precedes all others, so nothing expires by it.
+    long confirmedTimeMillis = clock.getConfirmedTimeMillis();
+    if (confirmedTimeMillis != ClusterClock.UNKNOWN) {
+      replica.getTimeline().addSample(replica.getState().getEndOffset(), clock.getTimeMillis());
+    }
+    evictor.evictIfNeeded(replica, confirmedTimeMillis);
     if (isLeader && settings.isDeleteEnabled()) {
-      applyRetention(replica, settings);
+      retention.deleteExpiredRecords(replica, confirmedTimeMillis);
     }
     if (settings.isCompactEnabled()) {
-      compactor.compactIfNeeded(replica);
+      compactor.compactIfNeeded(replica, confirmedTimeMillis);
       if (isLeader) {
         horizon.advanceIfDue(replica);
       }
-    }
-  }
-
-  private void applyRetention(PartitionReplica replica, PartitionSettings settings) {
-    long minTimestamp =
-        settings.retentionMillis() < 0 ? -1 : loop.currentTimeMillis() - settings.retentionMillis();
-    long offset =
-        Math.min(
-            replica.getLog().findRetentionOffset(minTimestamp, settings.retentionBytes()),
-            replica.getState().getEndOffset());
-    if (offset > replica.getState().getLogStartOffset()) {
-      groups.proposeAsLeader(
-          replica.getGroupId(),
-          replica.getLeaderTerm(),
-          ControlCommand.newBuilder().setAdvanceLogStart(offset).build().toByteArray(),
-          ProposalAdapter.IGNORE_OUTCOME);
     }
   }
 }

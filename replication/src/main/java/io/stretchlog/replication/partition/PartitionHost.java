@@ -9,6 +9,7 @@ import io.stretchlog.replication.partition.PartitionProto.ControlCommand;
 import io.stretchlog.replication.partition.PartitionProto.ReplicaRequest;
 import io.stretchlog.replication.partition.PartitionProto.ReplicaResponse;
 import io.stretchlog.storage.Storage;
+import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.Rpc;
 import io.stretchlog.transport.Service;
@@ -16,11 +17,15 @@ import io.stretchlog.transport.Transport;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The partition replicas of one broker; routes each call to one of them or to another broker. */
 public final class PartitionHost implements Partitions {
+  /** How long a replica may take to apply a batch that another one has acknowledged. */
+  private static final int APPEND_TIME_WAIT_MILLIS = 1_000;
+
   private final Groups groups;
   private final GroupLocator locator;
   private final Long2ObjectHashMap<PartitionReplica> replicas =
@@ -29,11 +34,14 @@ public final class PartitionHost implements Partitions {
   private final ReplicaReader reader;
   private final ReplicaClient client;
   private final MaintenanceSweep sweep;
+  private final ClusterClock clock;
+  private final FeatureLevelProposer featureLevels;
 
   /**
    * Registers the peer services and starts the timers. Call it in the task that creates the node.
    *
    * @param worker runs the CPU-heavy part of compaction off the loop
+   * @param maxProducerCount limit on the producer states of all replicas together
    */
   public PartitionHost(
       EventLoop loop,
@@ -42,7 +50,8 @@ public final class PartitionHost implements Partitions {
       GroupLocator locator,
       Storage storage,
       Executor worker,
-      BackfillConfig config) {
+      BackfillConfig config,
+      long maxProducerCount) {
     this.groups = groups;
     this.locator = locator;
     Backfill backfill =
@@ -58,7 +67,11 @@ public final class PartitionHost implements Partitions {
             ReplicaResponse.parser());
     rpc.setHandler(new ReplicaServer(transport, groups, replicas, reader));
     client = new ReplicaClient(loop, transport, groups.getHealth(), rpc, backfill);
-    sweep = new MaintenanceSweep(loop, groups, replicas.values(), client, worker);
+    clock = new ClusterClock(loop, transport);
+    featureLevels = new FeatureLevelProposer(transport, groups);
+    sweep =
+        new MaintenanceSweep(
+            loop, clock, groups, replicas.values(), client, worker, maxProducerCount);
   }
 
   /** Returns the ids of all partition logs on this disk, whether or not they are open. */
@@ -100,7 +113,7 @@ public final class PartitionHost implements Partitions {
   public void deletePartition(long groupId) {
     PartitionReplica replica = replicas.remove(groupId);
     groups.deleteGroup(groupId);
-    sweep.getEvictor().forgetPartition(groupId);
+    featureLevels.forgetPartition(groupId);
     if (replica == null) {
       services.segments().openLog(groupId).delete();
     } else {
@@ -128,7 +141,26 @@ public final class PartitionHost implements Partitions {
       throw new IllegalArgumentException(
           "batch of " + batch.length + " bytes for group " + groupId + " has an invalid header");
     }
+    featureLevels.proposeIfNeeded(groupId, replicas.get(groupId));
     groups.propose(groupId, batch, new ProposalAdapter(callback));
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return clock.getTimeMillis();
+  }
+
+  @Override
+  public void findAppendTime(long groupId, long baseOffset, LongConsumer callback) {
+    Consumer<ReadResult> onRead = result -> callback.accept(result.findAppendTime(baseOffset));
+    PartitionReplica replica = replicas.get(groupId);
+    if (replica != null && replica.getEndOffset() <= baseOffset) {
+      // The leader has answered for this replica, which may be far behind.
+      client.read(
+          groupId, replica.getSourceNodeIds(), baseOffset, 1, APPEND_TIME_WAIT_MILLIS, onRead);
+    } else {
+      read(groupId, baseOffset, 1, APPEND_TIME_WAIT_MILLIS, onRead);
+    }
   }
 
   @Override

@@ -15,8 +15,10 @@ import io.stretchlog.storage.OffsetRange;
 import io.stretchlog.storage.PartitionLog;
 import io.stretchlog.storage.SegmentStore;
 import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.transport.FeatureLevel;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +37,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   private final Services services;
   private final AppendListeners listeners = new AppendListeners();
   private final CompactionProgress compaction = new CompactionProgress();
+  private final AppendTimeline timeline = new AppendTimeline();
   private PartitionLog log;
   private PartitionState state = new PartitionState();
   private PartitionSettings settings;
@@ -58,7 +61,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     this.settings = settings;
     this.services = services;
     log = services.segments().openLog(groupId);
-    log.setSegmentBytes(settings.segmentBytes());
+    log.setSegmentBytes(settings.getSegmentFileBytes());
     log.setDamageListener(this::handleNewGaps);
   }
 
@@ -77,7 +80,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     long baseOffset = state.getEndOffset();
     long result = state.applyBatch(command);
     if (result == baseOffset) {
-      log.append(baseOffset, command);
+      log.append(baseOffset, state.orderAppendTime(command));
       compaction.addDirtyBytes(command.length);
       listeners.notifyListeners(groupId);
     }
@@ -89,12 +92,16 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     boolean isValid =
         BatchHeader.isBatch(command)
             ? StoredBatch.hasValidHeader(command)
-            : ControlCommand.parseFrom(command).getCommandCase()
-                != ControlCommand.CommandCase.COMMAND_NOT_SET;
+            : isSupported(ControlCommand.parseFrom(command));
     if (!isValid) {
       throw new IOException(
           "malformed command of " + command.length + " bytes for group " + groupId);
     }
+  }
+
+  private static boolean isSupported(ControlCommand command) {
+    return command.getCommandCase() != ControlCommand.CommandCase.COMMAND_NOT_SET
+        && command.getRaiseFeatureLevel() <= FeatureLevel.MAX_SUPPORTED;
   }
 
   @Override
@@ -116,6 +123,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
             .setGapFreeIndex(lastGapFreeIndex)
             .setGapFreeOffset(lastGapFreeOffset);
     compaction.writeProgress(progress);
+    timeline.writeSamples(progress);
     return state.buildSnapshot().setLocalProgress(progress).build().toByteArray();
   }
 
@@ -155,6 +163,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     // Entries that were inherited in the WAL may have been applied since the last check.
     hasInheritedLog = true;
     state = new PartitionState(snapshot);
+    timeline.restoreSamples(snapshot.getLocalProgress());
     log.deleteBefore(state.getLogStartOffset());
     handleNewGaps();
   }
@@ -303,6 +312,20 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     return Math.min(getEndOffset(), gaps.isEmpty() ? Long.MAX_VALUE : gaps.getFirst().fromOffset());
   }
 
+  /**
+   * Passes an offset below which the log has no gap, and only timestamps below {@code timestamp}.
+   */
+  void findOffsetByTimestamp(long timestamp, LongConsumer callback) {
+    long searchedOffset = getGapFreeOffset();
+    log.findBatchByTimestamp(
+        timestamp,
+        batch -> {
+          // The search skips the damage that it finds.
+          long offset = Math.min(searchedOffset, getGapFreeOffset());
+          callback.accept(batch == null ? offset : Math.min(offset, batch.baseOffset()));
+        });
+  }
+
   /** After a restart, the log may know a committed start that the state has not applied again. */
   long getLogStartOffset() {
     return Math.max(state.getLogStartOffset(), log.getStartOffset());
@@ -329,6 +352,10 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     return listeners;
   }
 
+  AppendTimeline getTimeline() {
+    return timeline;
+  }
+
   CompactionProgress getCompaction() {
     return compaction;
   }
@@ -339,7 +366,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   void setSettings(PartitionSettings settings) {
     this.settings = settings;
-    log.setSegmentBytes(settings.segmentBytes());
+    log.setSegmentBytes(settings.getSegmentFileBytes());
   }
 
   private <M> M parseMessage(Parser<M> parser, byte[] bytes) {

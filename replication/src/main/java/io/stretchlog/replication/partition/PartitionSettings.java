@@ -1,8 +1,7 @@
 package io.stretchlog.replication.partition;
 
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.List;
+import io.stretchlog.metadata.TopicConfig;
+import io.stretchlog.metadata.TopicConfigKey;
 import java.util.Map;
 
 /**
@@ -15,8 +14,10 @@ import java.util.Map;
  * @param retentionBytes {@code retention.bytes}; negative for unlimited
  * @param deleteRetentionMillis {@code delete.retention.ms}: how long a tombstone stays readable
  * @param minCompactionLagMillis {@code min.compaction.lag.ms}
+ * @param maxCompactionLagMillis {@code max.compaction.lag.ms}
  * @param minCleanableDirtyRatio {@code min.cleanable.dirty.ratio}
- * @param segmentBytes {@code segment.bytes}; 0 for the storage's default
+ * @param segmentBytes {@code segment.bytes}
+ * @param segmentMillis {@code segment.ms}
  */
 public record PartitionSettings(
     boolean isDeleteEnabled,
@@ -25,34 +26,30 @@ public record PartitionSettings(
     long retentionBytes,
     long deleteRetentionMillis,
     long minCompactionLagMillis,
+    long maxCompactionLagMillis,
     double minCleanableDirtyRatio,
-    int segmentBytes) {
-
-  /** Kafka's defaults. */
-  public static final PartitionSettings DEFAULT =
-      new PartitionSettings(
-          true, false, Duration.ofDays(7).toMillis(), -1, Duration.ofDays(1).toMillis(), 0, 0.5, 0);
+    int segmentBytes,
+    long segmentMillis) {
 
   /** Parses validated topic configuration by its Kafka keys. Other keys are not read. */
-  public static PartitionSettings parseTopicConfig(Map<String, String> config) {
-    List<String> policies =
-        Arrays.stream(config.getOrDefault("cleanup.policy", "delete").split(","))
-            .map(String::strip)
-            .toList();
-    String dirtyRatio = config.get("min.cleanable.dirty.ratio");
+  public static PartitionSettings parseTopicConfig(Map<String, String> overrides) {
+    TopicConfig config = new TopicConfig(overrides);
+    String policies = config.getString(TopicConfigKey.CLEANUP_POLICY);
     return new PartitionSettings(
         policies.contains("delete"),
         policies.contains("compact"),
-        parseLong(config, "retention.ms", DEFAULT.retentionMillis),
-        parseLong(config, "retention.bytes", DEFAULT.retentionBytes),
-        parseLong(config, "delete.retention.ms", DEFAULT.deleteRetentionMillis),
-        parseLong(config, "min.compaction.lag.ms", DEFAULT.minCompactionLagMillis),
-        dirtyRatio == null ? DEFAULT.minCleanableDirtyRatio : Double.parseDouble(dirtyRatio),
-        (int) parseLong(config, "segment.bytes", DEFAULT.segmentBytes));
+        config.getLong(TopicConfigKey.RETENTION_MS),
+        config.getLong(TopicConfigKey.RETENTION_BYTES),
+        config.getLong(TopicConfigKey.DELETE_RETENTION_MS),
+        config.getLong(TopicConfigKey.MIN_COMPACTION_LAG_MS),
+        config.getLong(TopicConfigKey.MAX_COMPACTION_LAG_MS),
+        Double.parseDouble(config.getString(TopicConfigKey.MIN_CLEANABLE_DIRTY_RATIO)),
+        (int) config.getLong(TopicConfigKey.SEGMENT_BYTES),
+        config.getLong(TopicConfigKey.SEGMENT_MS));
   }
 
-  private static long parseLong(Map<String, String> config, String key, long defaultValue) {
-    String value = config.get(key);
-    return value == null ? defaultValue : Long.parseLong(value.strip());
+  /** Returns the size of a segment file. */
+  int getSegmentFileBytes() {
+    return Math.min(segmentBytes, TopicConfigKey.MAX_SEGMENT_FILE_BYTES);
   }
 }

@@ -3,6 +3,7 @@ package io.stretchlog.replication.partition;
 import io.stretchlog.replication.partition.PartitionProto.ControlCommand;
 import io.stretchlog.replication.partition.PartitionProto.PartitionSnapshot;
 import io.stretchlog.replication.partition.PartitionProto.TombstoneMark;
+import io.stretchlog.transport.FeatureLevel;
 
 /**
  * The replicated state of a partition apart from its records: a pure function of the applied
@@ -10,9 +11,15 @@ import io.stretchlog.replication.partition.PartitionProto.TombstoneMark;
  * tombstoneMark.offset <= endOffset}; none of them decreases.
  */
 final class PartitionState {
-  private static final int SNAPSHOT_VERSION = 1;
 
   private final ProducerTable producers;
+
+  /** Selects the rules by which commands are applied. */
+  private int featureLevel = FeatureLevel.INITIAL;
+
+  /** The highest LogAppendTime since feature level 1. */
+  private long lastAppendTimeMillis;
+
   private long endOffset;
   private long logStartOffset;
   private long tombstoneHorizon;
@@ -24,11 +31,13 @@ final class PartitionState {
   }
 
   PartitionState(PartitionSnapshot snapshot) {
-    if (snapshot.getVersion() != SNAPSHOT_VERSION) {
+    featureLevel = snapshot.getVersion() - 1;
+    if (featureLevel < FeatureLevel.INITIAL || featureLevel > FeatureLevel.MAX_SUPPORTED) {
       throw new IllegalArgumentException(
-          "partition snapshot has version %d, expected %d"
-              .formatted(snapshot.getVersion(), SNAPSHOT_VERSION));
+          "partition snapshot has version %d, expected 1 to %d"
+              .formatted(snapshot.getVersion(), FeatureLevel.MAX_SUPPORTED + 1));
     }
+    lastAppendTimeMillis = snapshot.getLastAppendTimeMillis();
     producers = ProducerTable.parseSnapshot(snapshot);
     endOffset = snapshot.getEndOffset();
     logStartOffset = snapshot.getLogStartOffset();
@@ -51,22 +60,39 @@ final class PartitionState {
   PartitionSnapshot.Builder buildSnapshot() {
     PartitionSnapshot.Builder snapshot =
         PartitionSnapshot.newBuilder()
-            .setVersion(SNAPSHOT_VERSION)
+            .setVersion(featureLevel + 1)
+            .setLastAppendTimeMillis(lastAppendTimeMillis)
             .setEndOffset(endOffset)
             .setLogStartOffset(logStartOffset)
             .setTombstoneHorizon(tombstoneHorizon)
             .setTombstoneMark(tombstoneMark);
-    producers.writeSnapshot(snapshot);
+    producers.writeSnapshot(snapshot, featureLevel);
     return snapshot;
   }
 
   /** Returns an {@link ApplyResult}. The end offset advances only if the batch is new. */
   long applyBatch(byte[] batch) {
-    long result = producers.admitBatch(batch, endOffset);
+    long result = producers.admitBatch(batch, endOffset, featureLevel);
     if (result == endOffset) {
       endOffset += BatchHeader.getLastOffsetDelta(batch) + 1L;
     }
     return result;
+  }
+
+  /**
+   * Returns the bytes to store for a batch that {@link #applyBatch} has just added. Gateways stamp
+   * batches before the log orders them, so a LogAppendTime is raised to that of its predecessor.
+   */
+  byte[] orderAppendTime(byte[] batch) {
+    if (featureLevel == FeatureLevel.INITIAL || !BatchHeader.hasLogAppendTime(batch)) {
+      return batch;
+    }
+    long timeMillis = BatchHeader.getMaxTimestamp(batch);
+    if (timeMillis < lastAppendTimeMillis) {
+      return BatchHeader.copyWithMaxTimestamp(batch, lastAppendTimeMillis);
+    }
+    lastAppendTimeMillis = timeMillis;
+    return batch;
   }
 
   /** Returns an {@link ApplyResult} whose offset is the log start offset. */
@@ -94,6 +120,8 @@ final class PartitionState {
                   tombstoneHorizon,
                   tombstoneMark.getOffset());
       case EVICT_PRODUCERS -> producers.evictProducersBelow(command.getEvictProducers());
+      case RAISE_FEATURE_LEVEL ->
+          featureLevel = Math.max(featureLevel, command.getRaiseFeatureLevel());
       case NO_OP -> {
         return ApplyResult.encodeError(PartitionError.UNAVAILABLE);
       }
@@ -101,6 +129,10 @@ final class PartitionState {
       case COMMAND_NOT_SET -> throw new IllegalStateException("unknown command: " + command);
     }
     return logStartOffset;
+  }
+
+  int getFeatureLevel() {
+    return featureLevel;
   }
 
   ProducerTable getProducers() {

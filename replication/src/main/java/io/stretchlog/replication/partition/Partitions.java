@@ -3,6 +3,7 @@ package io.stretchlog.replication.partition;
 import io.stretchlog.raft.ReplicaId;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,10 +49,19 @@ public interface Partitions {
    * call order.
    *
    * @param batch exactly one validated Kafka batch of magic 2 whose {@code lastOffsetDelta} and
-   *     {@code maxTimestamp} are correct. Its base offset is ignored. The array is shared from now
-   *     on and must not be modified.
+   *     {@code maxTimestamp} are correct. Its base offset is ignored, except for {@link
+   *     BatchHeader#setResumable}. The array is shared from now on and must not be modified.
    */
   void append(long groupId, byte[] batch, AppendCallback callback);
+
+  /** Returns the time with which to stamp and check batches. One wrong clock does not affect it. */
+  long getTimeMillis();
+
+  /**
+   * Passes the LogAppendTime with which the batch at {@code baseOffset} is stored, or {@link
+   * #UNKNOWN} if it has none, has been removed, or no replica answers.
+   */
+  void findAppendTime(long groupId, long baseOffset, LongConsumer callback);
 
   /**
    * Reads without I/O. Returns the batches in memory from the one that contains {@code offset}, or

@@ -2,36 +2,35 @@ package io.stretchlog.replication.partition;
 
 import io.stretchlog.replication.Groups;
 import io.stretchlog.replication.partition.PartitionProto.ControlCommand;
-import io.stretchlog.transport.EventLoop;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
+import java.util.Arrays;
+import org.agrona.collections.IntArrayList;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the producers that all replicas of this broker remember near a budget. Above it, the broker
- * proposes to evict idle producers; the eviction itself is a replicated command.
+ * Proposes to evict the producers that have been idle for a day and, while this broker's replicas
+ * together remember too many, the least recently writing ones of the partitions that have the most.
+ * The eviction itself is a replicated command.
  */
 final class ProducerEvictor {
-  /** About 50 MB of heap. */
-  static final int PRODUCER_BUDGET = 250_000;
+  /** Kafka's default {@code producer.id.expiration.ms}. */
+  private static final long EXPIRATION_MILLIS = Duration.ofDays(1).toMillis();
 
-  /** A partition with this few producers keeps them. */
-  private static final int MIN_PRODUCER_COUNT = 8;
+  /** Of the limit, after an eviction; so the next sweep need not evict again. */
+  private static final int TARGET_PERCENT = 90;
 
-  /** The default delivery timeout of Java producers, after which a batch is not sent again. */
-  private static final long MIN_IDLE_NANOS = TimeUnit.SECONDS.toNanos(120);
+  private static final Logger LOG = LoggerFactory.getLogger(ProducerEvictor.class);
 
-  private record EndOffsetSample(long endOffset, long timeNanos) {}
-
-  private final EventLoop loop;
   private final Groups groups;
-  private final Map<Long, EndOffsetSample> samplesByGroupId = new HashMap<>();
+  private final long maxProducerCount;
+  private final IntArrayList sweepProducerCounts = new IntArrayList();
   private long producerCount;
-  private long sweepProducerCount;
+  private long maxCountPerPartition = Long.MAX_VALUE;
 
-  ProducerEvictor(EventLoop loop, Groups groups) {
-    this.loop = loop;
+  ProducerEvictor(Groups groups, long maxProducerCount) {
     this.groups = groups;
+    this.maxProducerCount = maxProducerCount;
   }
 
   /** Returns the number of producers that the last complete sweep counted. */
@@ -40,33 +39,45 @@ final class ProducerEvictor {
   }
 
   void finishSweep() {
-    producerCount = sweepProducerCount;
-    sweepProducerCount = 0;
+    int[] counts = sweepProducerCounts.toIntArray();
+    sweepProducerCounts.clear();
+    producerCount = Arrays.stream(counts).asLongStream().sum();
+    maxCountPerPartition = Long.MAX_VALUE;
+    if (producerCount > maxProducerCount) {
+      maxCountPerPartition = computeFairShare(counts, maxProducerCount * TARGET_PERCENT / 100);
+      LOG.warn(
+          "{} producer states exceed this heap's limit of {}; keeping the newest {} of each"
+              + " partition",
+          producerCount,
+          maxProducerCount,
+          maxCountPerPartition);
+    }
   }
 
-  void forgetPartition(long groupId) {
-    samplesByGroupId.remove(groupId);
-  }
-
-  void evictIfNeeded(PartitionReplica replica) {
+  void evictIfNeeded(PartitionReplica replica, long confirmedTimeMillis) {
     ProducerTable producers = replica.getState().getProducers();
-    sweepProducerCount += producers.getProducerCount();
-    if (producers.getProducerCount() <= MIN_PRODUCER_COUNT) {
-      return;
+    sweepProducerCounts.addInt(producers.getProducerCount());
+    long offset = producers.findEvictionOffset(maxCountPerPartition);
+    if (replica.getLeaderTerm() != PartitionReplica.NO_TERM) {
+      offset =
+          Math.max(
+              offset,
+              replica.getTimeline().findOffsetOlderThan(EXPIRATION_MILLIS, confirmedTimeMillis));
     }
-    long groupId = replica.getGroupId();
-    EndOffsetSample now = new EndOffsetSample(replica.getState().getEndOffset(), loop.nanoTime());
-    EndOffsetSample earlier = samplesByGroupId.putIfAbsent(groupId, now);
-    if (earlier == null
-        || producerCount <= PRODUCER_BUDGET
-        || now.timeNanos() - earlier.timeNanos() < MIN_IDLE_NANOS) {
-      return;
+    if (producers.hasProducerBelow(offset)) {
+      ControlCommand command = ControlCommand.newBuilder().setEvictProducers(offset).build();
+      groups.propose(replica.getGroupId(), command.toByteArray(), ProposalAdapter.IGNORE_OUTCOME);
     }
-    samplesByGroupId.put(groupId, now);
-    if (producers.hasProducerBelow(earlier.endOffset())) {
-      ControlCommand command =
-          ControlCommand.newBuilder().setEvictProducers(earlier.endOffset()).build();
-      groups.propose(groupId, command.toByteArray(), ProposalAdapter.IGNORE_OUTCOME);
+  }
+
+  /** Returns the limit on each of {@code counts} at which they add up to {@code totalCount}. */
+  private static long computeFairShare(int[] counts, long totalCount) {
+    Arrays.sort(counts);
+    long remainingCount = totalCount;
+    int index = 0;
+    while (counts[index] <= remainingCount / (counts.length - index)) {
+      remainingCount -= counts[index++];
     }
+    return Math.max(1, remainingCount / (counts.length - index));
   }
 }

@@ -1,38 +1,63 @@
 package io.stretchlog.replication.partition;
 
 import io.stretchlog.replication.partition.PartitionProto.Producer;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
 
-/** The last batches that one idempotent producer appended to one partition in one epoch. */
+/**
+ * The last batches that one idempotent producer appended to one partition in one epoch. Their
+ * sequences are consecutive. A table stores each state as a few varints, and decodes one at a time
+ * into a reused instance.
+ */
 final class ProducerState {
   /** The number of requests that an idempotent Kafka client keeps in flight. */
-  static final int MAX_BATCH_COUNT = 5;
+  private static final int MAX_BATCH_COUNT = 5;
 
   /** Half of the sequence space: a sequence that is further behind may have wrapped instead. */
-  private static final int MAX_DUPLICATE_DISTANCE = 1 << 30;
+  private static final int MAX_SEQUENCE_DISTANCE = 1 << 30;
 
-  private final short epoch;
+  /** The first sequence of each batch, oldest first, and then the next expected sequence. */
+  private final int[] sequences = new int[MAX_BATCH_COUNT + 1];
 
-  /** Two elements per batch, oldest first: both sequences packed, and the base offset. */
-  private final long[] batches = new long[2 * MAX_BATCH_COUNT];
-
+  private final long[] baseOffsets = new long[MAX_BATCH_COUNT];
   private int batchCount;
+  private short epoch;
 
-  ProducerState(short epoch) {
-    this.epoch = epoch;
-  }
-
-  static ProducerState parseProducer(Producer producer) {
-    ProducerState state = new ProducerState((short) producer.getEpoch());
-    for (int i = 0; i < producer.getBaseOffsetsCount(); i++) {
-      state.addBatch(
-          producer.getFirstSequences(i), producer.getLastSequences(i), producer.getBaseOffsets(i));
-    }
-    return state;
-  }
+  /** Every sequence from this one to the last batch is in the log. A lower one may not be. */
+  private int minStoredSequence;
 
   /** Adds {@code delta} to a sequence, which wraps from the largest int to zero. */
-  static int advanceSequence(int sequence, int delta) {
+  private static int advanceSequence(int sequence, int delta) {
     return (sequence + delta) & Integer.MAX_VALUE;
+  }
+
+  /** Returns whether {@code sequence} precedes {@code otherSequence}, allowing for a wrap. */
+  static boolean isSequenceBefore(int sequence, int otherSequence) {
+    int distance = advanceSequence(otherSequence, -sequence);
+    return distance > 0 && distance < MAX_SEQUENCE_DISTANCE;
+  }
+
+  /** Replaces the state by one without batches. */
+  void startEpoch(short newEpoch, int firstSequence) {
+    epoch = newEpoch;
+    minStoredSequence = firstSequence;
+    sequences[0] = firstSequence;
+    batchCount = 0;
+  }
+
+  /** Adds the batch that starts at {@link #getNextSequence}. */
+  void addBatch(int recordCount, long baseOffset) {
+    if (batchCount == MAX_BATCH_COUNT) {
+      System.arraycopy(sequences, 1, sequences, 0, batchCount);
+      System.arraycopy(baseOffsets, 1, baseOffsets, 0, --batchCount);
+    }
+    sequences[batchCount + 1] = advanceSequence(sequences[batchCount], recordCount);
+    if (sequences[batchCount + 1] < sequences[batchCount]) {
+      minStoredSequence = 0;
+    }
+    baseOffsets[batchCount++] = baseOffset;
   }
 
   short getEpoch() {
@@ -40,60 +65,116 @@ final class ProducerState {
   }
 
   int getNextSequence() {
-    return advanceSequence(getLastSequence(batchCount - 1), 1);
+    return sequences[batchCount];
   }
 
   long getLastBaseOffset() {
-    return getBaseOffset(batchCount - 1);
+    return baseOffsets[batchCount - 1];
   }
 
   /** Returns the {@link ApplyResult} of a batch that does not start at the next sequence. */
-  long classifyUnexpectedBatch(int firstSequence, int lastSequence) {
+  long classifyUnexpectedBatch(int firstSequence, int recordCount) {
+    int lastSequence = advanceSequence(firstSequence, recordCount - 1);
     for (int i = 0; i < batchCount; i++) {
-      if (getFirstSequence(i) == firstSequence && getLastSequence(i) == lastSequence) {
-        return getBaseOffset(i);
+      if (sequences[i] == firstSequence && getLastSequence(i) == lastSequence) {
+        return baseOffsets[i];
       }
     }
-    // An epoch starts at sequence zero and skips none, so every older sequence is in the log.
-    boolean isOlder =
-        firstSequence >= 0
+    boolean isStored =
+        firstSequence >= minStoredSequence
             && firstSequence <= lastSequence
-            && lastSequence < getFirstSequence(0)
-            && getFirstSequence(0) - firstSequence < MAX_DUPLICATE_DISTANCE;
+            && lastSequence < sequences[0]
+            && isSequenceBefore(firstSequence, sequences[0]);
     return ApplyResult.encodeError(
-        isOlder ? PartitionError.DUPLICATE_SEQUENCE : PartitionError.OUT_OF_ORDER_SEQUENCE);
+        isStored ? PartitionError.DUPLICATE_SEQUENCE : PartitionError.OUT_OF_ORDER_SEQUENCE);
   }
 
-  void addBatch(int firstSequence, int lastSequence, long baseOffset) {
-    if (batchCount == MAX_BATCH_COUNT) {
-      System.arraycopy(batches, 2, batches, 0, batches.length - 2);
-      batchCount--;
+  /**
+   * Returns the encoded state, in {@code reusableBytes} if that has the right length. The length is
+   * rounded up to the JVM's object alignment, so it rarely changes.
+   */
+  byte[] encodeState(byte @Nullable [] reusableBytes) {
+    int length = Math.ceilDiv(computeEncodedSize(), Long.BYTES) * Long.BYTES;
+    byte[] bytes =
+        reusableBytes != null && reusableBytes.length == length ? reusableBytes : new byte[length];
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).put((byte) batchCount).putShort(epoch);
+    ByteUtils.writeUnsignedVarint(minStoredSequence, buffer);
+    ByteUtils.writeUnsignedVarint(sequences[0], buffer);
+    for (int i = 0; i < batchCount; i++) {
+      ByteUtils.writeUnsignedVarint(getRecordCount(i), buffer);
+      ByteUtils.writeVarlong(getOffsetDelta(i), buffer);
     }
-    batches[2 * batchCount] = (long) firstSequence << Integer.SIZE | lastSequence;
-    batches[2 * batchCount + 1] = baseOffset;
-    batchCount++;
+    Arrays.fill(bytes, buffer.position(), length, (byte) 0);
+    return bytes;
   }
 
+  /** Replaces the state by a result of {@link #encodeState}, and returns this instance. */
+  ProducerState decodeState(byte[] bytes) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    int encodedBatchCount = checkBatchCount(buffer.get());
+    startEpoch(buffer.getShort(), ByteUtils.readUnsignedVarint(buffer));
+    sequences[0] = ByteUtils.readUnsignedVarint(buffer);
+    long baseOffset = 0;
+    for (int i = 0; i < encodedBatchCount; i++) {
+      int recordCount = ByteUtils.readUnsignedVarint(buffer);
+      baseOffset += ByteUtils.readVarlong(buffer);
+      addBatch(recordCount, baseOffset);
+    }
+    return this;
+  }
+
+  /** Replaces the state by one of a snapshot of feature level 0, where every epoch starts at 0. */
+  void parseProducer(Producer producer) {
+    int parsedBatchCount = checkBatchCount(producer.getBaseOffsetsCount());
+    startEpoch((short) producer.getEpoch(), 0);
+    sequences[0] = producer.getFirstSequences(0);
+    for (int i = 0; i < parsedBatchCount; i++) {
+      addBatch(producer.getLastSequences(i) + 1 - getNextSequence(), producer.getBaseOffsets(i));
+    }
+  }
+
+  /** Returns the state for a snapshot of feature level 0. */
   Producer buildProducer(long producerId) {
     Producer.Builder producer = Producer.newBuilder().setId(producerId).setEpoch(epoch);
     for (int i = 0; i < batchCount; i++) {
       producer
-          .addFirstSequences(getFirstSequence(i))
+          .addFirstSequences(sequences[i])
           .addLastSequences(getLastSequence(i))
-          .addBaseOffsets(getBaseOffset(i));
+          .addBaseOffsets(baseOffsets[i]);
     }
     return producer.build();
   }
 
-  private int getFirstSequence(int batchIndex) {
-    return (int) (batches[2 * batchIndex] >>> Integer.SIZE);
+  private static int checkBatchCount(int count) {
+    if (count < 1 || count > MAX_BATCH_COUNT) {
+      throw new IllegalArgumentException(
+          "producer has " + count + " batches, expected 1 to " + MAX_BATCH_COUNT);
+    }
+    return count;
+  }
+
+  private int computeEncodedSize() {
+    int size =
+        Byte.BYTES
+            + Short.BYTES
+            + ByteUtils.sizeOfUnsignedVarint(minStoredSequence)
+            + ByteUtils.sizeOfUnsignedVarint(sequences[0]);
+    for (int i = 0; i < batchCount; i++) {
+      size += ByteUtils.sizeOfUnsignedVarint(getRecordCount(i));
+      size += ByteUtils.sizeOfVarlong(getOffsetDelta(i));
+    }
+    return size;
+  }
+
+  private int getRecordCount(int batchIndex) {
+    return advanceSequence(sequences[batchIndex + 1], -sequences[batchIndex]);
   }
 
   private int getLastSequence(int batchIndex) {
-    return (int) batches[2 * batchIndex];
+    return advanceSequence(sequences[batchIndex + 1], -1);
   }
 
-  private long getBaseOffset(int batchIndex) {
-    return batches[2 * batchIndex + 1];
+  private long getOffsetDelta(int batchIndex) {
+    return baseOffsets[batchIndex] - (batchIndex == 0 ? 0 : baseOffsets[batchIndex - 1]);
   }
 }

@@ -26,6 +26,18 @@ public record ReadResult(
     return new ReadResult(PartitionError.NONE, logStartOffset, endOffset, batches, sizeBytes);
   }
 
+  /**
+   * Returns the LogAppendTime of the batch at {@code baseOffset}, or {@link Partitions#UNKNOWN}.
+   */
+  public long findAppendTime(long baseOffset) {
+    for (StoredBatch batch : batches) {
+      if (batch.baseOffset() == baseOffset && BatchHeader.hasLogAppendTime(batch.bytes())) {
+        return batch.getMaxTimestamp();
+      }
+    }
+    return Partitions.UNKNOWN;
+  }
+
   /** Returns a result without records. */
   public static ReadResult createEmpty(PartitionError error, long logStartOffset, long endOffset) {
     return new ReadResult(error, logStartOffset, endOffset, List.of(), 0);

@@ -5,7 +5,7 @@ import io.stretchlog.replication.GroupStatus;
 import io.stretchlog.replication.Groups;
 import io.stretchlog.replication.partition.PartitionProto.ControlCommand;
 import io.stretchlog.replication.partition.PartitionProto.TombstoneMark;
-import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.ClusterClock;
 import java.util.List;
 
 /**
@@ -15,12 +15,12 @@ import java.util.List;
  * advances the horizon to that offset. See journal/tombstone-horizon.md.
  */
 final class TombstoneHorizon {
-  private final EventLoop loop;
+  private final ClusterClock clock;
   private final Groups groups;
   private final ReplicaClient client;
 
-  TombstoneHorizon(EventLoop loop, Groups groups, ReplicaClient client) {
-    this.loop = loop;
+  TombstoneHorizon(ClusterClock clock, Groups groups, ReplicaClient client) {
+    this.clock = clock;
     this.groups = groups;
     this.client = client;
   }
@@ -32,7 +32,7 @@ final class TombstoneHorizon {
     TombstoneMark mark = state.getTombstoneMark();
     boolean isDue =
         state.hasPendingTombstoneMark()
-            ? loop.currentTimeMillis() - mark.getTimeMillis()
+            ? clock.getConfirmedTimeMillis() - mark.getTimeMillis()
                 >= replica.getSettings().deleteRetentionMillis()
             : compactedOffset > state.getTombstoneHorizon();
     GroupStatus status = isDue ? groups.getStatus(replica.getGroupId()) : null;
@@ -69,7 +69,7 @@ final class TombstoneHorizon {
     GroupStatus current = groups.getStatus(replica.getGroupId());
     if (current != null && current.configurationIndex() == status.configurationIndex()) {
       TombstoneMark.Builder mark =
-          TombstoneMark.newBuilder().setOffset(minOffset).setTimeMillis(loop.currentTimeMillis());
+          TombstoneMark.newBuilder().setOffset(minOffset).setTimeMillis(clock.getTimeMillis());
       proposeCommand(replica, status, ControlCommand.newBuilder().setMarkTombstones(mark));
     }
   }

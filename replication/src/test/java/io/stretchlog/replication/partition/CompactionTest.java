@@ -87,10 +87,73 @@ class CompactionTest {
     assertThat(getValuesOfKey(1, "k")).containsExactly("2");
   }
 
+  @Test
+  void defaultHeadKeepsEveryUpdateWhateverItsTimestamp() {
+    fixture = new PartitionCluster(1, 1);
+    fixture.settings = PartitionSettings.parseTopicConfig(Map.of("cleanup.policy", "compact"));
+    fixture.start().append(1, 1, createBatch(createRecord(1, "k", "1"), createRecord(2, "k", "2")));
+    appendRecord("k", "3");
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(getValuesOfKey(2, "k")).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void headEndsAfterSegmentMsAlsoAcrossARestartAndSupersedesNothing() {
+    startCluster(Map.of("segment.ms", "60000", "min.cleanable.dirty.ratio", "0"));
+    appendRecord("k", "1");
+    appendRecord("k", "2");
+    fixture.scheduler.runForMillis(50_000);
+    appendRecord("k", "3");
+    assertThat(getValuesOfKey(1, "k")).containsExactly("1", "2", "3");
+    fixture.awaitResult(
+        callback -> fixture.cluster.getNode(1).storage().checkpoint(() -> callback.accept(true)));
+    fixture.cluster.kill(1);
+    fixture.cluster.start(1);
+
+    fixture.scheduler.runForMillis(30_000);
+    assertThat(getValuesOfKey(1, "k")).containsExactly("2", "3");
+    fixture.scheduler.runForMillis(50_000);
+    assertThat(getValuesOfKey(1, "k")).containsExactly("3");
+  }
+
+  @Test
+  void headEndsAfterSegmentBytes() {
+    startCluster(Map.of("segment.ms", "604800000", "segment.bytes", "1048576"));
+    for (int index = 0; index < 300; index++) {
+      appendRecord("k", "x".repeat(10 << 10));
+    }
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(getValuesOfKey(2, "k").size()).isBetween(102, 160);
+  }
+
+  @Test
+  void maximumLagOverridesTheHeadAndTheDirtyRatioWithFewPasses() {
+    startCluster(
+        Map.of(
+            "segment.ms",
+            "604800000",
+            "delete.retention.ms",
+            "86400000",
+            "max.compaction.lag.ms",
+            "60000",
+            "min.cleanable.dirty.ratio",
+            "1"));
+    for (int second = 0; second < 180; second++) {
+      appendRecord("k", "" + second);
+      fixture.scheduler.runForMillis(1_000);
+    }
+
+    assertThat(getValuesOfKey(2, "k")).hasSizeBetween(29, 66);
+    assertThat(fixture.getHost(2).getStats().compactionPassCount()).isBetween(3L, 5L);
+  }
+
   private void startCluster(Map<String, String> overrides) {
     Map<String, String> config = new HashMap<>();
     config.put("cleanup.policy", "compact");
     config.put("delete.retention.ms", "1000");
+    config.put("segment.ms", "1");
     config.putAll(overrides);
     fixture = new PartitionCluster(1, 1);
     fixture.settings = PartitionSettings.parseTopicConfig(config);

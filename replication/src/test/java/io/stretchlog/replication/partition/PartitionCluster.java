@@ -11,6 +11,7 @@ import io.stretchlog.replication.backfill.BackfillConfig;
 import io.stretchlog.replication.backfill.BackfillStats;
 import io.stretchlog.replication.partition.TestBatches.DecodedRecord;
 import io.stretchlog.transport.SimulatedScheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -69,6 +70,12 @@ final class PartitionCluster {
 
   long getWallClockMillis() {
     return cluster.getNode(4).loop().currentTimeMillis();
+  }
+
+  void setClockOffset(Duration offset, int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      cluster.getNode(nodeId).loop().setWallClockOffsetMillis(offset.toMillis());
+    }
   }
 
   /** Calls an asynchronous method and returns the value of its only callback. */
@@ -203,7 +210,8 @@ final class PartitionCluster {
             cluster.getLocator(),
             node.storage(),
             node.loop(),
-            backfillConfig);
+            backfillConfig,
+            cluster.options.maxProducerCount());
     hosts.put(node.nodeId(), host);
     if (voters.contains(node.getReplicaId())) {
       for (long groupId = 1; groupId <= partitionCount; groupId++) {

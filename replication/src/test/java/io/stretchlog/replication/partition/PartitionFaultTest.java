@@ -79,9 +79,14 @@ class PartitionFaultTest {
     PartitionSettings settings =
         PartitionSettings.parseTopicConfig(
             Map.of(
-                "cleanup.policy", "compact",
-                "delete.retention.ms", "0",
-                "min.cleanable.dirty.ratio", "0.01"));
+                "cleanup.policy",
+                "compact",
+                "segment.ms",
+                "1",
+                "delete.retention.ms",
+                "0",
+                "min.cleanable.dirty.ratio",
+                "0.01"));
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       fixture.getHost(nodeId).updateSettings(2, settings);
     }

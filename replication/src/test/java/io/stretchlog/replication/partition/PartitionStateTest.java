@@ -10,9 +10,14 @@ import io.stretchlog.replication.partition.PartitionProto.ControlCommand;
 import io.stretchlog.replication.partition.PartitionProto.PartitionSnapshot;
 import io.stretchlog.replication.partition.PartitionProto.Producer;
 import io.stretchlog.replication.partition.PartitionProto.TombstoneMark;
+import io.stretchlog.transport.FeatureLevel;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
 import java.util.Random;
+import java.util.SequencedMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionStateTest {
   private static final int PRODUCER_ID_POSITION = 43;
@@ -90,6 +95,7 @@ class PartitionStateTest {
   void aMillionShortLivedProducersStayBoundedAndKeepAnActiveOne() {
     byte[] batch = createIdempotentBatch(0, 0, 0, 1);
     int activeSequence = 0;
+    raiseFeatureLevel();
     for (int producerId = 100; producerId < 1_000_100; producerId++) {
       ByteBuffer.wrap(batch).putLong(PRODUCER_ID_POSITION, producerId);
       state.applyBatch(batch);
@@ -99,7 +105,7 @@ class PartitionStateTest {
     }
 
     assertThat(state.getProducers().getProducerCount()).isEqualTo(ProducerTable.MAX_PRODUCER_COUNT);
-    assertThat(state.buildSnapshot().build().getSerializedSize()).isLessThan(512 << 10);
+    assertThat(state.buildSnapshot().build().getSerializedSize()).isLessThan(4 << 20);
   }
 
   @Test
@@ -122,13 +128,16 @@ class PartitionStateTest {
     assertThat(applyBatch(2, 0, 1, 1)).isEqualTo(3);
   }
 
-  @Test
-  void replicaRestoredFromSnapshotsDecidesLikeOneThatNeverRestarted() {
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.INITIAL, FeatureLevel.LEVEL_1})
+  void replicaRestoredFromSnapshotsDecidesLikeOneThatNeverRestarted(int featureLevel) {
+    applyCommand(ControlCommand.newBuilder().setRaiseFeatureLevel(featureLevel));
     Random random = new Random(1);
-    PartitionState restored = new PartitionState();
+    PartitionState restored = new PartitionState(state.buildSnapshot().build());
     for (int step = 0; step < 5_000; step++) {
       byte[] batch =
           createIdempotentBatch(random.nextInt(20), random.nextInt(2), random.nextInt(4), 1);
+      BatchHeader.setResumable(batch, step % 3 == 0);
       assertThat(restored.applyBatch(batch)).isEqualTo(state.applyBatch(batch));
       if (step % 50 == 0) {
         var command = ControlCommand.newBuilder().setEvictProducers(state.getEndOffset() - 10);
@@ -138,6 +147,44 @@ class PartitionStateTest {
       }
     }
     assertThat(restored.buildSnapshot().build()).isEqualTo(state.buildSnapshot().build());
+  }
+
+  @Test
+  void initialLevelEvictsExactlyTheLeastRecentlyWritingProducers() {
+    Random random = new Random(1);
+    SequencedMap<Long, Integer> nextSequences = new LinkedHashMap<>();
+    for (int step = 0; step < 100_000; step++) {
+      long producerId = random.nextInt(30_000);
+      int sequence = nextSequences.getOrDefault(producerId, 0);
+      assertThat(applyBatch(producerId, 0, sequence, 1)).isEqualTo(step);
+      nextSequences.putLast(producerId, sequence + 1);
+      if (nextSequences.size() > 16_384) {
+        nextSequences.pollFirstEntry();
+      }
+    }
+    assertThat(state.buildSnapshot().getVersion()).isEqualTo(1);
+    assertThat(state.buildSnapshot().getProducersCount()).isEqualTo(16_384);
+  }
+
+  @Test
+  void resumedProducerIsNeverToldThatAnUnstoredSequenceIsADuplicate() {
+    byte[] batch = createIdempotentBatch(1, 0, 10, 1);
+    BatchHeader.setResumable(batch, true);
+    assertError(state.applyBatch(batch), PartitionError.UNKNOWN_PRODUCER_ID);
+    raiseFeatureLevel();
+    assertError(applyBatch(1, 0, 10, 1), PartitionError.UNKNOWN_PRODUCER_ID);
+
+    assertThat(state.applyBatch(batch)).isZero();
+    assertThat(state.applyBatch(batch)).isZero();
+    for (int sequence = 11; sequence < 20; sequence++) {
+      assertThat(applyBatch(1, 0, sequence, 1)).isEqualTo(sequence - 10);
+    }
+    state = new PartitionState(state.buildSnapshot().build());
+
+    assertError(state.applyBatch(batch), PartitionError.DUPLICATE_SEQUENCE);
+    assertError(applyBatch(1, 0, 9, 1), PartitionError.OUT_OF_ORDER_SEQUENCE);
+    assertError(applyBatch(1, 0, 9, 2), PartitionError.OUT_OF_ORDER_SEQUENCE);
+    assertError(applyBatch(1, 0, 0, 1), PartitionError.OUT_OF_ORDER_SEQUENCE);
   }
 
   @Test
@@ -178,8 +225,12 @@ class PartitionStateTest {
   @Test
   void refusesASnapshotOfAnotherVersion() {
     assertThatThrownBy(
-            () -> new PartitionState(PartitionSnapshot.newBuilder().setVersion(2).build()))
-        .hasMessageContaining("version 2");
+            () -> new PartitionState(PartitionSnapshot.newBuilder().setVersion(3).build()))
+        .hasMessageContaining("version 3");
+  }
+
+  private void raiseFeatureLevel() {
+    applyCommand(ControlCommand.newBuilder().setRaiseFeatureLevel(FeatureLevel.LEVEL_1));
   }
 
   private long applyBatch(long producerId, int epoch, int firstSequence, int recordCount) {

@@ -4,42 +4,76 @@ import static io.stretchlog.replication.partition.TestBatches.createIdempotentBa
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.replication.ReplicationOptions;
+import io.stretchlog.replication.partition.PartitionCluster.Appended;
 import io.stretchlog.storage.StorageConfig;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class ProducerEvictionTest {
-  private static final int PARTITION_COUNT = 20;
-  private static final long ACTIVE_PRODUCER_ID = Long.MAX_VALUE;
+  private static final long SETTLE_MILLIS = 25_000;
+
+  private final PartitionCluster fixture = new PartitionCluster(1, 2);
 
   @Test
-  void brokerAboveItsBudgetEvictsIdleProducersOnEveryReplicaAndKeepsActiveOnes() {
-    PartitionCluster fixture = new PartitionCluster(1, PARTITION_COUNT);
+  void heapOfOneGibibyteHolds15000ProducersOf100PartitionsEach() {
+    assertThat(ReplicationOptions.createForHeap(1L << 30).maxProducerCount())
+        .isGreaterThan(15_000 * 100);
+  }
+
+  @Test
+  void producersAreKeptUntilTwoRegionsAgreeThatADayHasPassed() {
+    startCluster(1L << 30);
+    appendFromNewProducers(1, 20_000);
+    fixture.setClockOffset(Duration.ofDays(30), 1);
+    fixture.setClockOffset(Duration.ofHours(23), 2, 3);
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertProducerCount(20_000);
+    assertRetryIsRecognized(1, 0);
+
+    fixture.setClockOffset(Duration.ofHours(25), 2, 3);
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    assertProducerCount(0);
+  }
+
+  @Test
+  void brokerAboveItsLimitEvictsOnlyTheOldestProducersOfTheLargestPartition() {
+    startCluster(12_000_000);
+    assertThat(fixture.cluster.options.maxProducerCount()).isEqualTo(20_000);
+    appendFromNewProducers(1, 3_000);
+    appendFromNewProducers(2, 18_000);
+
+    assertProducerCount(18_000);
+    assertRetryIsRecognized(1, 0);
+    assertRetryIsRecognized(2, 3_000);
+    assertThat(fixture.append(2, 2, createIdempotentBatch(2_999, 0, 1, 1)).error())
+        .isEqualTo(PartitionError.UNKNOWN_PRODUCER_ID);
+  }
+
+  private void startCluster(long heapBytes) {
     fixture.cluster.storageConfig = StorageConfig.DEFAULT;
-    fixture.cluster.options = ReplicationOptions.createForHeap(1L << 30);
+    fixture.cluster.options = ReplicationOptions.createForHeap(heapBytes);
     fixture.start();
-    int producerCount = ProducerEvictor.PRODUCER_BUDGET + 1_000;
+  }
+
+  private void appendFromNewProducers(long groupId, int producerCount) {
     for (int producerId = 0; producerId < producerCount; producerId++) {
-      byte[] batch = createIdempotentBatch(producerId, 0, 0, 1);
-      fixture.getHost(1).append(1 + producerId % PARTITION_COUNT, batch, (error, offset) -> {});
+      fixture.getHost(1).append(groupId, createIdempotentBatch(producerId, 0, 0, 1), (_, _) -> {});
       if (producerId % 2_000 == 0) {
         fixture.scheduler.runForMillis(30);
       }
     }
-    fixture.scheduler.runForMillis(60_000);
-    assertThat(fixture.getHost(3).getStats().producerCount()).isEqualTo(producerCount);
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+  }
 
-    for (int sequence = 0; sequence < 7; sequence++) {
-      byte[] batch = createIdempotentBatch(ACTIVE_PRODUCER_ID, 0, sequence, 1);
-      assertThat(fixture.append(2, 1, batch).error()).isEqualTo(PartitionError.NONE);
-      fixture.scheduler.runForMillis(30_000);
+  private void assertRetryIsRecognized(long groupId, int producerId) {
+    assertThat(fixture.append(2, groupId, createIdempotentBatch(producerId, 0, 0, 1)))
+        .isEqualTo(new Appended(PartitionError.NONE, producerId));
+  }
+
+  private void assertProducerCount(long expected) {
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      assertThat(fixture.getHost(nodeId).getStats().producerCount()).isEqualTo(expected);
     }
-
-    assertThat(fixture.getHost(3).getStats().producerCount())
-        .isLessThan(ProducerEvictor.PRODUCER_BUDGET)
-        .isEqualTo(fixture.getHost(1).getStats().producerCount());
-    assertThat(fixture.append(2, 1, createIdempotentBatch(0, 0, 1, 1)).error())
-        .isEqualTo(PartitionError.UNKNOWN_PRODUCER_ID);
-    assertThat(fixture.append(2, 1, createIdempotentBatch(0, 1, 0, 1)).error())
-        .isEqualTo(PartitionError.NONE);
   }
 }

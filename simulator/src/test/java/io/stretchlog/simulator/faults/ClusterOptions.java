@@ -46,7 +46,8 @@ record ClusterOptions(
         maxInlineSnapshotBytes,
         base.diskCheckTimeoutMillis(),
         base.walStallMillis(),
-        base.leaderReturnDelayMillis());
+        base.leaderReturnDelayMillis(),
+        100_000);
   }
 
   BackfillConfig createBackfillConfig() {

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Scripted schedules of disk faults, with all invariants checked after every step. */
 final class DiskScheduleTest {
   private static final Map<String, String> COMPACTION =
-      Map.of("cleanup.policy", "compact", "delete.retention.ms", "1000");
+      Map.of("cleanup.policy", "compact", "segment.ms", "1", "delete.retention.ms", "1000");
 
   @ParameterizedTest
   @ValueSource(strings = {"wal/", "checkpoint", "segments/"})

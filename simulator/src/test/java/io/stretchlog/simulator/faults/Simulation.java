@@ -26,6 +26,8 @@ final class Simulation {
           Map.of(
               "cleanup.policy",
               "compact",
+              "segment.ms",
+              "1",
               "delete.retention.ms",
               "1000",
               "min.cleanable.dirty.ratio",

@@ -1,0 +1,60 @@
+package io.stretchlog.replication.partition;
+
+import io.stretchlog.replication.Groups;
+import io.stretchlog.replication.partition.PartitionProto.ControlCommand;
+
+/** Advances a partition's log start by {@code retention.ms} and {@code retention.bytes}. */
+final class Retention {
+  private final Groups groups;
+
+  Retention(Groups groups) {
+    this.groups = groups;
+  }
+
+  /** {@code replica} must lead its group. */
+  void deleteExpiredRecords(PartitionReplica replica, long confirmedTimeMillis) {
+    PartitionSettings settings = replica.getSettings();
+    long minTimestamp =
+        settings.retentionMillis() < 0 ? -1 : confirmedTimeMillis - settings.retentionMillis();
+    long offset = replica.getLog().findRetentionOffset(minTimestamp, settings.retentionBytes());
+    if (offset > replica.getState().getLogStartOffset()) {
+      proposeLogStart(replica, offset);
+    } else if (minTimestamp > 0) {
+      deleteFromFirstBlock(replica, minTimestamp);
+    }
+  }
+
+  /**
+   * The log's index expires whole blocks, and a slow topic can take months to fill one. Expired
+   * records wait for the rest of their block only for {@code segment.ms}.
+   */
+  private void deleteFromFirstBlock(PartitionReplica replica, long minTimestamp) {
+    PartitionSettings settings = replica.getSettings();
+    long maxOffset =
+        Math.min(
+            replica.getGapFreeOffset(),
+            replica.getTimeline().findOffsetOlderThan(settings.segmentMillis(), minTimestamp));
+    if (maxOffset <= replica.getLogStartOffset()) {
+      return;
+    }
+    replica.findOffsetByTimestamp(
+        minTimestamp,
+        offset -> {
+          if (settings.equals(replica.getSettings())) {
+            proposeLogStart(replica, Math.min(offset, maxOffset));
+          }
+        });
+  }
+
+  private void proposeLogStart(PartitionReplica replica, long offset) {
+    long startOffset = Math.min(offset, replica.getState().getEndOffset());
+    if (startOffset > replica.getState().getLogStartOffset()
+        && replica.getLeaderTerm() != PartitionReplica.NO_TERM) {
+      groups.proposeAsLeader(
+          replica.getGroupId(),
+          replica.getLeaderTerm(),
+          ControlCommand.newBuilder().setAdvanceLogStart(startOffset).build().toByteArray(),
+          ProposalAdapter.IGNORE_OUTCOME);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.stretchlog.replication.partition;
+
+import static io.stretchlog.replication.partition.TestBatches.createBatch;
+import static io.stretchlog.replication.partition.TestBatches.createRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.replication.partition.TestBatches.DecodedRecord;
+import io.stretchlog.storage.StorageConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Records expire when the clocks of two regions say so. */
+class ExpirationTest {
+  private static final long SETTLE_MILLIS = 30_000;
+  private static final String HOUR_MILLIS = "3600000";
+  private static final Duration CLOCK_ERROR = Duration.ofDays(30);
+
+  private final PartitionCluster fixture = new PartitionCluster(1, 1);
+
+  @Test
+  void fastLeaderDeletesNothingEvenWhileARegionIsDown() {
+    startCluster(Map.of());
+    appendRecord("k", "1");
+    fixture.cluster.kill(3);
+
+    assertExpirationNeedsTwoClocks(List.of(0L), List.of());
+  }
+
+  @Test
+  void minimumCompactionLagNeedsTwoClocks() {
+    startCluster(Map.of("cleanup.policy", "compact", "min.compaction.lag.ms", HOUR_MILLIS));
+    appendRecord("k", "1");
+    appendRecord("k", "2");
+
+    assertExpirationNeedsTwoClocks(List.of(0L, 1L), List.of(1L));
+  }
+
+  @Test
+  void tombstoneOutlivesALeaderWhoseClockIsSlowAndThenFast() {
+    startCluster(Map.of("cleanup.policy", "compact", "segment.ms", "1"));
+    fixture.setClockOffset(CLOCK_ERROR.negated(), 1);
+    appendRecord("k", null);
+    appendRecord("other", "1");
+
+    assertExpirationNeedsTwoClocks(List.of(0L, 1L), List.of(1L));
+  }
+
+  @Test
+  void expiredRecordWaitsOnlySegmentMsForItsNewerNeighbors() {
+    fixture.cluster.storageConfig = StorageConfig.DEFAULT;
+    startCluster(Map.of("retention.ms", "60000", "segment.ms", "1000"));
+    appendRecord("k", "1");
+    fixture.scheduler.runForMillis(50_000);
+    appendRecord("k", "2");
+    assertThat(listOffsets()).containsExactly(0L, 1L);
+
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    assertThat(listOffsets()).containsExactly(1L);
+  }
+
+  private void assertExpirationNeedsTwoClocks(List<Long> offsetsBefore, List<Long> offsetsAfter) {
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    fixture.setClockOffset(CLOCK_ERROR, 1, 4);
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    assertThat(listOffsets()).isEqualTo(offsetsBefore);
+
+    fixture.setClockOffset(CLOCK_ERROR, 2);
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    assertThat(listOffsets()).isEqualTo(offsetsAfter);
+  }
+
+  private void startCluster(Map<String, String> config) {
+    fixture.settings = PartitionSettings.parseTopicConfig(config);
+    fixture.start();
+  }
+
+  private void appendRecord(String key, String value) {
+    fixture.append(1, 1, createBatch(createRecord(fixture.getWallClockMillis(), key, value)));
+  }
+
+  private List<Long> listOffsets() {
+    return fixture.consumeAll(1, 1).stream().map(DecodedRecord::offset).toList();
+  }
+}
