@@ -47,13 +47,16 @@ final class RecoverCommand extends AdminCommand {
             return;
           }
           output.printTable(
-              "PARTITION LAST-INDEX ABANDONED-BROKERS",
+              "PARTITION LAST-INDEX ABANDONED-BROKERS LOST-OFFSETS",
               recovery.partitions(),
               partition ->
                   List.of(
                       partition.partition(),
                       partition.lastIndex(),
-                      partition.abandonedBrokerIds()));
+                      partition.abandonedBrokerIds(),
+                      partition.lostRanges().stream()
+                          .map(range -> range.fromOffset() + "-" + (range.toOffset() - 1))
+                          .toList()));
           output.printLine(recovery.warning());
           output.printLine(describeOutcome(recovery.isExecuted()));
         });

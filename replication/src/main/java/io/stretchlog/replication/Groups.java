@@ -2,6 +2,7 @@ package io.stretchlog.replication;
 
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.health.NodeHealth;
+import io.stretchlog.storage.OffsetRange;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -98,6 +99,12 @@ public interface Groups {
 
   /** Returns whether the local replica is open and lacks committed data. */
   boolean hasGaps(long groupId);
+
+  /** See {@link StateMachine#getGaps}. The group must be open. */
+  List<OffsetRange> getGaps(long groupId);
+
+  /** See {@link StateMachine#abandonGaps}. The group must be open. */
+  void abandonGaps(long groupId, List<OffsetRange> ranges, Runnable onDurable);
 
   /** Reports that {@link StateMachine#getGapFreeIndex} has changed. */
   void onGapsChanged(long groupId);

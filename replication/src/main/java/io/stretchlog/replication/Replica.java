@@ -502,7 +502,11 @@ final class Replica implements RaftHost {
 
   @Override
   public long getGapFreeIndex() {
-    return applier.getState().getStateMachine().getGapFreeIndex();
+    return getStateMachine().getGapFreeIndex();
+  }
+
+  StateMachine getStateMachine() {
+    return applier.getState().getStateMachine();
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.stretchlog.replication.proto.DiskPosition;
 import io.stretchlog.replication.proto.ForwardResult;
 import io.stretchlog.replication.proto.GroupMessage;
 import io.stretchlog.storage.GroupState;
+import io.stretchlog.storage.OffsetRange;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.storage.WalListener;
 import io.stretchlog.storage.WriteAheadLog;
@@ -23,6 +24,7 @@ import io.stretchlog.transport.Transport;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
@@ -296,6 +298,16 @@ public final class ReplicationHost implements Groups {
   public boolean hasGaps(long groupId) {
     Replica replica = replicas.get(groupId);
     return replica != null && replica.getGapFreeIndex() != Long.MAX_VALUE;
+  }
+
+  @Override
+  public List<OffsetRange> getGaps(long groupId) {
+    return Objects.requireNonNull(replicas.get(groupId)).getStateMachine().getGaps();
+  }
+
+  @Override
+  public void abandonGaps(long groupId, List<OffsetRange> ranges, Runnable onDurable) {
+    Objects.requireNonNull(replicas.get(groupId)).getStateMachine().abandonGaps(ranges, onDurable);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.stretchlog.replication;
 
+import io.stretchlog.storage.OffsetRange;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * The deterministic state of one Raft group. Every method runs on the node's event loop.
@@ -51,6 +53,16 @@ public interface StateMachine {
    */
   default long getGapFreeIndex() {
     return Long.MAX_VALUE;
+  }
+
+  /** Returns the ascending committed offset ranges that this replica does not hold durably. */
+  default List<OffsetRange> getGaps() {
+    return List.of();
+  }
+
+  /** Declares the records lost that this replica lacks in {@code ranges}, which ends those gaps. */
+  default void abandonGaps(List<OffsetRange> ranges, Runnable onDurable) {
+    onDurable.run();
   }
 
   /**

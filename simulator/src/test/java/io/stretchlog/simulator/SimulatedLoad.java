@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.broker.BrokerNode;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.partition.PartitionError;
-import io.stretchlog.replication.partition.Partitions;
 import io.stretchlog.replication.partition.ReadResult;
 import io.stretchlog.replication.partition.TestBatches;
 import java.util.List;
@@ -103,20 +102,24 @@ final class SimulatedLoad {
 
   /** Reads everything that the broker's replica holds. */
   Map<Long, String> readPartition(int brokerId, long groupId) {
-    SimulatedProcess process = cluster.getProcess(brokerId);
-    Partitions partitions = process.broker().getPartitions();
     TreeMap<Long, String> values = new TreeMap<>();
-    while (values.size() < partitions.getEndOffset(groupId)) {
-      AtomicReference<ReadResult> result = new AtomicReference<>();
-      process.execute(() -> partitions.read(groupId, values.size(), 1 << 20, 0, result::set));
-      cluster.scheduler.runUntil(() -> result.get() != null, 15_000);
-      assertThat(result.get().batches())
-          .as("offset %d of group %d on broker %d", values.size(), groupId, brokerId)
-          .isNotEmpty();
-      TestBatches.decodeRecords(result.get())
+    while (values.size() < cluster.getProcess(brokerId).getPartitions().getEndOffset(groupId)) {
+      TestBatches.decodeRecords(readBatches(brokerId, groupId, values.size()))
           .forEach(record -> values.put(record.offset(), record.value()));
     }
     return values;
+  }
+
+  /** Reads once, and asserts that the result has a batch. */
+  ReadResult readBatches(int brokerId, long groupId, long offset) {
+    SimulatedProcess process = cluster.getProcess(brokerId);
+    AtomicReference<ReadResult> result = new AtomicReference<>();
+    process.execute(() -> process.getPartitions().read(groupId, offset, 1 << 20, 0, result::set));
+    cluster.scheduler.runUntil(() -> result.get() != null, 15_000);
+    assertThat(result.get().batches())
+        .as("offset %d of group %d on broker %d", offset, groupId, brokerId)
+        .isNotEmpty();
+    return result.get();
   }
 
   private void sendPeriodically() {

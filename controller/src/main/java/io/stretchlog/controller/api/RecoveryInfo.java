@@ -1,6 +1,8 @@
 package io.stretchlog.controller.api;
 
+import io.stretchlog.storage.OffsetRange;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isExecuted false if this is only the plan
  * @param warning what may be lost
- * @param partitions the partitions without a majority whose only reachable voter is on the broker
+ * @param partitions the partitions without a majority whose only reachable voter is on the broker,
+ *     and those with records that no replica holds
  */
 public record RecoveryInfo(boolean isExecuted, String warning, List<PartitionRecovery> partitions) {
 
@@ -17,9 +20,19 @@ public record RecoveryInfo(boolean isExecuted, String warning, List<PartitionRec
    *
    * @param lastIndex the last log entry that the surviving copy holds
    * @param abandonedBrokerIds the brokers whose copies are discarded
+   * @param lostRanges the committed offsets that no remaining replica holds; consumers will skip
+   *     them
    */
   public record PartitionRecovery(
-      String partition, long lastIndex, List<Integer> abandonedBrokerIds) {}
+      String partition,
+      long lastIndex,
+      List<Integer> abandonedBrokerIds,
+      List<OffsetRange> lostRanges) {
+    public PartitionRecovery {
+      // A controller of the previous release omits it.
+      lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
+    }
+  }
 
   /**
    * The body of {@code POST /v1/recoveries}.

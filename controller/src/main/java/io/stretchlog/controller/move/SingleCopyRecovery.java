@@ -16,6 +16,8 @@ import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.replication.agent.OffsetRangeCodec;
+import io.stretchlog.storage.OffsetRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -24,16 +26,26 @@ import java.util.function.Consumer;
 
 /**
  * The operator's last resort for partitions that have lost their majority for good. The surviving
- * voter becomes the whole history, and the two other replicas start again empty. If it is
- * interrupted, the same request completes it.
+ * voter becomes the whole history, and the two other replicas start again empty. Gaps that no
+ * remaining replica can fill are abandoned. If it is interrupted, the same request completes it.
  */
 public final class SingleCopyRecovery {
   private static final String WARNING =
-      "Acknowledged messages and committed group offsets that the surviving copy lacks are lost for"
-          + " good, and their offsets are reused, so consumers that read them must be reset. The"
-          + " other two copies are deleted when their brokers return.";
+      "The records in the listed offset ranges are lost for good, and consumers skip them; a lost"
+          + " tombstone revives its key. Where brokers are abandoned, acknowledged messages and"
+          + " committed group offsets after the end of the surviving copy are lost too, and their"
+          + " offsets are reused, so consumers that read them must be reset. The abandoned copies"
+          + " are deleted when their brokers return.";
 
-  private record Candidate(Partition partition, Evidence.Answer survivor) {}
+  /**
+   * Unless {@code isSingleCopy}, the partition keeps its replicas and only loses {@code
+   * lostRanges}.
+   */
+  private record Candidate(
+      Partition partition,
+      Evidence.Answer survivor,
+      boolean isSingleCopy,
+      List<OffsetRange> lostRanges) {}
 
   private final MetadataWriter writer;
   private final NodeReports reports;
@@ -78,8 +90,21 @@ public final class SingleCopyRecovery {
           }
           List<Candidate> candidates =
               partitions.stream()
-                  .flatMap(partition -> findCandidate(partition, broker, evidence).stream())
+                  .flatMap(partition ->
+                      findSingleCopy(partition, broker, evidence)
+                          .or(() -> findCommonGaps(partition, broker, evidence))
+                          .stream())
                   .toList();
+          if (candidates.stream()
+              .map(candidate -> candidate.survivor().group())
+              .anyMatch(group -> group.getHasGaps() && !group.hasGaps())) {
+            onFailure.accept(
+                new ControllerResult(
+                    ControllerError.CONFLICT,
+                    BlockerList.formatNode(broker)
+                        + " has gaps, which its release cannot recover; upgrade it first"));
+            return;
+          }
           RecoveryInfo info =
               new RecoveryInfo(
                   request.acceptDataLoss(),
@@ -99,7 +124,7 @@ public final class SingleCopyRecovery {
    * A partition qualifies if the broker's copy knows no leader, votes, and is the only voter that
    * answered.
    */
-  private static Optional<Candidate> findCandidate(
+  private static Optional<Candidate> findSingleCopy(
       Partition partition, Node broker, Evidence evidence) {
     List<Evidence.Answer> answers = evidence.getAnswers(partition.groupId());
     return answers.stream()
@@ -113,8 +138,33 @@ public final class SingleCopyRecovery {
               .toList()
               .equals(List.of(survivor.replica()));
         })
-        .map(survivor -> new Candidate(partition, survivor))
+        .map(survivor -> new Candidate(partition, survivor, true, listGaps(survivor)))
         .findFirst();
+  }
+
+  /** Finds the ranges that every member lacks, such as damage that shows only after a recovery. */
+  private static Optional<Candidate> findCommonGaps(
+      Partition partition, Node broker, Evidence evidence) {
+    List<Evidence.Answer> answers = evidence.getAnswers(partition.groupId());
+    if (!answers.stream()
+        .map(Evidence.Answer::replica)
+        .toList()
+        .containsAll(partition.getMembers())) {
+      return Optional.empty();
+    }
+    List<OffsetRange> lostRanges =
+        answers.stream()
+            .map(SingleCopyRecovery::listGaps)
+            .reduce(OffsetRange::intersectRanges)
+            .orElseThrow();
+    return answers.stream()
+        .filter(answer -> answer.replica().nodeId() == broker.nodeId() && !lostRanges.isEmpty())
+        .map(answer -> new Candidate(partition, answer, false, lostRanges))
+        .findFirst();
+  }
+
+  private static List<OffsetRange> listGaps(Evidence.Answer answer) {
+    return OffsetRangeCodec.decodeRanges(answer.group().getGaps());
   }
 
   private static RecoveryInfo.PartitionRecovery describeCandidate(
@@ -124,10 +174,11 @@ public final class SingleCopyRecovery {
         image.formatName(candidate.partition()),
         candidate.survivor().group().getLastIndex(),
         candidate.partition().getMembers().stream()
-            .filter(member -> !member.equals(survivor))
+            .filter(member -> candidate.isSingleCopy() && !member.equals(survivor))
             .map(ReplicaId::nodeId)
             .distinct()
-            .toList());
+            .toList(),
+        candidate.lostRanges());
   }
 
   private void executeRecovery(
@@ -147,6 +198,9 @@ public final class SingleCopyRecovery {
                   "the placement of group "
                       + partition.groupId()
                       + " changed during the probe; try again");
+            }
+            if (!candidate.isSingleCopy()) {
+              continue;
             }
             ReplicaId survivor = candidate.survivor().replica();
             List<ReplicaId> voters =
@@ -174,22 +228,45 @@ public final class SingleCopyRecovery {
             onFailure.accept(result);
             return;
           }
-          prober.sendCommands(
-              broker.nodeId(),
-              commands,
-              refusals -> {
-                if (refusals.isEmpty()) {
-                  onSuccess.run();
-                } else {
-                  onFailure.accept(
-                      new ControllerResult(
-                          ControllerError.BLOCKED,
-                          refusals.size()
-                              + " partitions were not recovered; repeat the request. The first"
-                              + " reason: "
-                              + refusals.values().iterator().next()));
-                }
-              });
+          // In this order, an interrupted recovery still qualifies when it is repeated.
+          sendCommands(
+              broker,
+              createAbandonCommands(candidates),
+              () -> sendCommands(broker, commands, onSuccess, onFailure),
+              onFailure);
+        });
+  }
+
+  private static List<Wire.GroupCommand> createAbandonCommands(List<Candidate> candidates) {
+    return candidates.stream()
+        .filter(candidate -> !candidate.lostRanges().isEmpty())
+        .map(candidate ->
+            Wire.GroupCommand.newBuilder()
+                .setGroupId(candidate.partition().groupId())
+                .setAbandonGaps(OffsetRangeCodec.encodeRanges(candidate.lostRanges()))
+                .build())
+        .toList();
+  }
+
+  private void sendCommands(
+      Node broker,
+      List<Wire.GroupCommand> commands,
+      Runnable onSuccess,
+      Consumer<ControllerResult> onFailure) {
+    prober.sendCommands(
+        broker.nodeId(),
+        commands,
+        refusals -> {
+          if (refusals.isEmpty()) {
+            onSuccess.run();
+          } else {
+            onFailure.accept(
+                new ControllerResult(
+                    ControllerError.BLOCKED,
+                    refusals.size()
+                        + " partitions were not recovered; repeat the request. The first reason: "
+                        + refusals.values().iterator().next()));
+          }
         });
   }
 

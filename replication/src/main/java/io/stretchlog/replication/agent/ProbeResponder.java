@@ -21,6 +21,26 @@ final class ProbeResponder implements RpcHandler<Wire.AgentRequest, Wire.AgentRe
 
   private static final long POLL_INTERVAL_MILLIS = 50;
 
+  /** Sends the response when every step that was started has ended. */
+  private static final class PendingResponse {
+    private final Runnable sender;
+    private int stepCount;
+
+    PendingResponse(Runnable sender) {
+      this.sender = sender;
+    }
+
+    /** Returns the action that ends the step. */
+    Runnable startStep() {
+      stepCount++;
+      return () -> {
+        if (--stepCount == 0) {
+          sender.run();
+        }
+      };
+    }
+  }
+
   private final EventLoop loop;
   private final Groups groups;
   private final LocalReplicas replicas;
@@ -41,8 +61,10 @@ final class ProbeResponder implements RpcHandler<Wire.AgentRequest, Wire.AgentRe
   public void onRequest(
       NodeInfo peer, Wire.AgentRequest request, Consumer<Wire.AgentResponse> responder) {
     Wire.AgentResponse.Builder response = responseFactory.apply(request);
+    PendingResponse pending = new PendingResponse(() -> responder.accept(response.build()));
+    Runnable onCollected = pending.startStep();
     for (Wire.GroupCommand command : request.getCommandsList()) {
-      String refusal = executeCommand(command);
+      String refusal = executeCommand(command, pending);
       if (refusal != null) {
         response.putRefusals(command.getGroupId(), refusal);
       }
@@ -55,10 +77,10 @@ final class ProbeResponder implements RpcHandler<Wire.AgentRequest, Wire.AgentRe
       }
     }
     collectEvidence(
-        requiredIndexes, CATCH_UP_TIMEOUT_MILLIS / POLL_INTERVAL_MILLIS, response, responder);
+        requiredIndexes, CATCH_UP_TIMEOUT_MILLIS / POLL_INTERVAL_MILLIS, response, onCollected);
   }
 
-  private @Nullable String executeCommand(Wire.GroupCommand command) {
+  private @Nullable String executeCommand(Wire.GroupCommand command, PendingResponse pending) {
     long groupId = command.getGroupId();
     GroupStatus status = groups.getStatus(groupId);
     if (status == null) {
@@ -84,6 +106,11 @@ final class ProbeResponder implements RpcHandler<Wire.AgentRequest, Wire.AgentRe
               ? "the configuration has changed"
               : groups.forceVoters(
                   groupId, MetadataCodec.decodeReplicas(command.getForceVoters().getVotersList()));
+      case ABANDON_GAPS -> {
+        groups.abandonGaps(
+            groupId, OffsetRangeCodec.decodeRanges(command.getAbandonGaps()), pending.startStep());
+        yield null;
+      }
       case COMMAND_NOT_SET -> "unknown command";
     };
   }
@@ -92,7 +119,7 @@ final class ProbeResponder implements RpcHandler<Wire.AgentRequest, Wire.AgentRe
       Map<Long, Long> requiredIndexes,
       long remainingPollCount,
       Wire.AgentResponse.Builder response,
-      Consumer<Wire.AgentResponse> responder) {
+      Runnable onCollected) {
     requiredIndexes
         .entrySet()
         .removeIf(entry -> {
@@ -112,11 +139,11 @@ final class ProbeResponder implements RpcHandler<Wire.AgentRequest, Wire.AgentRe
           return true;
         });
     if (requiredIndexes.isEmpty()) {
-      responder.accept(response.build());
+      onCollected.run();
     } else {
       loop.scheduleMillis(
           POLL_INTERVAL_MILLIS,
-          () -> collectEvidence(requiredIndexes, remainingPollCount - 1, response, responder));
+          () -> collectEvidence(requiredIndexes, remainingPollCount - 1, response, onCollected));
     }
   }
 
@@ -129,6 +156,9 @@ final class ProbeResponder implements RpcHandler<Wire.AgentRequest, Wire.AgentRe
             .setGeneration(self.generation())
             .setIsLeader(status.isLeader())
             .setHasGaps(groups.hasGaps(groupId));
+    if (evidence.getHasGaps()) {
+      evidence.setGaps(OffsetRangeCodec.encodeRanges(groups.getGaps(groupId)));
+    }
     if (!status.isLeader() && status.leaderNodeId() != Groups.NO_NODE) {
       return evidence.build();
     }

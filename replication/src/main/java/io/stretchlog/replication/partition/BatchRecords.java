@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.Record;
@@ -17,6 +18,25 @@ import org.jspecify.annotations.Nullable;
 /** Looks inside a stored batch. Records are decompressed one at a time. Thread-safe. */
 final class BatchRecords {
   private BatchRecords() {}
+
+  /** Returns a batch without records, which moves a consumer's position past {@code offset}. */
+  static StoredBatch createEmptyBatch(long offset) {
+    ByteBuffer buffer = ByteBuffer.allocate(StoredBatch.HEADER_BYTES);
+    DefaultRecordBatch.writeEmptyHeader(
+        buffer,
+        RecordBatch.MAGIC_VALUE_V2,
+        RecordBatch.NO_PRODUCER_ID,
+        RecordBatch.NO_PRODUCER_EPOCH,
+        RecordBatch.NO_SEQUENCE,
+        offset,
+        offset,
+        RecordBatch.NO_PARTITION_LEADER_EPOCH,
+        TimestampType.CREATE_TIME,
+        RecordBatch.NO_TIMESTAMP,
+        false,
+        false);
+    return new StoredBatch(offset, buffer.array());
+  }
 
   static void forEachRecord(StoredBatch batch, Consumer<Record> consumer) {
     try (CloseableIterator<Record> records = openRecords(parseBatch(batch))) {

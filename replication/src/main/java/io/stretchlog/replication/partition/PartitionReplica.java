@@ -252,6 +252,33 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     return log.getGaps(state.getEndOffset());
   }
 
+  /** Covers the gaps without records, like a compacted range. The other replicas copy that. */
+  @Override
+  public void abandonGaps(List<OffsetRange> ranges, Runnable onDurable) {
+    List<OffsetRange> lost = OffsetRange.intersectRanges(getGaps(), ranges);
+    if (isDeleted || lost.isEmpty()) {
+      onDurable.run();
+      return;
+    }
+    OffsetRange gap = lost.getFirst();
+    // Without a last batch, a consumer would never reach the end offset.
+    List<StoredBatch> batches =
+        gap.toOffset() == state.getEndOffset()
+            ? List.of(BatchRecords.createEmptyBatch(gap.toOffset() - 1))
+            : List.of();
+    log.backfill(
+        gap.fromOffset(),
+        gap.toOffset(),
+        batches,
+        () -> {
+          if (!isDeleted) {
+            services.backfill().cancelGaps(groupId);
+            handleNewGaps();
+          }
+          abandonGaps(lost.subList(1, lost.size()), onDurable);
+        });
+  }
+
   @Override
   public List<Integer> getSourceNodeIds() {
     GroupStatus status = services.groups().getStatus(groupId);
