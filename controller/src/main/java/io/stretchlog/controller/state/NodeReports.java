@@ -20,7 +20,10 @@ public final class NodeReports {
   private static final long MAX_REPORT_AGE_NANOS =
       TimeUnit.MILLISECONDS.toNanos(NodeAgent.REPORT_INTERVAL_MILLIS * 4);
   private static final long MAX_SYNC_STATE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long DEAD_AFTER_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** A session can outlast the last report of it by one interval. */
+  private static final long DEAD_AFTER_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(3_000 + NodeAgent.REPORT_INTERVAL_MILLIS);
 
   private record Received(NodeInfo sender, Wire.NodeReport report, long receivedNanos) {}
 
