@@ -11,6 +11,7 @@ import io.stretchlog.replication.partition.PartitionError;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -429,5 +430,33 @@ class ProduceTest {
     InitProducerIdResponseData refusal =
         client.exchange(new InitProducerIdRequestData().setTransactionalId("x"), 4);
     assertThat(refusal.errorCode()).isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip"})
+  void namesEachInvalidRecordOfABatch(String codec) {
+    broker.createTopic("compacted", Map.of("cleanup.policy", "compact"));
+    Compression compression = Compression.of(codec).build();
+    var valid = new SimpleRecord(1, new byte[1], new byte[1]);
+    var withoutKey = new SimpleRecord(1, new byte[1]);
+    var inTheFuture = new SimpleRecord(Long.MAX_VALUE / 2, new byte[1], new byte[1]);
+
+    PartitionProduceResponse result =
+        client.produceBatch(
+            "compacted",
+            0,
+            MemoryRecords.withRecords(compression, valid, withoutKey, valid, withoutKey));
+    assertFailure(result, Errors.INVALID_RECORD);
+    assertThat(result.recordErrors()).extracting(error -> error.batchIndex()).containsExactly(1, 3);
+
+    result =
+        client.produceBatch(
+            "compacted", 0, MemoryRecords.withRecords(compression, withoutKey, valid, inTheFuture));
+    assertFailure(result, Errors.INVALID_TIMESTAMP);
+    assertThat(result.recordErrors()).extracting(error -> error.batchIndex()).containsExactly(0, 2);
+
+    SimpleRecord[] records = Collections.nCopies(5_000, withoutKey).toArray(SimpleRecord[]::new);
+    result = client.produceBatch("compacted", 0, MemoryRecords.withRecords(compression, records));
+    assertThat(result.recordErrors()).hasSize(1_000);
   }
 }

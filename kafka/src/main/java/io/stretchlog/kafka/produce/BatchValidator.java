@@ -6,12 +6,14 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.errors.UnsupportedCompressionTypeException;
+import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -37,6 +39,7 @@ final class BatchValidator {
   private final BufferSupplier buffers = BufferSupplier.create();
   private final RecordScanner scanner = new RecordScanner();
   private final BatchRecompressor recompressor = new BatchRecompressor(buffers);
+  private final RecordErrors recordErrors = new RecordErrors();
   private long remainingDecompressedBytes;
 
   BatchValidator(int maxDecompressedBytes) {
@@ -46,6 +49,12 @@ final class BatchValidator {
   /** Resets the limit on decompressed bytes, which the batches of one request share. */
   void startRequest() {
     remainingDecompressedBytes = maxDecompressedBytes;
+    recordErrors.startRequest();
+  }
+
+  /** Returns the invalid records that the last {@link #validateBatch} found. */
+  List<BatchIndexAndErrorMessage> getRecordErrors() {
+    return recordErrors.toList();
   }
 
   /**
@@ -56,6 +65,7 @@ final class BatchValidator {
    */
   byte[] validateBatch(
       @Nullable BaseRecords records, short version, TopicRoute topic, long nowMillis) {
+    recordErrors.startBatch();
     if (!(records instanceof MemoryRecords memoryRecords)) {
       throw new InvalidRecordException("The partition has no records");
     }
@@ -78,7 +88,6 @@ final class BatchValidator {
       if (topic.usesLogAppendTime() || maxTimestamp == RecordBatch.NO_TIMESTAMP) {
         batch.setMaxTimestamp(TimestampType.LOG_APPEND_TIME, nowMillis);
       } else {
-        checkTimestampLead(maxTimestamp, nowMillis, topic.getMaxTimestampLeadMillis());
         batch.setMaxTimestamp(TimestampType.CREATE_TIME, maxTimestamp);
       }
       CompressionType type = topic.getCompressionType();
@@ -163,30 +172,17 @@ final class BatchValidator {
       checkDecompressedSize(recordBytes);
       remainingDecompressedBytes -= recordBytes;
       scannedBytes += recordBytes;
-      if (batch.isCompressed() && scanner.getBodyBytes() > topic.getMaxDecompressedRecordBytes()) {
-        throw new InvalidRecordException(
-            "Record %d has %d bytes but max.decompressed.message.bytes is %d"
-                .formatted(
-                    recordCount, scanner.getBodyBytes(), topic.getMaxDecompressedRecordBytes()));
-      }
+      long bodyBytes = scanner.getBodyBytes();
       scanner.readRecordBody();
-      if (scanner.getOffsetDelta() != recordCount) {
-        throw new InvalidRecordException(
-            "Record " + recordCount + " has offset delta " + scanner.getOffsetDelta());
+      try {
+        checkRecord(batch, recordCount, bodyBytes, topic, nowMillis);
+      } catch (InvalidRecordException | InvalidTimestampException e) {
+        recordErrors.addError(recordCount, e);
       }
-      if (topic.isCompacted() && !scanner.hasKey()) {
-        throw new InvalidRecordException(
-            "Record " + recordCount + " has no key, which a compacted topic requires");
-      }
-      long timestamp = batch.baseTimestamp() + scanner.getTimestampDelta();
-      if (timestamp < RecordBatch.NO_TIMESTAMP) {
-        throw new InvalidTimestampException(
-            "Record " + recordCount + " has timestamp " + timestamp);
-      }
-      checkTimestampLag(timestamp, nowMillis, topic);
-      maxTimestamp = Math.max(maxTimestamp, timestamp);
+      maxTimestamp = Math.max(maxTimestamp, batch.baseTimestamp() + scanner.getTimestampDelta());
       recordCount++;
     }
+    recordErrors.throwIfNotEmpty();
     long lastOffsetDelta = batch.lastOffset() - batch.baseOffset();
     if (recordCount == 0
         || batch.countOrNull() != recordCount
@@ -196,6 +192,32 @@ final class BatchValidator {
               .formatted(recordCount, batch.countOrNull(), lastOffsetDelta));
     }
     return maxTimestamp;
+  }
+
+  /** Checks the record that the scanner has just read. */
+  private void checkRecord(
+      DefaultRecordBatch batch, int recordIndex, long bodyBytes, TopicRoute topic, long nowMillis) {
+    if (batch.isCompressed() && bodyBytes > topic.getMaxDecompressedRecordBytes()) {
+      throw new InvalidRecordException(
+          "Record %d has %d bytes but max.decompressed.message.bytes is %d"
+              .formatted(recordIndex, bodyBytes, topic.getMaxDecompressedRecordBytes()));
+    }
+    if (scanner.getOffsetDelta() != recordIndex) {
+      throw new InvalidRecordException(
+          "Record " + recordIndex + " has offset delta " + scanner.getOffsetDelta());
+    }
+    if (topic.isCompacted() && !scanner.hasKey()) {
+      throw new InvalidRecordException(
+          "Record " + recordIndex + " has no key, which a compacted topic requires");
+    }
+    long timestamp = batch.baseTimestamp() + scanner.getTimestampDelta();
+    if (timestamp < RecordBatch.NO_TIMESTAMP) {
+      throw new InvalidTimestampException("Record " + recordIndex + " has timestamp " + timestamp);
+    }
+    checkTimestampLag(timestamp, nowMillis, topic);
+    if (!topic.usesLogAppendTime()) {
+      checkTimestampLead(timestamp, nowMillis, topic.getMaxTimestampLeadMillis());
+    }
   }
 
   /** The Snappy decoder allocates the sizes that a block declares before it checks the block. */

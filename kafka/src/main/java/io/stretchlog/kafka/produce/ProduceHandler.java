@@ -235,7 +235,8 @@ public final class ProduceHandler {
             validator.validateBatch(partition.records(), request.getVersion(), route, nowMillis);
       } catch (ApiException e) {
         recordFailedSequence(topicKey, partition);
-        failBatch(result.setErrorMessage(e.getMessage()), Errors.forException(e));
+        result.setErrorMessage(e.getMessage()).setRecordErrors(validator.getRecordErrors());
+        failBatch(result, Errors.forException(e));
         return;
       }
       sizeBytes += bytes.length;
