@@ -18,10 +18,13 @@ from network import Network
 from workload import HARNESS_DIRECTORY
 
 RTT_MS = [20, 30, 40]
-SETUP_TIME_S = 75
+SETUP_TIMEOUT_S = 360
+WARM_UP_S = 10
 POWER_LOSSES = ["power-loss-machine", "power-loss-region", "power-loss-all", "power-loss-after-cut"]
 OUTSIDE_FAULTS = [*POWER_LOSSES, "packet-loss"]
 CUT_DURATION_S = 10
+# While a permit request of promises/schedule.py's SHORT_SCHEDULE waits.
+SHORT_SCHEDULE_POWER_LOSS_S = 49
 OUTSIDE_FAULT_INTERVAL_S = 120
 PACKET_LOSS_DURATION_S = 45
 # By default, each server could use 40% of the machine's memory.
@@ -50,8 +53,6 @@ class PromiseCheck:
         self._network = network
         self._config_directory = arguments.dir / "config"
         self._random = random.Random(arguments.seed)
-        self._start_s = int(time.time()) + SETUP_TIME_S
-        self._end_s = self._start_s + arguments.seconds
         self._machines = [
             EmulatedMachine(network, region, index, arguments.dir)
             for region in REGIONS
@@ -66,13 +67,37 @@ class PromiseCheck:
             clients = [
                 self._start_clients(machine) for machine in self._machines if not machine.is_server
             ]
+            self._wait_for_clients(clients)
+            start_s = int(time.time()) + WARM_UP_S
+            end_s = start_s + self._arguments.seconds
+            self._publish_schedule_times(start_s, end_s)
             if self._arguments.schedule == "random":
-                self._apply_outside_faults()
+                self._apply_outside_faults(end_s)
+            elif self._arguments.schedule == "short":
+                time.sleep(start_s + SHORT_SCHEDULE_POWER_LOSS_S - time.time())
+                self._approximate_power_loss(self._draw_machines("power-loss-all"), duration_s=2)
             for client in clients:
                 client.wait()
         finally:
             for machine in self._machines:
                 machine.stop_machine()
+
+    def _wait_for_clients(self, clients: list[subprocess.Popen[bytes]]) -> None:
+        directories = [
+            machine.output_directory for machine in self._machines if not machine.is_server
+        ]
+        deadline_s = time.monotonic() + SETUP_TIMEOUT_S
+        while not all((directory / "ready").exists() for directory in directories):
+            if time.monotonic() > deadline_s or any(client.poll() for client in clients):
+                raise RuntimeError(
+                    f"the clients did not start; see the logs in {directories[0].parent}"
+                )
+            time.sleep(0.2)
+
+    def _publish_schedule_times(self, start_s: int, end_s: int) -> None:
+        incomplete = self._config_directory / "schedule-times.incomplete"
+        incomplete.write_text(f"{start_s} {end_s}")
+        incomplete.rename(incomplete.with_suffix(""))
 
     def _configure_cluster(self) -> None:
         hosts = [
@@ -90,18 +115,18 @@ class PromiseCheck:
         command = create_command("inject.py", self._config_directory, machine.host)
         command += [str(machine.output_directory), f"--schedule={arguments.schedule}"]
         command += [f"--seed={arguments.seed}", f"--seconds={arguments.seconds}"]
-        machine.boot_machine([*command, f"--start={self._start_s}"])
+        machine.boot_machine(command)
 
     def _start_clients(self, machine: EmulatedMachine) -> subprocess.Popen[bytes]:
         command = ["env", f"LD_PRELOAD={self._arguments.librdkafka}"]
         command += create_command("clients.py", self._config_directory, machine.region)
         command += [str(machine.output_directory), f"--java-rate={self._arguments.java_rate}"]
-        return machine.start_process([*command, f"--end={self._end_s}"], "clients.log")
+        return machine.start_process(command, "clients.log")
 
-    def _apply_outside_faults(self) -> None:
+    def _apply_outside_faults(self, end_s: int) -> None:
         for name in itertools.cycle(self._random.sample(OUTSIDE_FAULTS, len(OUTSIDE_FAULTS))):
             delay_s = self._random.uniform(0.5, 1.5) * OUTSIDE_FAULT_INTERVAL_S
-            if time.time() + delay_s + PACKET_LOSS_DURATION_S > self._end_s:
+            if time.time() + delay_s + PACKET_LOSS_DURATION_S > end_s:
                 return
             time.sleep(delay_s)
             print(f"{time.time_ns() // 1_000_000}: {name}", flush=True)
@@ -113,7 +138,7 @@ class PromiseCheck:
             machines = self._draw_machines(name)
             if name == "power-loss-after-cut":
                 self._cause_snapshots(machines[0].region)
-            self._approximate_power_loss(machines)
+            self._approximate_power_loss(machines, self._random.uniform(1, 20))
 
     def _cause_snapshots(self, region: str) -> None:
         """Returns while the region's replicas install the snapshots that follow a cut."""
@@ -133,14 +158,14 @@ class PromiseCheck:
             return [machine for machine in servers if machine.region == drawn.region]
         return servers if name == "power-loss-all" else [drawn]
 
-    def _approximate_power_loss(self, machines: list[EmulatedMachine]) -> None:
+    def _approximate_power_loss(self, machines: list[EmulatedMachine], duration_s: float) -> None:
         """Unlike a real power loss, it neither tears a write nor loses the device's own cache."""
         for machine in machines:
             machine.disconnect_network()
             machine.drop_unsynced_writes()
         for machine in machines:
             machine.stop_machine()
-        time.sleep(self._random.uniform(1, 20))
+        time.sleep(duration_s)
         for machine in machines:
             self._boot_machine(machine)
 
@@ -151,7 +176,7 @@ def main() -> int:
     parser.add_argument("--dir", type=lambda text: Path(text).resolve(), required=True)
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--seconds", type=int, default=600, help="length of the fault schedule")
-    parser.add_argument("--schedule", choices=["random", "slow-disks"], default="random")
+    parser.add_argument("--schedule", choices=["random", "short", "slow-disks"], default="random")
     parser.add_argument("--brokers-per-region", type=int, default=2)
     parser.add_argument("--java-rate", type=float, default=100, help="messages/s in each region")
     parser.add_argument("--librdkafka", default="", help="absolute path of another librdkafka.so")

@@ -345,3 +345,5 @@ reports. The checker is unchanged, because no second reader has seen these expla
 - `not_in_sync_after_faults`, in each region. Status showed no leaderless or under-replicated partition, but two
   granted permits that nobody used, and 15 moves that waited for them. Their `permit acquire` commands had
   probably died in the power loss of all machines. Permits never expire, and the checker does not withdraw them.
+
+Both were faults of the system, not of the checker: see [fresh evidence and leases](fresh-evidence-and-leases.md).

@@ -122,7 +122,9 @@ def main() -> None:
     parser.add_argument("region", choices=REGIONS)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--java-rate", type=float, default=600, help="messages per second")
-    parser.add_argument("--end", type=int, required=True, help="Unix time at which the faults end")
+    parser.add_argument(
+        "--end", type=int, help="Unix time at which the faults end; default: from check_promises.py"
+    )
     arguments = parser.parse_args()
     topology, region, directory = arguments.topology, arguments.region, arguments.output_directory
     directory.mkdir(parents=True, exist_ok=True)
@@ -146,7 +148,8 @@ def main() -> None:
     stop_file = directory / "stop"
     producers = Clients(config, history).start_clients(LIBRDKAFKA_RATE, stop_file)
 
-    time.sleep(max(0, arguments.end - time.time()))
+    end_s = arguments.end or topology.wait_for_schedule_times()[1]
+    time.sleep(max(0, end_s - time.time()))
     if not wait_until_in_sync(topology, region):
         history.write_event("unrecovered", get_time_ms())
     stop_file.touch()

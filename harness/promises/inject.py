@@ -76,7 +76,9 @@ def main() -> None:
     parser.add_argument("host", help="this machine's address, as given to configure.py")
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--seed", type=int, required=True)
-    parser.add_argument("--start", type=int, required=True, help="Unix time of the first fault")
+    parser.add_argument(
+        "--start", type=int, help="Unix time of the first fault; default: from check_promises.py"
+    )
     parser.add_argument("--seconds", type=int, required=True, help="length of the schedule")
     parser.add_argument("--schedule", choices=SCHEDULES, default="random")
     parser.add_argument("--set-system-clock", action="store_true", help="instead of libfaketime")
@@ -93,7 +95,8 @@ def main() -> None:
         resume_temporary_brokers(machine)
     generator = ScheduleGenerator(machine.topology, arguments.seed)
     faults = SCHEDULES[arguments.schedule](generator, arguments.seconds)
-    apply_schedule(machine, faults, arguments.start * 1000, arguments.seconds)
+    start_s = arguments.start or machine.topology.wait_for_schedule_times()[0]
+    apply_schedule(machine, faults, start_s * 1000, arguments.seconds)
     signal.pause()
 
 

@@ -1,6 +1,7 @@
 """Checks promise 4, and that a node stops when its disk fails and otherwise only on request."""
 
 import itertools
+import math
 from collections.abc import Collection
 
 from events import Events, Fault, Findings
@@ -55,12 +56,15 @@ class OperationsChecker:
             for fault in self._events.faults
         )
 
-    def _has_resumed(self, stop: Fault) -> bool:
+    def _has_answered(self, stop: Fault, second: int) -> bool:
         return any(
             True in self._outages.get_results(origin, (stop.region, stop.node_id), second)
-            for second in range(stop.start_ms // 1000, stop.end_ms // 1000 + 1)
             for origin in self._outages.regions
         )
+
+    def _has_resumed(self, stop: Fault) -> bool:
+        seconds = range(stop.start_ms // 1000, stop.end_ms // 1000 + 1)
+        return any(self._has_answered(stop, second) for second in seconds)
 
     def _list_unreachable_peers(self, fault: Fault, time_ms: int) -> list[Broker]:
         """Peers share a partition in the last placement; without one, all remote brokers do."""
@@ -98,9 +102,17 @@ class OperationsChecker:
             if peers:
                 self._findings.add_violation("permit_while_other_region_down", stop, peers)
         self._findings.counts["gated_broker_stops"] = len(stops)
+        return_times_ms = {stop: self._find_return_time(stop) for stop in stops}
         for first, second in itertools.permutations(stops, 2):
-            if first.region != second.region and first.start_ms <= second.start_ms < first.end_ms:
+            is_first_down = first.start_ms <= second.start_ms < return_times_ms[first]
+            if first.region != second.region and is_first_down:
                 self._findings.add_violation("permits_in_two_regions", first, second)
+
+    def _find_return_time(self, stop: Fault) -> float:
+        """A permit lasts at least until the broker's next process answers."""
+        seconds = range(stop.end_ms // 1000 + 1, self._outages.seconds.stop + 1)
+        times_ms = (second * 1000 for second in seconds if self._has_answered(stop, second))
+        return next(times_ms, math.inf)
 
     def _count_contested_requests(self) -> None:
         for fault in self._events.faults:

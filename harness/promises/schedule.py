@@ -39,6 +39,18 @@ LONG_SLOW_DISK_DELAYS_MS = [20, 50, 100, 200, 300, 450]
 LONG_SLOW_DISK_DURATION_S = 60
 LONG_SLOW_DISK_INTERVAL_S = 500
 SLOW_DISK_SWEEP_INTERVAL_S = 80
+# Start, fault, duration and index of the region.
+SHORT_SCHEDULE = [
+    # Two regions ask at once.
+    (0, "gated-restart", 1, 0),
+    (0, "gated-restart", 1, 1),
+    # Longer than the 15 s of promise 3.
+    (30, "isolate", 20, 2),
+    # This request waits until check_promises.py cuts the power, which ends its requester.
+    (40, "gated-restart", 1, 0),
+    (80, "kill", 1, 2),
+    (82, "gated-restart", 1, 1),
+]
 
 
 class ScheduledFault(NamedTuple):
@@ -85,6 +97,18 @@ class ScheduleGenerator:
 
     def draw_slow_disk_sweep(self, duration_s: float) -> list[ScheduledFault]:
         return self._draw_long_slow_disks(range(0, int(duration_s), SLOW_DISK_SWEEP_INTERVAL_S))
+
+    def draw_short_schedule(self, duration_s: float) -> list[ScheduledFault]:
+        """Applies SHORT_SCHEDULE; the seed chooses only the regions and their brokers."""
+        regions = self._random.sample(REGIONS, len(REGIONS))
+        brokers = [
+            self._random.choice(self._topology.list_nodes(region, "broker")) for region in regions
+        ]
+        return [
+            ScheduledFault(start_s, name, length_s, regions[index], [brokers[index]], start_s)
+            for start_s, name, length_s, index in SHORT_SCHEDULE
+            if start_s < duration_s
+        ]
 
     def _draw_long_slow_disks(self, start_times_s: Iterable[float]) -> list[ScheduledFault]:
         """Applies each delay once to one broker and once to a region, before it repeats any."""
@@ -149,5 +173,6 @@ class ScheduleGenerator:
 
 SCHEDULES = {
     "random": ScheduleGenerator.draw_schedule,
+    "short": ScheduleGenerator.draw_short_schedule,
     "slow-disks": ScheduleGenerator.draw_slow_disk_sweep,
 }

@@ -36,12 +36,14 @@ def list_violations(
     log_ids: tuple[int, ...] = (FIRST_ID, SECOND_ID),
     outages: tuple[ProbeFailure, ...] = (),
     mode: str = "idempotent",
+    region_b_lines: tuple[str, ...] = (),
 ) -> list[str]:
     """Checks a history in which region a writes two records; `extra_lines` are region a's too."""
     events = Events()
     lines = [*format_record(0, 5000, 5050), *format_record(1, 6000, 6050), *extra_lines]
     send_count = sum(line.startswith(("ack", "failure")) for line in lines)
     events.add_lines("a.java", [f"producer 1 {mode}", f"sent 1 {send_count}", *lines])
+    events.add_lines("b.machine", region_b_lines)
     for origin in BROKERS:
         log = [f"stored keep-0 {offset} {record_id}" for offset, record_id in enumerate(log_ids)]
         events.add_lines(f"{origin}.log", [*log, f"range keep-0 0 {len(log_ids)} 99000"])
@@ -187,6 +189,24 @@ class CheckTest(unittest.TestCase):
         ]:
             lines = [f"fault {pause} 1 15000 25000", f"fault gated-stop 1 20000 {exit_ms}"]
             self.assertEqual(list_violations(lines, outages=outages), expected)
+
+    def test_finds_a_permitted_stop_before_another_regions_broker_has_returned(self) -> None:
+        # Brokers 1 and 2 share no partition, so no other rule applies.
+        lines = ["placement 1000 1,5,3 4,2,6", "fault gated-stop 1 20000 21000"]
+        for start_ms, return_s, expected in [
+            (20500, 30, ["permits_in_two_regions"]),
+            (22000, 30, ["permits_in_two_regions"]),
+            (29900, 30, ["permits_in_two_regions"]),
+            (31000, 99, ["permits_in_two_regions"]),
+            (31000, 30, []),
+        ]:
+            with self.subTest(start_ms=start_ms, return_s=return_s):
+                violations = list_violations(
+                    lines,
+                    outages=(stop_region("a", range(21, return_s)),),
+                    region_b_lines=(f"fault gated-stop 2 {start_ms} {start_ms + 1000}",),
+                )
+                self.assertEqual(violations, expected)
 
     def test_a_permit_ignores_only_brokers_that_share_no_partition(self) -> None:
         for placement, expected in [

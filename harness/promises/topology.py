@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import time
 import urllib.request
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -29,6 +30,7 @@ class Topology:
     def __init__(self, config_directory: str | Path) -> None:
         self.config_directory = Path(config_directory).resolve()
         self.config_file = self.config_directory / "cluster.yaml"
+        self._times_file = self.config_directory / "schedule-times"
         settings = json.loads((self.config_directory / "topology.json").read_text())
         self.data_directory = Path(settings["data_directory"])
         self.has_client_security: bool = settings["client_security"]
@@ -69,6 +71,13 @@ class Topology:
 
     def get_secret_file(self, name: str) -> Path:
         return self.config_directory / "tls" / name
+
+    def wait_for_schedule_times(self) -> tuple[int, int]:
+        """Returns the Unix times at which the faults start and end, from check_promises.py."""
+        while not self._times_file.exists():
+            time.sleep(0.1)
+        start_s, end_s = map(int, self._times_file.read_text().split())
+        return start_s, end_s
 
     def create_command(self, *arguments: object, config_file: Path | None = None) -> list[str]:
         return list(map(str, [STRETCHLOG, *arguments, "--config", config_file or self.config_file]))

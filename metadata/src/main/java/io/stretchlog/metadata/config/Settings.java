@@ -445,7 +445,7 @@ public final class Settings {
               30_000,
               100,
               3_600_000,
-              "Time between SIGTERM and SIGKILL when the supervisor stops a node."));
+              "Time between SIGTERM and SIGKILL when the supervisor stops a node. Under a permit, SIGKILL also waits for the gate."));
 
   private Settings() {}
 
