@@ -21,14 +21,14 @@ public final class JavaClient {
   public static void main(String[] arguments) throws Exception {
     Map<String, Object> config = new HashMap<>(Map.of("bootstrap.servers", arguments[1]));
     String topic = arguments[2];
+    Stream.of(arguments)
+        .map(argument -> argument.split("=", 2))
+        .filter(setting -> setting.length == 2)
+        .forEach(setting -> config.put(setting[0], setting[1]));
     switch (arguments[0]) {
       case "produce" -> produceLines(config, topic);
       case "consume" -> {
         config.put("group.id", topic);
-        Stream.of(arguments)
-            .skip(3)
-            .map(setting -> setting.split("=", 2))
-            .forEach(setting -> config.put(setting[0], setting[1]));
         consumeValues(config, topic);
       }
       case "seek" -> printValueAt(config, topic, Long.parseLong(arguments[3]));

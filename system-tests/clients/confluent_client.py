@@ -6,9 +6,13 @@ import threading
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
 
-def produce_lines(config, topic):
+def parse_settings(settings):
+    return dict(setting.split("=") for setting in settings)
+
+
+def produce_lines(config, topic, *settings):
     errors = []
-    producer = Producer(config)
+    producer = Producer({**config, **parse_settings(settings)})
     for line in sys.stdin:
         key, value = line.strip().split(":")
         producer.produce(topic, value, key, on_delivery=lambda error, _: errors.append(error))
@@ -21,8 +25,7 @@ def produce_lines(config, topic):
 def consume_values(config, topic, *settings):
     input_reader = threading.Thread(target=sys.stdin.read, daemon=True)
     input_reader.start()
-    overrides = dict(setting.split("=") for setting in settings)
-    consumer = Consumer({**config, "group.id": topic, **overrides})
+    consumer = Consumer({**config, "group.id": topic, **parse_settings(settings)})
     consumer.subscribe([topic])
     while input_reader.is_alive():
         message = consumer.poll(0.2)

@@ -3,12 +3,12 @@
 set -euo pipefail
 kcat=("$1" -b "$3")
 topic=$4
+settings=("${@:5}")
 case $2 in
-  produce) exec "${kcat[@]}" -P -t "$topic" -K : ;;
+  produce) exec "${kcat[@]}" "${settings[@]/#/-X}" -P -t "$topic" -K : ;;
   seek) exec "${kcat[@]}" -C -t "$topic" -p 0 -o "$5" -c 1 ;;
   transact) exec "${kcat[@]}" -P -t "$topic" -X "transactional.id=$topic" ;;
   consume)
-    settings=("${@:5}")
     "${kcat[@]}" "${settings[@]/#/-X}" -u -G "$topic" "$topic" &
     cat >/dev/null
     kill $!

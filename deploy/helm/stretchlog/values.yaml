@@ -61,6 +61,22 @@ services:
     annotations: {}
     spec: {type: ClusterIP}
 
+# HAProxy between the clients and the brokers; see docs/load-balancer.md.
+loadBalancer:
+  enabled: false
+  replicas: 2
+  image: haproxy:3.2
+  # Writes HAProxy's configuration. Default: image. Set it, or each upgrade closes all client connections.
+  configImage: ""
+  maxConnections: 50000
+  clusterDomain: cluster.local
+  resources:
+    requests: {cpu: "1", memory: 2Gi}
+    limits: {memory: 2Gi}
+  nodeSelector: {}
+  tolerations: []
+  priorityClassName: ""
+
 operator:
   # With one replica, a drain of its node would abort while the webhook is down.
   replicas: 2

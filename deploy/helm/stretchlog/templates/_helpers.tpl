@@ -25,3 +25,58 @@
 app.kubernetes.io/name: stretchlog
 app.kubernetes.io/component: {{ . }}
 {{- end -}}
+
+{{- define "stretchlog.firstBrokerId" -}}
+{{- $firstId := int .Values.brokers.firstId -}}
+{{- range $index, $name := keys (include "stretchlog.config" . | fromJson).regions | sortAlpha -}}
+{{- if and (eq $firstId 0) (eq $name (toString $.Values.region)) -}}
+{{- $firstId = add 101 (mul 100 $index) -}}
+{{- end -}}
+{{- end -}}
+{{- $firstId -}}
+{{- end -}}
+
+{{/* Empty if not. The values of an upgrade with --reuse-values can lack the section. */}}
+{{- define "stretchlog.hasLoadBalancer" -}}
+{{- if (.Values.loadBalancer).enabled }}true{{ end -}}
+{{- end -}}
+
+{{/* The common fields of a Deployment's pods. Takes the root context, their values and their component. */}}
+{{- define "stretchlog.podOptions" -}}
+{{- $root := index . 0 -}}
+{{- $options := index . 1 -}}
+{{- $component := index . 2 -}}
+imagePullSecrets: {{ toJson $root.Values.imagePullSecrets }}
+nodeSelector: {{ toJson $options.nodeSelector }}
+tolerations: {{ toJson $options.tolerations }}
+priorityClassName: {{ quote $options.priorityClassName }}
+affinity:
+  podAntiAffinity:
+    preferredDuringSchedulingIgnoredDuringExecution:
+      - weight: 100
+        podAffinityTerm:
+          topologyKey: kubernetes.io/hostname
+          labelSelector:
+            matchLabels:
+              {{- include "stretchlog.labels" $component | nindent 14 }}
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 10001
+  fsGroup: 10001
+  seccompProfile: {type: RuntimeDefault}
+{{- end -}}
+
+{{/* Takes the root context and the component's name. */}}
+{{- define "stretchlog.disruptionBudget" -}}
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: stretchlog-{{ last . }}
+  namespace: {{ (first .).Release.Namespace }}
+spec:
+  maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector:
+    matchLabels:
+      {{- include "stretchlog.labels" (last .) | nindent 6 }}
+{{- end -}}

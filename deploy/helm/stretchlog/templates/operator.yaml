@@ -20,24 +20,7 @@ spec:
         {{- include "stretchlog.labels" "operator" | nindent 8 }}
     spec:
       serviceAccountName: stretchlog-operator
-      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
-      nodeSelector: {{ toJson .Values.operator.nodeSelector }}
-      tolerations: {{ toJson .Values.operator.tolerations }}
-      priorityClassName: {{ quote .Values.operator.priorityClassName }}
-      affinity:
-        podAntiAffinity:
-          preferredDuringSchedulingIgnoredDuringExecution:
-            - weight: 100
-              podAffinityTerm:
-                topologyKey: kubernetes.io/hostname
-                labelSelector:
-                  matchLabels:
-                    {{- include "stretchlog.labels" "operator" | nindent 20 }}
-      securityContext:
-        runAsNonRoot: true
-        runAsUser: 10001
-        fsGroup: 10001
-        seccompProfile: {type: RuntimeDefault}
+      {{- include "stretchlog.podOptions" (list . .Values.operator "operator") | nindent 6 }}
       containers:
         - name: operator
           image: {{ .Values.operator.image | default .Values.image | quote }}
@@ -98,14 +81,4 @@ spec:
         {{- end }}
 ---
 # The webhook does not gate the operator's own pods. This keeps one of them up during a drain.
-apiVersion: policy/v1
-kind: PodDisruptionBudget
-metadata:
-  name: stretchlog-operator
-  namespace: {{ .Release.Namespace }}
-spec:
-  maxUnavailable: 1
-  unhealthyPodEvictionPolicy: AlwaysAllow
-  selector:
-    matchLabels:
-      {{- include "stretchlog.labels" "operator" | nindent 6 }}
+{{ include "stretchlog.disruptionBudget" (list . "operator") }}

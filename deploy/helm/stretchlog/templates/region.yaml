@@ -1,10 +1,3 @@
-{{- $config := include "stretchlog.config" . | fromJson }}
-{{- $firstId := int .Values.brokers.firstId }}
-{{- range $index, $name := keys $config.regions | sortAlpha }}
-{{- if and (eq $firstId 0) (eq $name (toString $.Values.region)) }}
-{{- $firstId = add 101 (mul 100 $index) }}
-{{- end }}
-{{- end }}
 apiVersion: stretchlog.io/v1alpha1
 kind: StretchlogRegion
 metadata:
@@ -24,9 +17,10 @@ spec:
     {{- end }}
   brokers:
     count: {{ toJson .Values.brokers.count }}
-    firstId: {{ $firstId }}
+    firstId: {{ include "stretchlog.firstBrokerId" . }}
     host: {{ quote .Values.brokers.host }}
-    {{- with .Values.brokers.clientHost }}
+    {{- $proxyHost := printf "stretchlog-client-$(NODE_ID).%s.svc" .Release.Namespace }}
+    {{- with .Values.brokers.clientHost | default (and (include "stretchlog.hasLoadBalancer" .) $proxyHost) }}
     clientHost: {{ quote . }}
     {{- end }}
   brokerPod: {{ toJson .Values.brokerPod }}

@@ -20,7 +20,7 @@ metadata:
 spec:
   {{- toYaml .Values.services.bootstrap.spec | nindent 2 }}
   selector:
-    {{- include "stretchlog.labels" "broker" | nindent 4 }}
+    {{- include "stretchlog.labels" (include "stretchlog.hasLoadBalancer" . | empty | ternary "broker" "load-balancer") | nindent 4 }}
   ports:
     - {name: client, port: 9092, targetPort: client}
 ---

@@ -92,6 +92,13 @@ final class LocalCommand {
     private @Nullable Boolean peerTls;
 
     @Option(
+        names = "--load-balancer",
+        negatable = true,
+        description =
+            "HAProxy, which must be installed, between clients and brokers. Default: off.")
+    private @Nullable Boolean loadBalancer;
+
+    @Option(
         names = "--set",
         paramLabel = "SETTING=VALUE",
         description = "Override a setting; see 'stretchlog settings'.")
@@ -114,6 +121,7 @@ final class LocalCommand {
       LocalOptions options = new LocalOptions().setTimeout(timeout);
       Optional.ofNullable(brokersPerRegion).ifPresent(options::setBrokersPerRegion);
       Optional.ofNullable(peerTls).ifPresent(options::setPeerTls);
+      Optional.ofNullable(loadBalancer).ifPresent(options::setLoadBalancer);
       Optional.ofNullable(jvmOptions).ifPresent(options::setJvmOptions);
       settings.forEach(options::setTuning);
       return options;

@@ -51,6 +51,7 @@ public final class Main {
           InitCommand.class,
           CertificatesCommand.class,
           CheckConfigCommand.class,
+          LoadBalancerConfigCommand.class,
           SettingsCommand.class);
 
   private Main() {}

@@ -127,6 +127,20 @@ class KubernetesIT {
     }
   }
 
+  /** The stand-in kubelet runs only Stretchlog's image, so HAProxy only checks the file here. */
+  @Test
+  @Order(0)
+  void loadBalancerPodIsAdmittedAndWritesAValidConfiguration() throws IOException {
+    String[] arguments =
+        ("load-balancer-config " + regionA.renderLoadBalancerArguments()).split(" ", -1);
+    ChildProcess generator = regionA.release().startCommand(directory, arguments);
+    assertThat(generator.awaitSuccess())
+        .contains(
+            "server broker stretchlog-broker-102.stretchlog.stretchlog.svc.cluster.local:9092");
+    List<String> check = List.of("/usr/sbin/haproxy", "-c", "-f", generator.logFile().toString());
+    ChildProcess.start(directory, directory.resolve("haproxy.log"), Map.of(), check).awaitSuccess();
+  }
+
   @Test
   @Order(1)
   void drainsInAllThreeClustersAtOnceComplete() {

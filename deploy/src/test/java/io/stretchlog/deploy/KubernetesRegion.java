@@ -69,8 +69,24 @@ record KubernetesRegion(
     runHelm("upgrade", "--reuse-values " + options);
   }
 
-  private void runHelm(String command, String options) {
-    controlPlane
+  /**
+   * Returns the arguments of the load balancer's init container, as the API server accepts them.
+   */
+  String renderLoadBalancerArguments() throws IOException {
+    Files.writeString(
+        controlPlane.getDirectory().resolve("load-balancer.yaml"),
+        runHelm(
+            "template",
+            "-f values.yaml -s templates/load-balancer.yaml --set loadBalancer.enabled=true"
+                + " --set-file clusterConfig="
+                + setupDirectory.resolve("cluster.yaml")));
+    return controlPlane.runKubectl(
+        "apply -f load-balancer.yaml --dry-run=server --warnings-as-errors -o"
+            + " jsonpath={..initContainers[0].args[1:]}");
+  }
+
+  private String runHelm(String command, String options) {
+    return controlPlane
         .startTool(
             "helm",
             command,

@@ -46,6 +46,10 @@ record LocalLayout(Path directory) {
     return directory.resolve("wan.log");
   }
 
+  LocalLoadBalancer getLoadBalancer() {
+    return new LocalLoadBalancer(directory.resolve("haproxy.cfg"));
+  }
+
   Path getSnapshotDirectory(int nodeId, String name) {
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")) {
       throw new IllegalArgumentException(
@@ -110,6 +114,11 @@ record LocalLayout(Path directory) {
               + " brokers per region: omit --brokers-per-region, or use 'stretchlog supervisor"
               + " scale'");
     }
+    if (isRunning && changesLoadBalancer(options)) {
+      throw new IOException(
+          "--load-balancer cannot change while the cluster runs: run 'stretchlog local down'"
+              + " first");
+    }
     ClusterConfig changed = applyOptions(config, options);
     if (isRunning && !Objects.equals(changed.peerTls(), config.peerTls())) {
       throw new IOException(
@@ -132,9 +141,19 @@ record LocalLayout(Path directory) {
     StateFiles.writeText(getConfigFile(), ConfigFile.format(config, getConfigFile()));
   }
 
-  private ClusterConfig applyOptions(ClusterConfig original, LocalOptions options) {
+  private boolean changesLoadBalancer(LocalOptions options) {
+    return options.loadBalancer != null && options.loadBalancer != getLoadBalancer().isEnabled();
+  }
+
+  private ClusterConfig applyOptions(ClusterConfig original, LocalOptions options)
+      throws IOException {
     ClusterConfig config =
         options.peerTls == null ? original : setPeerTls(original, options.peerTls);
+    if (changesLoadBalancer(options)) {
+      boolean isEnabled = !getLoadBalancer().isEnabled();
+      getLoadBalancer().setEnabled(isEnabled);
+      config = LocalLoadBalancer.setClientHost(config, isEnabled ? chooseLoopbackHost() : null);
+    }
     if (options.jvmOptions != null) {
       for (String name : REGIONS) {
         RegionConfig region = config.getRegion(name);

@@ -19,6 +19,7 @@ public final class LocalOptions {
 
   @Nullable Integer brokersPerRegion;
   @Nullable Boolean peerTls;
+  @Nullable Boolean loadBalancer;
   @Nullable List<String> jvmOptions;
   Function<WanSettings, WanSettings> wanChange = Function.identity();
   Function<ClusterConfig, ClusterConfig> configChange = Function.identity();
@@ -37,6 +38,12 @@ public final class LocalOptions {
   /** Mutual TLS between nodes is on by default. */
   public LocalOptions setPeerTls(boolean enabled) {
     peerTls = enabled;
+    return this;
+  }
+
+  /** Puts HAProxy, which must be installed, between clients and brokers. Off by default. */
+  public LocalOptions setLoadBalancer(boolean enabled) {
+    loadBalancer = enabled;
     return this;
   }
 

@@ -137,6 +137,7 @@ final class LocalProcesses {
   }
 
   void killAll() throws IOException, InterruptedException {
+    layout.getLoadBalancer().kill();
     killMatching(tag -> tag.scope().equals(scope) || isNodeOf(config.getRegionNames(), tag));
   }
 

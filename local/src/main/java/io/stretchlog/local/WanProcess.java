@@ -29,6 +29,7 @@ public final class WanProcess {
         Thread.sleep(200);
       }
       processes.killRegions(LocalLayout.REGIONS);
+      layout.getLoadBalancer().kill();
     } catch (IOException | RuntimeException e) {
       LOG.error("The WAN emulator failed", e);
     }

@@ -43,6 +43,11 @@ public record BrokerConfig(
         : List.of(peerPort, clientPort, httpPort);
   }
 
+  public BrokerConfig withClientHost(@Nullable String clientHost) {
+    return new BrokerConfig(
+        id, host, listenAddress, clientHost, peerPort, clientPort, httpPort, dataDirectory);
+  }
+
   public BrokerConfig withPorts(int peerPort, int clientPort, @Nullable Integer httpPort) {
     return new BrokerConfig(
         id, host, listenAddress, clientHost, peerPort, clientPort, httpPort, dataDirectory);

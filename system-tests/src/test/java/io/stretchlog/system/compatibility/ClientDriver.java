@@ -10,8 +10,8 @@ import java.util.stream.Stream;
  * are a command, the bootstrap servers and a topic.
  *
  * <ul>
- *   <li>{@code produce} sends each input line {@code key:value}, and exits with 0 once all are
- *       acknowledged.
+ *   <li>{@code produce [setting=value...]} sends each input line {@code key:value}, and exits with
+ *       0 once all are acknowledged.
  *   <li>{@code consume [setting=value...]} joins the group named like the topic, and prints values
  *       until its input ends.
  *   <li>{@code seek OFFSET} prints the value at that offset of partition 0.
@@ -35,7 +35,10 @@ enum ClientDriver {
       CONFLUENT_KAFKA.program, "partition.assignment.strategy=cooperative-sticky"),
   KAFKA_PYTHON(List.of("/usr/bin/python3", "clients/kafka_python_client.py")),
   KAFKAJS(List.of(getToolPath("node"), "clients/kafkajs_client.js")),
-  PLATFORMATIC(List.of(getToolPath("node"), "clients/platformatic_client.js"));
+  PLATFORMATIC(List.of(getToolPath("node"), "clients/platformatic_client.js")),
+  SARAMA(List.of(ClientProcess.INSTALL_DIRECTORY.resolve("sarama_client").toString())),
+  FRANZ_GO_MODEL(buildJavaCommand("streams", "GoProducerModel", "franz-go")),
+  KAFKA_GO_MODEL(buildJavaCommand("streams", "GoProducerModel", "kafka-go"));
 
   private final List<String> program;
   private final List<String> consumerSettings;
@@ -47,6 +50,11 @@ enum ClientDriver {
 
   private static String getToolPath(String name) {
     return ClientProcess.INSTALL_DIRECTORY.resolve("tools/bin").resolve(name).toString();
+  }
+
+  /** Returns whether this is only a wire-level model of a library's producer. */
+  boolean isModel() {
+    return this == FRANZ_GO_MODEL || this == KAFKA_GO_MODEL;
   }
 
   List<String> buildCommand(String... arguments) {

@@ -116,6 +116,7 @@ class CompatibilityTest {
         var feeder = Executors.newSingleThreadScheduledExecutor()) {
       List<ClientScenario> scenarios =
           Stream.of(ClientDriver.values())
+              .filter(driver -> !driver.isModel())
               .map(driver -> new ClientScenario(driver, cluster, admin, directory))
               .toList();
       try {
