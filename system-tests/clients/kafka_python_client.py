@@ -1,6 +1,7 @@
 """The kafka-python driver; ClientDriver in the tests defines the commands."""
 
 import logging
+import queue
 import sys
 import threading
 
@@ -20,12 +21,17 @@ def create_client(client_class, *topics, **config):
 
 def produce_lines(servers, topic):
     producer = create_client(KafkaProducer, bootstrap_servers=servers)
-    results = {}
-    for line in sys.stdin.buffer:
-        key, value = line.strip().split(b":")
-        results[key, value] = producer.send(topic, value, key)
+    results = queue.Queue()
+
+    def send_lines():
+        for line in sys.stdin.buffer:
+            key, value = line.strip().split(b":")
+            results.put((key, value, producer.send(topic, value, key)))
+        results.put(None)
+
+    threading.Thread(target=send_lines, daemon=True).start()
     # Version 2.0 defaults to retries=0, so the application must resend after a retriable error.
-    for (key, value), result in results.items():
+    for key, value, result in iter(results.get, None):
         while not is_acknowledged(result):
             print("resent", value.decode(), flush=True)
             result = producer.send(topic, value, key)
