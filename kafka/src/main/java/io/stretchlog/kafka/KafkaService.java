@@ -9,6 +9,7 @@ import io.stretchlog.kafka.admin.PlacementHandlers;
 import io.stretchlog.kafka.admin.TopicHandlers;
 import io.stretchlog.kafka.admin.UserHandlers;
 import io.stretchlog.kafka.api.ApiRegistry;
+import io.stretchlog.kafka.failover.ClientFailover;
 import io.stretchlog.kafka.fetch.FetchHandler;
 import io.stretchlog.kafka.network.KafkaListener;
 import io.stretchlog.kafka.network.ListenerContext;
@@ -95,7 +96,9 @@ public final class KafkaService {
             config.getClusterId(),
             nodeId);
 
-    produceHandler = new ProduceHandler(loop, view, backend.partitions(), tuning);
+    ClientFailover failover = new ClientFailover(loop, view, backend.health());
+    produceHandler =
+        new ProduceHandler(loop, view, backend.partitions(), failover.getRefreshTrigger(), tuning);
     produceHandler.registerHandlers(registry);
     fetchHandler = new FetchHandler(loop, view, backend.partitions(), responseBudget, tuning);
     fetchHandler.registerHandlers(registry);
@@ -104,7 +107,8 @@ public final class KafkaService {
         tuning.get(Settings.KAFKA_AUTO_CREATE_TOPICS)
             ? new TopicAutoCreator(controller, tuning.get(Settings.KAFKA_AUTO_CREATE_RETENTION_MS))
             : null;
-    new MetadataHandlers(view, config.getClusterId(), autoCreator).registerHandlers(registry);
+    new MetadataHandlers(view, config.getClusterId(), autoCreator, failover::rewriteMetadata)
+        .registerHandlers(registry);
     new OffsetHandlers(view, backend.partitions()).registerHandlers(registry);
     new TopicHandlers(view, controller).registerHandlers(registry);
     new ConfigHandlers(view, controller, tuning).registerHandlers(registry);
@@ -114,6 +118,7 @@ public final class KafkaService {
     new AclHandlers(security, controller).registerHandlers(registry);
     new UserHandlers(view, security, controller).registerHandlers(registry);
     MetadataBarrier.decorateHandlers(registry, controller);
+    failover.decorateHandlers(registry);
   }
 
   public ApiRegistry getRegistry() {

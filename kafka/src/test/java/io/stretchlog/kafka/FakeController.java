@@ -47,20 +47,19 @@ final class FakeController implements MetadataSource, ControllerClient {
 
   FakeController() {
     Map.of(1, "a", 2, "a", 3, "a", 11, "b", 21, "c")
-        .forEach((nodeId, region) ->
-            applyChange(delta ->
-                delta.putNode(
-                    new Node(
-                        Node.Role.BROKER,
-                        new PeerAddress(nodeId, region, "broker" + nodeId + ".invalid", 1),
-                        "broker" + nodeId + ".invalid",
-                        9092,
-                        nodeId,
-                        nodeId,
-                        Node.State.ACTIVE))));
+        .forEach(
+            (nodeId, region) -> putBroker(nodeId, region, "broker" + nodeId + ".invalid", 9092));
   }
 
-  private void applyChange(Consumer<MetadataDelta.Builder> change) {
+  void putBroker(int nodeId, String region, String host, int clientPort) {
+    PeerAddress address = new PeerAddress(nodeId, region, host, 1);
+    applyChange(delta ->
+        delta.putNode(
+            new Node(
+                Node.Role.BROKER, address, host, clientPort, nodeId, nodeId, Node.State.ACTIVE)));
+  }
+
+  void applyChange(Consumer<MetadataDelta.Builder> change) {
     MetadataDelta.Builder builder = new MetadataDelta.Builder(image);
     change.accept(builder);
     MetadataDelta delta = builder.build();

@@ -18,7 +18,7 @@ final class FakeHealth implements HealthView {
   private Reason degradationReason = Reason.NONE;
   private Set<Integer> withholdingNodeIds = Set.of();
 
-  long lastAbsenceNanos = System.nanoTime();
+  long lastAbsenceNanos = System.nanoTime() - TestBroker.TIMEOUT.toNanos();
 
   void setServing(Integer... nodeIds) {
     servingNodeIds = Set.of(nodeIds);

@@ -2,7 +2,6 @@ package io.stretchlog.kafka;
 
 import static io.stretchlog.kafka.RawClient.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
@@ -273,34 +272,6 @@ class ProduceTest {
     assertThat(record.timestamp()).isEqualTo(timestamp).isGreaterThan(1);
   }
 
-  @Test
-  void successorsOfAFailedBatchFailUntilTheClientCanHaveSeenTheFailure() {
-    broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
-    client.sendBatch("t", 1, createBatch(1));
-    client.sendBatch("t", 0, createBatch(1));
-    broker.waitUntil(() -> broker.partitions.heldAppends.size() == 2);
-    broker.runOnLoop(() -> {
-      broker
-          .partitions
-          .heldAppends
-          .removeLast()
-          .callback()
-          .onComplete(PartitionError.OUTCOME_UNKNOWN, -1);
-      broker.partitions.holdsAppends = false;
-    });
-    client.sendBatch("t", 0, createBatch(1));
-    broker.waitUntil(() -> broker.service.getStats().produce().requestCount() == 3);
-    broker.runOnLoop(() -> broker.partitions.heldAppends.forEach(broker.partitions::commitAppend));
-
-    assertThat(client.receiveProduceResult().errorCode()).isZero();
-    assertFailure(client.receiveProduceResult(), Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
-    assertFailure(client.receiveProduceResult(), Errors.NOT_ENOUGH_REPLICAS);
-    assertThat(broker.callOnLoop(() -> broker.partitions.getEndOffset(groupId))).isZero();
-    await()
-        .atMost(TestBroker.TIMEOUT)
-        .until(() -> client.produceBatch("t", 0, createBatch(1)).errorCode() == 0);
-  }
-
   /** Sends batches that all reach replication, completes them, and returns the client's errors. */
   private List<Errors> completeBatches(PartitionError... results) {
     broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
@@ -399,7 +370,6 @@ class ProduceTest {
           append.callback().onComplete(PartitionError.OUTCOME_UNKNOWN, -1);
         }
       });
-      broker.waitUntil(() -> broker.service.getStats().produce().failedBatchCount() >= 15);
       broker.runOnLoop(() -> {
         partitions.refusesAppends = false;
         for (int index = 0; index < outcomeListeners.size(); index++) {

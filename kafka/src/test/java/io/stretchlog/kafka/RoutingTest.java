@@ -161,15 +161,14 @@ class RoutingTest {
     client.identifyAsJavaClient();
     broker.runOnLoop(() -> {
       broker.health.setServing(2);
-      broker.health.setDegraded(Reason.SLOW_DISK, 1);
+      broker.service.getView().setDraining(true);
       broker.partitions.refusesAppends = true;
     });
-    MemoryRecords batch = createBatch(1);
-    client.sendBatch("t", 0, batch);
-    assertThat(receiveThrottleMillis(Errors.NOT_ENOUGH_REPLICAS)).isZero();
-
+    client.sendRequest(
+        RawClient.createProduce("t", 0, createBatch(1)).setTimeoutMs(600_000),
+        RawClient.PRODUCE_VERSION);
+    broker.waitUntil(() -> broker.service.getStats().produce().pendingRequestCount() == 1);
     broker.runOnLoop(() -> broker.partitions.refusesAppends = false);
-    client.sendBatch("t", 0, batch);
     assertThat(receiveThrottleMillis(Errors.NONE)).isPositive();
     assertThat(client.isClosedByBroker()).isTrue();
   }

@@ -69,6 +69,10 @@ final class TestBroker implements AutoCloseable {
   }
 
   TestBroker(UnaryOperator<ClusterConfig> customizer) {
+    this(1, customizer);
+  }
+
+  TestBroker(int nodeId, UnaryOperator<ClusterConfig> customizer) {
     try (ServerSocket reservation = new ServerSocket()) {
       // A random address in 127.0.0.0/8 keeps the port from being taken before the broker binds it.
       Random random = new Random();
@@ -77,8 +81,8 @@ final class TestBroker implements AutoCloseable {
               .formatted(1 + random.nextInt(250), random.nextInt(250), 1 + random.nextInt(250));
       reservation.bind(new InetSocketAddress(host, 0));
       address = (InetSocketAddress) reservation.getLocalSocketAddress();
-      ClusterConfig config = customizer.apply(createConfig());
-      security = new ClientSecurity(config.getClientSecurity(), 1, "a");
+      ClusterConfig config = customizer.apply(createConfig(nodeId));
+      security = new ClientSecurity(config.getClientSecurity(), nodeId, "a");
       var backend =
           new KafkaService.Backend(
               loop,
@@ -88,7 +92,7 @@ final class TestBroker implements AutoCloseable {
               new QueueingDelays(() -> 0, _ -> false),
               health,
               otherGateways);
-      service = callOnLoop(() -> new KafkaService(config, 1, backend, security));
+      service = callOnLoop(() -> new KafkaService(config, nodeId, backend, security));
       reservation.close();
       EventLoopGroup threads =
           config.tuning().get(Settings.KAFKA_NETWORK_THREADS) > 0
@@ -100,7 +104,7 @@ final class TestBroker implements AutoCloseable {
     }
   }
 
-  private ClusterConfig createConfig() {
+  private ClusterConfig createConfig(int nodeId) {
     Map<String, RegionConfig> regions = new TreeMap<>();
     for (String name : List.of("a", "b", "c")) {
       var controllerConfig =
@@ -111,7 +115,7 @@ final class TestBroker implements AutoCloseable {
     }
     var broker =
         new BrokerConfig(
-            1, address.getHostString(), null, null, 1, address.getPort(), null, Path.of("1"));
+            nodeId, address.getHostString(), null, null, 1, address.getPort(), null, Path.of("1"));
     regions.put("a", regions.get("a").withBrokers(List.of(broker)));
     return new ClusterConfig(
         new ClusterIdentity("test", Map.of()), true, null, null, regions, Tuning.DEFAULTS);

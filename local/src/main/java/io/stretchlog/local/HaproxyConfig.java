@@ -91,7 +91,7 @@ public final class HaproxyConfig {
       http-check expect status 200
       http-check connect port %d
       default-server%s on-marked-down shutdown-sessions
-      server broker %s check inter 400ms fastinter 100ms fall 3 on-marked-up shutdown-backup-sessions
+      server broker %s check inter 300ms fastinter 50ms fall 3 on-marked-up shutdown-backup-sessions
     """
         .formatted(
             formatName(route),

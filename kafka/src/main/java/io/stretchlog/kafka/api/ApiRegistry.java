@@ -1,8 +1,10 @@
 package io.stretchlog.kafka.api;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -33,6 +35,7 @@ public final class ApiRegistry {
   }
 
   private final Map<ApiKeys, Api> apis = new EnumMap<>(ApiKeys.class);
+  private final List<UnaryOperator<RequestHandler>> commonDecorators = new ArrayList<>();
 
   /** Registers every stable version of an {@link Ordering#EXCLUSIVE} API. */
   public void register(ApiKeys key, RequestHandler handler) {
@@ -50,6 +53,13 @@ public final class ApiRegistry {
     if (apis.putIfAbsent(key, api) != null) {
       throw new IllegalStateException("API " + key + " already has a handler");
     }
+    commonDecorators.forEach(decorator -> decorateHandler(key, decorator));
+  }
+
+  /** Applies {@code decorator} to every API, also to those that are registered later. */
+  public void decorateAllHandlers(UnaryOperator<RequestHandler> decorator) {
+    commonDecorators.add(decorator);
+    apis.keySet().forEach(key -> decorateHandler(key, decorator));
   }
 
   /** Replaces the handler of a registered API by the result of {@code decorator}. */

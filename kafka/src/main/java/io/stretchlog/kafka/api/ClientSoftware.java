@@ -52,6 +52,11 @@ public final class ClientSoftware implements Connection.Attachment {
     return majorVersion < major || (majorVersion == major && minorVersion < minor);
   }
 
+  /** Returns whether the client sends a partition's next batch before it has the last result. */
+  public boolean pipelinesBatches() {
+    return library != Library.OTHER;
+  }
+
   /** Returns whether NOT_LEADER_OR_FOLLOWER is known to cause a Metadata request at once. */
   public boolean refreshesMetadataOnError() {
     return library != Library.OTHER;

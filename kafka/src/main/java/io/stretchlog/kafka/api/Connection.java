@@ -24,6 +24,15 @@ public interface Connection {
     return 0;
   }
 
+  /** Returns the loop's {@code nanoTime} at which the connection was accepted. */
+  long getOpenNanos();
+
+  /** Starts no further request while {@code suspended}. */
+  void setSuspended(boolean suspended);
+
+  /** Starts no further request, and closes quietly when those that have started are answered. */
+  void closeWhenIdle();
+
   /** Starts no further request for {@code millis}. */
   void pause(int millis);
 

@@ -46,6 +46,7 @@ final class ClientConnection implements Connection {
   private final Channel channel;
   private final InetAddress clientAddress;
   private final String clientRegion;
+  private final long openNanos;
   private final Authentication authentication;
   private final ProduceWindow.Flow produceFlow;
   private final UnsentBytes unsentBytes;
@@ -58,13 +59,15 @@ final class ClientConnection implements Connection {
 
   private final Map<Class<?>, Attachment> attachments = new LinkedHashMap<>(4);
   private @Nullable RequestHeader lastHeader;
-  private @Nullable OvertakingGuard overtakingGuard;
+  private @Nullable WriteOrderBarrier writeOrderBarrier;
   private boolean hasProduced;
   private boolean isOpen = true;
   private boolean isInputEnded;
   private boolean isOutputShutDown;
   private boolean isAdvancing;
   private boolean isPaused;
+  private boolean isSuspended;
+  private boolean isClosing;
   private boolean isFlushPending;
 
   // Progress is a flag that the listener's sweep samples, so that requests read no clock.
@@ -82,6 +85,7 @@ final class ClientConnection implements Connection {
     this.channel = channel;
     this.clientAddress = ((InetSocketAddress) channel.remoteAddress()).getAddress();
     this.clientRegion = context.regionLocator().apply(clientAddress);
+    this.openNanos = loop.nanoTime();
     this.authentication = context.security().startAuthentication();
     this.produceFlow = listener.getProduceWindow().createFlow(this::advance);
     this.unsentBytes = new UnsentBytes(loop, context.responseBudget());
@@ -170,7 +174,9 @@ final class ClientConnection implements Connection {
       while (isOpen && hasAdvanced) {
         hasAdvanced = advanceOldestRequest() || admitFrame();
       }
-      if (isOpen && isInputEnded && waitingFrames.isEmpty()) {
+      if (isOpen
+          && ((isInputEnded && waitingFrames.isEmpty())
+              || (isClosing && activeRequests.isEmpty()))) {
         closeQuietly();
       }
     } finally {
@@ -201,6 +207,8 @@ final class ClientConnection implements Connection {
     Frame frame = waitingFrames.peek();
     if (frame == null
         || isPaused
+        || isSuspended
+        || isClosing
         || (!listener.isStartingRequests() && frame.expectsResponse())
         || !canRespond()) {
       return false;
@@ -211,7 +219,7 @@ final class ClientConnection implements Connection {
     }
     if (frame instanceof Frame.Request request
         && request.isProduce()
-        && !(passesOvertakingGuard(request)
+        && !(passesWriteOrderBarrier(request)
             && produceFlow.tryAcquireBytes(request.chargedBytes()))) {
       return false;
     }
@@ -231,15 +239,15 @@ final class ClientConnection implements Connection {
   }
 
   /** Precedes the Produce window, so that a waiting request cannot block the one it waits for. */
-  private boolean passesOvertakingGuard(Frame.Request produce) {
+  private boolean passesWriteOrderBarrier(Frame.Request produce) {
     if (!hasProduced && isAuthenticated()) {
       hasProduced = true;
-      if (ClientSoftware.isJavaClient(this) && OvertakingGuard.lacksIdempotence(produce)) {
-        overtakingGuard =
-            new OvertakingGuard(context.otherGateways(), encodeClientAddress(), this::advance);
+      if (ClientSoftware.isJavaClient(this) && WriteOrderBarrier.lacksIdempotence(produce)) {
+        writeOrderBarrier =
+            new WriteOrderBarrier(context.otherGateways(), encodeClientAddress(), this::advance);
       }
     }
-    return overtakingGuard == null || overtakingGuard.tryAdmitRequest(produce);
+    return writeOrderBarrier == null || writeOrderBarrier.tryAdmitRequest(produce);
   }
 
   /** Returns whether a request that matches {@code query} is unanswered, or may be unread. */
@@ -247,13 +255,13 @@ final class ClientConnection implements Connection {
     if (lastHeader == null || !lastHeader.clientId().equals(query.getClientId())) {
       return false;
     }
-    return (hasUnreadBytes() && OvertakingGuard.precedesQuery(lastHeader, query))
+    return (hasUnreadBytes() && WriteOrderBarrier.precedesQuery(lastHeader, query))
         || Stream.concat(
                 activeRequests.stream()
                     .filter(request -> request.getReply() == null)
                     .map(ClientRequest::getFrame),
                 waitingFrames.stream())
-            .anyMatch(frame -> OvertakingGuard.matchesQuery(frame, query));
+            .anyMatch(frame -> WriteOrderBarrier.matchesQuery(frame, query));
   }
 
   private static boolean isExclusive(Frame frame) {
@@ -375,6 +383,23 @@ final class ClientConnection implements Connection {
 
   private boolean hasUnreadBytes() {
     return hasIncompleteFrame || !channel.config().isAutoRead();
+  }
+
+  @Override
+  public long getOpenNanos() {
+    return openNanos;
+  }
+
+  @Override
+  public void setSuspended(boolean suspended) {
+    isSuspended = suspended;
+    advance();
+  }
+
+  @Override
+  public void closeWhenIdle() {
+    isClosing = true;
+    advance();
   }
 
   @Override

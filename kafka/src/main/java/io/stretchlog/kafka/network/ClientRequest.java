@@ -126,10 +126,17 @@ final class ClientRequest implements KafkaRequest {
 
   @Override
   public void runWhenSent(Runnable task) {
-    if (sentTask != null || reply != null) {
-      throw new IllegalStateException("runWhenSent must be called once, before the response");
+    if (reply != null) {
+      throw new IllegalStateException("runWhenSent must be called before the response");
     }
-    sentTask = task;
+    Runnable earlierTask = sentTask;
+    sentTask =
+        earlierTask == null
+            ? task
+            : () -> {
+              earlierTask.run();
+              task.run();
+            };
   }
 
   private void complete(Reply newReply) {

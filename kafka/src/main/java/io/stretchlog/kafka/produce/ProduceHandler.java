@@ -2,8 +2,10 @@ package io.stretchlog.kafka.produce;
 
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.ApiRegistry.Ordering;
+import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.kafka.failover.MetadataRefreshTrigger;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.kafka.security.ByteRateQuota;
@@ -22,7 +24,6 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -57,6 +58,7 @@ public final class ProduceHandler {
   private final EventLoop loop;
   private final ClusterView view;
   private final Partitions partitions;
+  private final MetadataRefreshTrigger refreshTrigger;
   private final ByteRateQuota quota;
   private final BatchValidator validator;
   private final ProducerRedirector redirector;
@@ -69,10 +71,16 @@ public final class ProduceHandler {
   private int pendingRequestCount;
   private LongConsumer latencyObserver = durationNanos -> {};
 
-  public ProduceHandler(EventLoop loop, ClusterView view, Partitions partitions, Tuning tuning) {
+  public ProduceHandler(
+      EventLoop loop,
+      ClusterView view,
+      Partitions partitions,
+      MetadataRefreshTrigger refreshTrigger,
+      Tuning tuning) {
     this.loop = loop;
     this.view = view;
     this.partitions = partitions;
+    this.refreshTrigger = refreshTrigger;
     this.quota = new ByteRateQuota(loop, tuning.get(Settings.KAFKA_PRODUCE_QUOTA_BYTES_PER_SECOND));
     this.validator = new BatchValidator(tuning.get(Settings.KAFKA_MAX_DECOMPRESSED_BYTES));
     this.redirector =
@@ -140,12 +148,11 @@ public final class ProduceHandler {
     private final KafkaRequest request;
     private final ProduceRequest body;
     private final long startNanos = loop.nanoTime();
-    private final FailureFences fences;
+    private final ProducerHandover handover;
     private final SequenceErrorFilter sequenceErrors;
     private final FailedSequences failedSequences;
     private final long requestIndex;
     private final ProduceResponseData response = new ProduceResponseData();
-    private @Nullable List<Runnable> sentTasks;
     private Errors lastError = Errors.NONE;
     private long sizeBytes;
     private boolean isRetriedOutOfOrder;
@@ -158,14 +165,14 @@ public final class ProduceHandler {
       this.request = request;
       this.body = (ProduceRequest) request.getBody();
       Connection connection = request.getConnection();
-      this.fences =
-          connection.getAttachment(FailureFences.class, () -> new FailureFences(loop, connection));
+      this.handover =
+          connection.getAttachment(ProducerHandover.class, () -> new ProducerHandover(loop));
       this.sequenceErrors =
           connection.getAttachment(
               SequenceErrorFilter.class, () -> new SequenceErrorFilter(connection));
       this.failedSequences =
           connection.getAttachment(FailedSequences.class, () -> new FailedSequences(connection));
-      this.requestIndex = fences.startRequest();
+      this.requestIndex = handover.startRequest();
     }
 
     void start() {
@@ -241,43 +248,45 @@ public final class ProduceHandler {
       }
       sizeBytes += bytes.length;
       pendingCount++;
-      isRetriedOutOfOrder = body.acks() != 0 && fences.isRetriedOutOfOrder(bytes);
+      boolean isIdempotent = BatchHeader.isIdempotent(bytes);
+      isRetriedOutOfOrder =
+          body.acks() != 0 && !isIdempotent && ClientSoftware.isJavaClient(request.getConnection());
       long groupId = route.getGroupId(partition.index());
       boolean isRedirectDue =
           !isGateway && redirector.isRedirectDue(request.getConnection(), groupId);
       isRedirected |= isRedirectDue;
       // A refusal would lose a batch with acks=0, and reorder one that is retried out of order.
-      boolean isServedHere = !isRedirectDue || body.acks() == 0 || isRetriedOutOfOrder;
-      fences.submitBatch(
-          new Batch(groupId, bytes, topicKey, route.usesLogAppendTime(), result, isServedHere));
+      boolean isRefused =
+          body.acks() != 0
+              && ((isRedirectDue && !isRetriedOutOfOrder)
+                  || refreshTrigger.shouldRefuseBatch(request, route, groupId, isIdempotent));
+      Batch batch = new Batch(groupId, bytes, topicKey, route.usesLogAppendTime(), result);
+      if (isRefused) {
+        batch.onComplete(PartitionError.UNKNOWN_PARTITION, Partitions.UNKNOWN);
+      } else {
+        BatchHeader.setResumable(
+            bytes, failedSequences.isResumable(topicKey, result.index(), bytes));
+        appendBatch(groupId, bytes, batch);
+      }
+    }
+
+    private void appendBatch(long groupId, byte[] bytes, AppendCallback callback) {
+      Connection connection = request.getConnection();
+      // The client's own retries are safe with idempotence, and in order without a pipeline.
+      if (body.acks() == 0
+          || BatchHeader.isIdempotent(bytes)
+          || !ClientSoftware.of(connection).pipelinesBatches()) {
+        partitions.append(groupId, bytes, callback);
+      } else {
+        connection
+            .getAttachment(
+                GatewayRetries.class, () -> new GatewayRetries(loop, view, partitions, connection))
+            .appendBatch(request, groupId, bytes, callback);
+      }
     }
 
     private void raiseThrottleTime(int millis) {
       response.setThrottleTimeMs(Math.max(response.throttleTimeMs(), millis));
-    }
-
-    private void addSentTask(Runnable task) {
-      if (sentTasks == null) {
-        List<Runnable> tasks = new ArrayList<>();
-        sentTasks = tasks;
-        request.runWhenSent(() -> tasks.forEach(Runnable::run));
-      }
-      sentTasks.add(task);
-    }
-
-    private void handOverIfDue() {
-      Connection connection = request.getConnection();
-      String region = request.getClientRegion();
-      ProducerHandover handover =
-          connection.getAttachment(
-              ProducerHandover.class,
-              () ->
-                  new ProducerHandover(
-                      loop, connection, fences, () -> view.shouldRedirect(region)));
-      if (handover.isDue()) {
-        raiseThrottleTime(ProducerHandover.THROTTLE_MILLIS);
-        addSentTask(() -> handover.scheduleClose(requestIndex));
-      }
     }
 
     private void failBatch(PartitionProduceResponse result, Errors error) {
@@ -297,8 +306,9 @@ public final class ProduceHandler {
       if (lastError == Errors.NONE) {
         latencyObserver.accept(loop.nanoTime() - startNanos);
       }
-      if (isRetriedOutOfOrder) {
-        handOverIfDue();
+      if (isRetriedOutOfOrder && view.shouldRedirect(request.getClientRegion())) {
+        raiseThrottleTime(ProducerHandover.THROTTLE_MILLIS);
+        handover.closeAfterResponse(request, requestIndex);
       }
       if (body.acks() != 0) {
         request.respond(response);
@@ -314,36 +324,24 @@ public final class ProduceHandler {
     }
 
     /** One partition's part of the request. */
-    private final class Batch extends ReceivedBatch implements AppendCallback {
+    private final class Batch implements AppendCallback {
+      private final long groupId;
+      private final byte[] bytes;
       private final Object topicKey;
       private final boolean usesLogAppendTime;
       private final PartitionProduceResponse result;
-      private final boolean isServedHere;
 
       Batch(
           long groupId,
           byte[] bytes,
           Object topicKey,
           boolean usesLogAppendTime,
-          PartitionProduceResponse result,
-          boolean isServedHere) {
-        super(groupId, bytes);
+          PartitionProduceResponse result) {
+        this.groupId = groupId;
+        this.bytes = bytes;
         this.topicKey = topicKey;
         this.usesLogAppendTime = usesLogAppendTime;
         this.result = result;
-        this.isServedHere = isServedHere;
-      }
-
-      @Override
-      void append() {
-        if (isServedHere) {
-          BatchHeader.setResumable(
-              bytes, failedSequences.isResumable(topicKey, result.index(), bytes));
-          partitions.append(groupId, bytes, this);
-        } else {
-          fences.recordFailure(this);
-          refuse();
-        }
       }
 
       @Override
@@ -351,22 +349,14 @@ public final class ProduceHandler {
         PartitionError error = sequenceErrors.filterError(groupId, appendError);
         if (error == PartitionError.NONE) {
           acknowledge(baseOffset);
-          return;
+        } else {
+          failedSequences.recordFailure(topicKey, result.index(), bytes);
+          failBatch(result, convertError(error));
+          finishBatch();
         }
-        Errors kafkaError = convertError(error);
-        if (body.acks() != 0 && kafkaError.exception() instanceof RetriableException) {
-          fences.recordFailure(this);
-        }
-        respondWithError(kafkaError);
       }
 
-      @Override
-      public LongConsumer createOutcomeListener() {
-        return getOrCreateFailure().awaitOutcome();
-      }
-
-      @Override
-      void acknowledge(long baseOffset) {
+      private void acknowledge(long baseOffset) {
         result.setBaseOffset(baseOffset);
         failedSequences.recordSuccess(topicKey, result.index(), bytes);
         acknowledgedBatchCount++;
@@ -385,27 +375,6 @@ public final class ProduceHandler {
               result.setLogAppendTimeMs(timeMillis);
               finishBatch();
             });
-      }
-
-      @Override
-      void refuse() {
-        respondWithError(isServedHere ? Errors.NOT_ENOUGH_REPLICAS : Errors.NOT_LEADER_OR_FOLLOWER);
-      }
-
-      private void respondWithError(Errors error) {
-        failedSequences.recordFailure(topicKey, result.index(), bytes);
-        failBatch(result, error);
-        finishBatch();
-      }
-
-      @Override
-      void throttleClient(int millis) {
-        raiseThrottleTime(millis);
-      }
-
-      @Override
-      void runWhenSent(Runnable task) {
-        addSentTask(task);
       }
 
       private void finishBatch() {

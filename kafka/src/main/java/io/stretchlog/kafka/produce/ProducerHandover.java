@@ -1,10 +1,8 @@
 package io.stretchlog.kafka.produce;
 
 import io.stretchlog.kafka.api.Connection;
+import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.transport.EventLoop;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a Java producer without idempotence to other brokers while it has no batch in flight. After
@@ -19,43 +17,28 @@ final class ProducerHandover implements Connection.Attachment {
   /** Lets a request arrive that the client sent before it read the throttle time. */
   private static final long CLOSE_DELAY_MILLIS = 50;
 
-  /** Only this broker knows the order of failed batches, so it tries this long to store them. */
-  private static final long FAILED_BATCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
-
   private final EventLoop loop;
-  private final Connection connection;
-  private final FailureFences fences;
-  private final BooleanSupplier shouldRedirect;
-  private @Nullable Long redirectStartNanos;
+  private long requestCount;
 
-  ProducerHandover(
-      EventLoop loop, Connection connection, FailureFences fences, BooleanSupplier shouldRedirect) {
+  ProducerHandover(EventLoop loop) {
     this.loop = loop;
-    this.connection = connection;
-    this.fences = fences;
-    this.shouldRedirect = shouldRedirect;
   }
 
-  /** Returns whether the next response must carry {@link #THROTTLE_MILLIS}. */
-  boolean isDue() {
-    if (!shouldRedirect.getAsBoolean()) {
-      redirectStartNanos = null;
-      return false;
-    }
-    if (redirectStartNanos == null) {
-      redirectStartNanos = loop.nanoTime();
-    }
-    return fences.isEmpty() || loop.nanoTime() - redirectStartNanos >= FAILED_BATCH_TIMEOUT_NANOS;
+  /** Returns the index of a new Produce request. */
+  long startRequest() {
+    return ++requestCount;
   }
 
-  /** Call it when the throttling response to request {@code requestIndex} has been sent. */
-  void scheduleClose(long requestIndex) {
-    loop.scheduleMillis(
-        CLOSE_DELAY_MILLIS,
-        () -> {
-          if (fences.getLastRequestIndex() == requestIndex && !connection.hasBacklog() && isDue()) {
-            connection.closeQuietly();
-          }
-        });
+  /** Closes the connection if no request follows {@code request}, whose response must throttle. */
+  void closeAfterResponse(KafkaRequest request, long requestIndex) {
+    Connection connection = request.getConnection();
+    request.runWhenSent(() ->
+        loop.scheduleMillis(
+            CLOSE_DELAY_MILLIS,
+            () -> {
+              if (requestCount == requestIndex && !connection.hasBacklog()) {
+                connection.closeWhenIdle();
+              }
+            }));
   }
 }

@@ -7,9 +7,8 @@ import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Makes the sequence error of a batch retriable if it only follows from the failure of the batch
- * before it, which a {@link RetryFence} prevents only for a client that reads its responses in
- * time. librdkafka counts a batch with an unknown outcome as stored, and so treats its successor's
- * sequence error as fatal. See journal/promise-check.md.
+ * before it. librdkafka counts a batch with an unknown outcome as stored, and so treats its
+ * successor's sequence error as fatal. See journal/promise-check.md.
  */
 final class SequenceErrorFilter implements Connection.Attachment {
   /** The most batches that an idempotent producer has in flight for one partition. */
@@ -30,7 +29,7 @@ final class SequenceErrorFilter implements Connection.Attachment {
       return error;
     }
     switch (error) {
-      case OUTCOME_UNKNOWN, UNAVAILABLE, OVERLOADED ->
+      case OUTCOME_UNKNOWN, UNAVAILABLE, OVERLOADED, UNKNOWN_PARTITION ->
           successorCountsByGroupId.put(groupId, MAX_SUCCESSOR_COUNT);
       case OUT_OF_ORDER_SEQUENCE, UNKNOWN_PRODUCER_ID -> {
         long remainingCount = successorCountsByGroupId.remove(groupId);

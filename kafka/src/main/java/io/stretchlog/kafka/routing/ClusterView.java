@@ -1,5 +1,6 @@
 package io.stretchlog.kafka.routing;
 
+import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RoutingView;
 import io.stretchlog.metadata.MetadataDelta;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * every controller down. Confined to the node's event loop.
  */
 public final class ClusterView implements RoutingView {
+  /** After a pause, the connections that the kernel has queued are accepted within this time. */
+  private static final long ACCEPT_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final Node self;
   private final String localRegion;
   private final Set<String> clientRegions;
@@ -101,6 +106,15 @@ public final class ClusterView implements RoutingView {
 
   public boolean isDraining() {
     return isDraining;
+  }
+
+  /**
+   * Returns whether this broker has been silent since {@code connection} was opened, so that its
+   * client may have repeated its unanswered requests at another broker of the region.
+   */
+  public boolean mayBeAbandoned(Connection connection) {
+    return connection.getOpenNanos() - health.getLastAbsenceNanos() < ACCEPT_BACKLOG_NANOS
+        && getImage().getBrokers(localRegion).size() > 1;
   }
 
   public MetadataImage getImage() {

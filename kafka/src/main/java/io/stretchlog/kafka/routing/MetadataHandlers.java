@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.apache.kafka.clients.admin.EndpointType;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
@@ -43,14 +44,20 @@ public final class MetadataHandlers {
   private final String clusterId;
   private final @Nullable TopicAutoCreator autoCreator;
   private final PartitionDescriptions descriptions;
+  private final BiConsumer<KafkaRequest, MetadataResponseData> rewriter;
 
   /**
    * Creates the handlers.
    *
    * @param autoCreator null if unknown topics are not created
+   * @param rewriter may change each Metadata response before it is sent
    */
   public MetadataHandlers(
-      ClusterView view, String clusterId, @Nullable TopicAutoCreator autoCreator) {
+      ClusterView view,
+      String clusterId,
+      @Nullable TopicAutoCreator autoCreator,
+      BiConsumer<KafkaRequest, MetadataResponseData> rewriter) {
+    this.rewriter = rewriter;
     this.view = view;
     this.clusterId = clusterId;
     this.autoCreator = autoCreator;
@@ -95,6 +102,7 @@ public final class MetadataHandlers {
     if (body.data().includeClusterAuthorizedOperations()) {
       response.setClusterAuthorizedOperations(AuthorizedOperations.encodeForCluster(request));
     }
+    rewriter.accept(request, response);
     request.respond(response);
   }
 

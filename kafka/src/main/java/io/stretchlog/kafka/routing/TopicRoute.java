@@ -6,6 +6,7 @@ import io.stretchlog.metadata.TopicConfig;
 import io.stretchlog.metadata.TopicConfigKey;
 import io.stretchlog.replication.Groups;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public final class TopicRoute {
   private final Uuid topicId;
   private final long[] groupIds;
   private final int[] localReplicaNodeIds;
+  private final int[] distinctLocalNodeIds;
   private final int maxMessageBytes;
   private final boolean usesLogAppendTime;
   private final long maxTimestampLeadMillis;
@@ -37,6 +39,7 @@ public final class TopicRoute {
             .mapToObj(groupId -> image.getPartition(groupId).findReplicaInRegion(localRegion))
             .mapToInt(replica -> replica == null ? Groups.NO_NODE : replica.nodeId())
             .toArray();
+    this.distinctLocalNodeIds = Arrays.stream(localReplicaNodeIds).distinct().toArray();
     TopicConfig config = topic.config();
     this.maxMessageBytes =
         (int)
@@ -74,6 +77,11 @@ public final class TopicRoute {
     return partitionIndex >= 0 && partitionIndex < groupIds.length
         ? groupIds[partitionIndex]
         : NO_GROUP;
+  }
+
+  /** Returns whether a partition's replica in this region is on a matching broker. */
+  public boolean hasLocalReplicaOn(IntPredicate nodeFilter) {
+    return Arrays.stream(distinctLocalNodeIds).anyMatch(nodeFilter);
   }
 
   int getLocalReplicaNodeId(int partitionIndex) {

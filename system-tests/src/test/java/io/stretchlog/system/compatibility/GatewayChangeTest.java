@@ -17,21 +17,25 @@ import io.stretchlog.cli.Main;
 import io.stretchlog.local.LocalCluster;
 import io.stretchlog.local.LocalNode;
 import io.stretchlog.local.LocalOptions;
+import io.stretchlog.metadata.config.ClientSecurityConfig;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.RegionConfig;
 import io.stretchlog.system.compatibility.TimedClient.Definition;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -125,19 +129,35 @@ class GatewayChangeTest {
     clients.addAll(PRODUCER_VARIANTS);
     clients.add(Definition.ofProducer(JAVA_4, "acks=0"));
     clients.add(Definition.ofProducer(CONFLUENT_KAFKA, "acks=0"));
+    long startNanos = System.nanoTime();
     startLoad(new LocalOptions(), clients);
     for (TimedClient client : load.runPhase("restart", this::restartBrokers, _ -> true)) {
       assertWaits(client);
-      assertThat(client.getDuplicateCount()).as("duplicates of %s", client).isZero();
+      assertThat(client.listDuplicatesSince(startNanos)).as("%s", client).isEmpty();
     }
     load.finishProducers();
   }
 
+  /** ClientFailoverTest has the Java client without TLS and SASL. */
   @Test
-  void otherBrokersMoveTheClientsOfASilentOne() throws Throwable {
-    List<Definition> clients = new ArrayList<>(DEFAULT_CLIENTS);
-    clients.addAll(PRODUCER_VARIANTS);
-    startLoad(new LocalOptions(), clients);
+  void otherBrokersMoveTheClientsOfASilentOneOverTlsAndSasl() throws Throwable {
+    var security =
+        new ClientSecurityConfig(
+            new ClientSecurityConfig.Tls(
+                directory.resolve("tls/node-{node_id}.crt"),
+                directory.resolve("tls/node-{node_id}.key"),
+                null),
+            true,
+            new ClientSecurityConfig.BootstrapUser(
+                "root", Files.writeString(directory.resolve("password"), "secret")),
+            List.of());
+    List<Definition> clients = new ArrayList<>(PRODUCER_VARIANTS);
+    Stream.of(JAVA_4, JAVA_4_CONSUMER_PROTOCOL, CONFLUENT_KAFKA, KCAT_2_13)
+        .map(Definition::of)
+        .forEach(clients::add);
+    clients.add(new Definition("JAVA_3_9-consumer", JAVA_4, JAVA_3_9, List.of()));
+    startLoad(
+        new LocalOptions().changeConfig(config -> config.withClientSecurity(security)), clients);
     verifySilentBroker();
   }
 
@@ -149,7 +169,14 @@ class GatewayChangeTest {
 
   private void verifySilentBroker() throws Throwable {
     LocalNode broker = cluster.getNode(1);
-    load.runPhase("silence", broker::pause, client -> client.producer() != KAFKA_GO_MODEL)
+    AtomicLong pauseNanos = new AtomicLong();
+    Executable pause =
+        () -> {
+          broker.pause();
+          pauseNanos.set(System.nanoTime());
+        };
+    // What was sent with acks=0 is stored only when the broker resumes.
+    load.runPhase("silence", pause, client -> client.producer() != KAFKA_GO_MODEL)
         .forEach(GatewayChangeTest::assertWaits);
     List<TimedClient> clients =
         load.runPhase(
@@ -161,7 +188,7 @@ class GatewayChangeTest {
             _ -> true);
     for (TimedClient client : clients) {
       assertWaits(client);
-      assertThat(client.getDuplicateCount()).as("duplicates of %s", client).isZero();
+      assertThat(client.listDuplicatesSince(pauseNanos.get())).as("%s", client).isEmpty();
     }
     load.finishProducers();
   }

@@ -2,8 +2,8 @@ package io.stretchlog.system.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.local.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,9 +22,8 @@ final class TimedClient implements AutoCloseable {
    */
   record Definition(
       String topic, ClientDriver producer, @Nullable ClientDriver consumer, List<String> settings) {
-    static Definition of(ClientDriver driver, String... settings) {
-      return new Definition(
-          driver.name(), driver, driver.isModel() ? null : driver, List.of(settings));
+    static Definition of(ClientDriver driver) {
+      return new Definition(driver.name(), driver, driver.isModel() ? null : driver, List.of());
     }
 
     static Definition ofProducer(ClientDriver driver, String setting) {
@@ -46,28 +45,30 @@ final class TimedClient implements AutoCloseable {
   private int deliveredLineCount;
   private int phaseStartValue;
   private int phaseEndValue;
-  private int duplicateCount;
+  private final List<Integer> duplicatedValues = new ArrayList<>();
   private int reorderedCount;
 
-  TimedClient(Definition definition, String bootstrapServers, Path logDirectory)
-      throws IOException {
+  TimedClient(Definition definition, LocalCluster cluster) throws IOException {
     this.definition = definition;
-    String topic = definition.topic();
+    String servers = cluster.getBootstrapServers("a");
+    ClientDriver driver = definition.producer();
     producer =
-        startProcess(
-            logDirectory, definition.producer().buildCommand("produce", bootstrapServers, topic));
+        startProcess(cluster, driver, driver.buildCommand("produce", servers, definition.topic()));
+    driver = definition.consumer();
     consumer =
-        definition.consumer() == null
+        driver == null
             ? null
             : startProcess(
-                logDirectory,
-                definition.consumer().buildConsumerCommand(bootstrapServers, topic, "a"));
+                cluster, driver, driver.buildConsumerCommand(servers, definition.topic(), "a"));
   }
 
-  private ClientProcess startProcess(Path logDirectory, List<String> command) throws IOException {
+  private ClientProcess startProcess(
+      LocalCluster cluster, ClientDriver driver, List<String> command) throws IOException {
     List<String> arguments = new ArrayList<>(command);
     arguments.addAll(definition.settings());
-    return new ClientProcess(logDirectory, arguments);
+    TimedLoad.getSecuritySettings(cluster, driver)
+        .forEach((name, value) -> arguments.add(name + "=" + value));
+    return new ClientProcess(cluster.getDirectory(), arguments);
   }
 
   void sendValue() {
@@ -81,7 +82,7 @@ final class TimedClient implements AutoCloseable {
 
   synchronized void recordStored(int partition, int value) {
     if (storeNanosByValue.putIfAbsent(value, System.nanoTime()) != null) {
-      duplicateCount++;
+      duplicatedValues.add(value);
     } else if (highestValuesByPartition.merge(partition, value, Math::max) != value) {
       reorderedCount++;
     }
@@ -107,7 +108,7 @@ final class TimedClient implements AutoCloseable {
 
   synchronized void startPhase() {
     phaseStartValue = sendNanos.size();
-    duplicateCount = 0;
+    duplicatedValues.clear();
     reorderedCount = 0;
   }
 
@@ -145,12 +146,11 @@ final class TimedClient implements AutoCloseable {
             .reduce(0, Math::max));
   }
 
-  synchronized int getDuplicateCount() {
-    return duplicateCount;
-  }
-
-  synchronized int getReorderedCount() {
-    return reorderedCount;
+  /** Returns the values sent after {@code startNanos} that this phase has stored again. */
+  synchronized List<Integer> listDuplicatesSince(long startNanos) {
+    return duplicatedValues.stream()
+        .filter(value -> sendNanos.get(value) - startNanos > 0)
+        .toList();
   }
 
   private IntStream streamPhase() {
@@ -179,7 +179,7 @@ final class TimedClient implements AutoCloseable {
             getWriteWait().toMillis(),
             isPhaseDelivered() ? " " : ">",
             getReadWait().toMillis(),
-            duplicateCount,
+            duplicatedValues.size(),
             reorderedCount,
             producer.readLines().size());
   }

@@ -5,7 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.stretchlog.local.LocalCluster;
 import io.stretchlog.system.compatibility.TimedClient.Definition;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -16,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.security.scram.ScramLoginModule;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.function.Executable;
 
@@ -33,15 +36,35 @@ final class TimedLoad implements AutoCloseable {
     this.cluster = cluster;
     // A stalled producer blocks the thread that writes its input.
     executor = Executors.newScheduledThreadPool(32);
-    reader =
-        new KafkaConsumer<>(
-            Map.of(
-                "bootstrap.servers",
-                cluster.getBootstrapServers("b"),
-                "auto.offset.reset",
-                "earliest"),
-            new StringDeserializer(),
-            new StringDeserializer());
+    Map<String, Object> config = new HashMap<>(getSecuritySettings(cluster, ClientDriver.JAVA_4));
+    config.put("bootstrap.servers", cluster.getBootstrapServers("b"));
+    config.put("auto.offset.reset", "earliest");
+    reader = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer());
+  }
+
+  /** Returns the Java or librdkafka settings of the cluster's bootstrap user, if it has one. */
+  static Map<String, String> getSecuritySettings(LocalCluster cluster, ClientDriver driver)
+      throws IOException {
+    var user = cluster.readConfig().getClientSecurity().bootstrapUser();
+    if (user == null) {
+      return Map.of();
+    }
+    String caFile = cluster.getDirectory().resolve("tls/ca.crt").toString();
+    Map<String, String> settings =
+        new HashMap<>(Map.of("security.protocol", "SASL_SSL", "sasl.mechanism", "SCRAM-SHA-256"));
+    if (driver.name().startsWith("JAVA")) {
+      settings.put("ssl.truststore.type", "PEM");
+      settings.put("ssl.truststore.location", caFile);
+      settings.put(
+          "sasl.jaas.config",
+          "%s required username=%s password=%s;"
+              .formatted(ScramLoginModule.class.getName(), user.name(), user.readPassword()));
+    } else {
+      settings.put("ssl.ca.location", caFile);
+      settings.put("sasl.username", user.name());
+      settings.put("sasl.password", user.readPassword());
+    }
+    return settings;
   }
 
   void startClients(List<Definition> definitions) throws Throwable {
@@ -61,8 +84,7 @@ final class TimedLoad implements AutoCloseable {
         50,
         TimeUnit.MILLISECONDS);
     for (Definition definition : definitions) {
-      TimedClient client =
-          new TimedClient(definition, cluster.getBootstrapServers("a"), cluster.getDirectory());
+      TimedClient client = new TimedClient(definition, cluster);
       clientsByTopic.put(definition.topic(), client);
       executor.scheduleWithFixedDelay(
           client::sendValue, 0, SEND_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -19,7 +19,7 @@ import org.apache.kafka.common.requests.RequestHeader;
  * requests of all its connections in one sequence, so the waits form no cycle. See
  * journal/retries-without-idempotence.md.
  */
-final class OvertakingGuard {
+final class WriteOrderBarrier {
   /** Forgetting a partition costs only one more query. */
   private static final int MAX_PARTITION_COUNT = 50_000;
 
@@ -29,7 +29,7 @@ final class OvertakingGuard {
   private final LongHashSet seenPartitionKeys = new LongHashSet();
   private boolean isBlocked;
 
-  OvertakingGuard(OtherGateways otherGateways, ByteString clientAddress, Runnable onUnblocked) {
+  WriteOrderBarrier(OtherGateways otherGateways, ByteString clientAddress, Runnable onUnblocked) {
     this.otherGateways = otherGateways;
     this.clientAddress = clientAddress;
     this.onUnblocked = onUnblocked;

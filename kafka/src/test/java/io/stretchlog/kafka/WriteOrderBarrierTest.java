@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Both sides of the query that precedes a connection's first write to a partition. */
-class OvertakingGuardTest {
+class WriteOrderBarrierTest {
   @AutoClose private final TestBroker broker = new TestBroker();
   @AutoClose private final RawClient client = broker.connect();
   private final FakeGateways gateways = broker.otherGateways;

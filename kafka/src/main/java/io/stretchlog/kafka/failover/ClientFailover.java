@@ -1,0 +1,86 @@
+package io.stretchlog.kafka.failover;
+
+import io.stretchlog.kafka.api.ApiRegistry;
+import io.stretchlog.kafka.api.ClientSoftware;
+import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.kafka.api.RequestHandler;
+import io.stretchlog.kafka.routing.ClusterView;
+import io.stretchlog.replication.health.HealthView;
+import io.stretchlog.transport.EventLoop;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.ProduceRequest;
+
+/**
+ * Moves this broker's clients away from a silent or degraded broker of its region, and discards
+ * what clients sent here before they were moved away from this one. Confined to the node's event
+ * loop. See journal/silent-brokers.md.
+ */
+public final class ClientFailover {
+  /** Late execution of these is harmless, and a client needs them to find another broker. */
+  private static final Set<ApiKeys> DISCOVERY_APIS =
+      EnumSet.of(
+          ApiKeys.API_VERSIONS,
+          ApiKeys.SASL_HANDSHAKE,
+          ApiKeys.SASL_AUTHENTICATE,
+          ApiKeys.METADATA,
+          ApiKeys.FIND_COORDINATOR,
+          ApiKeys.FETCH);
+
+  private final ClusterView view;
+  private final FailedBrokers failedBrokers;
+  private final ProducerRebootstrap rebootstrap;
+  private final MetadataRefreshTrigger refreshTrigger;
+
+  public ClientFailover(EventLoop loop, ClusterView view, HealthView health) {
+    this.view = view;
+    failedBrokers = new FailedBrokers(loop, view, health);
+    rebootstrap = new ProducerRebootstrap(loop, failedBrokers, view.getSelf().id());
+    refreshTrigger = new MetadataRefreshTrigger(loop, failedBrokers, rebootstrap);
+  }
+
+  /** Call it after Fetch has been registered. */
+  public void decorateHandlers(ApiRegistry registry) {
+    registry.decorateHandler(
+        ApiKeys.FETCH, handler -> request -> refreshTrigger.handleFetch(request, handler));
+    registry.decorateAllHandlers(handler -> request -> handleRequest(request, handler));
+  }
+
+  public MetadataRefreshTrigger getRefreshTrigger() {
+    return refreshTrigger;
+  }
+
+  private void handleRequest(KafkaRequest request, RequestHandler handler) {
+    if (view.mayBeAbandoned(request.getConnection()) && isHarmfulToRepeat(request)) {
+      request.getConnection().closeWhenIdle();
+      request.completeWithoutResponse();
+    } else {
+      handler.handle(request);
+      rebootstrap.observeRequest(request);
+    }
+  }
+
+  private static boolean isHarmfulToRepeat(KafkaRequest request) {
+    return request.getBody() instanceof ProduceRequest produce
+        ? produce.acks() != 0
+        : !DISCOVERY_APIS.contains(request.getHeader().apiKey());
+  }
+
+  /** Adapts a complete Metadata response to the client that gets it. */
+  public void rewriteMetadata(KafkaRequest request, MetadataResponseData response) {
+    refreshTrigger.recordMetadataRequest(request.getConnection());
+    rebootstrap.rewriteMetadata(request, response);
+    ClientSoftware software = ClientSoftware.of(request.getConnection());
+    // Since 2.10 it disconnects from a broker that is not listed; before, only from one that moves.
+    if (software.getLibrary() == ClientSoftware.Library.LIBRDKAFKA && software.isOlderThan(2, 10)) {
+      var substitute = List.copyOf(response.brokers()).getFirst();
+      failedBrokers.getNodeIds().stream()
+          .filter(
+              nodeId -> failedBrokers.isSilent(nodeId) && response.brokers().find(nodeId) == null)
+          .forEach(nodeId -> response.brokers().add(substitute.duplicate().setNodeId(nodeId)));
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package io.stretchlog.kafka;
+
+import static io.stretchlog.kafka.RawClient.createBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.metadata.NewTopic;
+import io.stretchlog.metadata.Topic;
+import io.stretchlog.replication.health.NodeStatus.Reason;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Broker 1 has partition 0, and moves clients away from broker 2, which has partition 1. */
+class ClientFailoverTest {
+  private static final NewTopic TOPIC =
+      new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21), List.of(11, 2, 21)), Map.of());
+
+  /** Longer than the delay between a failure and the first refusal. */
+  private static final Duration TRIGGER_DELAY = Duration.ofMillis(250);
+
+  @AutoClose private final TestBroker broker = new TestBroker();
+  @AutoClose private final RawClient client = broker.connect();
+  private final Topic topic = broker.createTopic(TOPIC);
+
+  @BeforeEach
+  void startSecondBroker() {
+    broker.runOnLoop(() -> broker.health.setServing(2));
+  }
+
+  private void failSecondBroker(Reason reason) throws InterruptedException {
+    broker.runOnLoop(() -> broker.health.setDegraded(reason, 2));
+    Thread.sleep(TRIGGER_DELAY);
+  }
+
+  private MetadataResponseData requestMetadata() {
+    return client.exchange(new MetadataRequestData().setTopics(null), 12);
+  }
+
+  private Errors produceBatch() {
+    return Errors.forCode(client.produceBatch("t", 0, createBatch(1)).errorCode());
+  }
+
+  @Test
+  void javaProducerAbandonsItsRequestToASilentBroker() throws Exception {
+    try (TestBroker silent = new TestBroker(2, config -> config)) {
+      silent.runOnLoop(() -> {
+        silent.controller.applyChange(delta -> {
+          delta.putTopic(topic);
+          topic
+              .groupIds()
+              .forEach(id -> delta.putPartition(broker.controller.getImage().getPartition(id)));
+        });
+        silent.controller.putBroker(
+            1, "a", broker.address.getHostString(), broker.address.getPort());
+        silent.health.setServing(2);
+        silent.partitions.holdsAppends = true;
+      });
+      broker.runOnLoop(() ->
+          broker.controller.putBroker(
+              2, "a", silent.address.getHostString(), silent.address.getPort()));
+      var producer = broker.createProducer(Map.of("request.timeout.ms", 600_000));
+      try {
+        Future<?> stuckSend = producer.send(new ProducerRecord<>("t", 1, null, "stuck"));
+        silent.waitUntil(() -> !silent.partitions.heldAppends.isEmpty());
+        producer.send(new ProducerRecord<>("t", 0, null, "before")).get();
+        failSecondBroker(Reason.UNRESPONSIVE);
+        producer.send(new ProducerRecord<>("t", 0, null, "after")).get(1, TimeUnit.MINUTES);
+        stuckSend.get(1, TimeUnit.MINUTES);
+      } finally {
+        producer.close(Duration.ZERO);
+      }
+      assertThat(broker.callOnLoop(() -> broker.partitions.getEndOffset(topic.getGroupId(1))))
+          .isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "librdkafka, 2.0.2, 2",
+    "confluent-kafka-python, 2.12.0-rdkafka-2.9.0, 2",
+    "confluent-kafka-python, 1.7.0-rdkafka-2.10.0, 1",
+    "librdkafka, 2.13.2, 1"
+  })
+  void librdkafkaIsRefusedUntilItRefreshesAndOldReleasesSeeTheSilentBrokerMove(
+      String name, String version, int expectedBrokerCount) throws Exception {
+    client.identifyAs(name, version);
+    failSecondBroker(Reason.UNRESPONSIVE);
+    assertThat(produceBatch()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(requestMetadata().brokers())
+        .hasSize(expectedBrokerCount)
+        .allMatch(listed -> listed.port() == broker.address.getPort());
+    Thread.sleep(TRIGGER_DELAY.multipliedBy(2));
+    broker.runOnLoop(() -> {});
+    assertThat(produceBatch()).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"kgo, UNRESPONSIVE", "librdkafka, SLOW_PROCESS", "librdkafka, NO_SESSION"})
+  void producerIsNotRefusedIfARefreshCannotHelpOrWouldDuplicate(String name, Reason reason)
+      throws Exception {
+    client.identifyAs(name, "2.13.2");
+    failSecondBroker(reason);
+    assertThat(produceBatch()).isEqualTo(Errors.NONE);
+  }
+
+  private void resumeAfterAbsence() {
+    requestMetadata();
+    broker.runOnLoop(() -> broker.health.lastAbsenceNanos = System.nanoTime());
+  }
+
+  @Test
+  void resumedBrokerExecutesOnlyTheQueuedWritesThatNoClientRepeats() throws Exception {
+    resumeAfterAbsence();
+    client.sendRequest(
+        RawClient.createProduce("t", 0, createBatch(1)).setAcks((short) 0),
+        RawClient.PRODUCE_VERSION);
+    client.sendBatch("t", 0, createBatch(1));
+    assertThat(client.isClosedByBroker()).isTrue();
+    Thread.sleep(TRIGGER_DELAY);
+    try (RawClient newClient = broker.connect()) {
+      assertThat(newClient.produceBatch("t", 0, createBatch(1)).baseOffset()).isOne();
+    }
+  }
+
+  @Test
+  void resumedBrokerDiscardsAQueuedAdminRequest() throws Exception {
+    resumeAfterAbsence();
+    client.sendRequest(new DeleteTopicsRequestData().setTopicNames(List.of("t")), 5);
+    assertThat(client.isClosedByBroker()).isTrue();
+    assertThat(broker.callOnLoop(() -> broker.controller.getImage().findTopic("t"))).isNotNull();
+  }
+}

@@ -1,0 +1,111 @@
+package io.stretchlog.kafka;
+
+import static io.stretchlog.kafka.RawClient.createBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.metadata.NewTopic;
+import io.stretchlog.replication.health.NodeStatus.Reason;
+import io.stretchlog.replication.partition.PartitionError;
+import io.stretchlog.replication.partition.Partitions;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A gateway retries for a pipelining producer without idempotence, so that it need not. */
+class GatewayRetriesTest {
+  private static final int LONG_TIMEOUT_MILLIS = 600_000;
+
+  @AutoClose private final TestBroker broker = new TestBroker();
+  @AutoClose private final RawClient client = broker.connect();
+  private final FakePartitions partitions = broker.partitions;
+  private final long groupId =
+      broker
+          .createTopic(new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21)), Map.of()))
+          .getGroupId(0);
+
+  @BeforeEach
+  void identifyClient() {
+    client.identifyAs("librdkafka", "2.13.2");
+  }
+
+  private void sendBatch(int timeoutMillis) {
+    client.sendRequest(
+        RawClient.createProduce("t", 0, createBatch(1)).setTimeoutMs(timeoutMillis),
+        RawClient.PRODUCE_VERSION);
+  }
+
+  /** Fails new batches with an unknown outcome, and returns the receivers of their outcomes. */
+  private List<LongConsumer> sendFailingBatches(int count) {
+    broker.runOnLoop(() -> partitions.holdsAppends = true);
+    for (int index = 0; index < count; index++) {
+      sendBatch(LONG_TIMEOUT_MILLIS);
+    }
+    broker.waitUntil(() -> partitions.heldAppends.size() == count);
+    return broker.callOnLoop(() -> {
+      partitions.holdsAppends = false;
+      var listeners =
+          partitions.heldAppends.stream()
+              .map(append -> append.callback().createOutcomeListener())
+              .toList();
+      partitions.heldAppends.forEach(append ->
+          append.callback().onComplete(PartitionError.OUTCOME_UNKNOWN, Partitions.UNKNOWN));
+      return listeners;
+    });
+  }
+
+  @Test
+  void storesEachBatchOnceAndInOrderAfterUnknownOutcomes() {
+    List<LongConsumer> outcomes = sendFailingBatches(3);
+    sendBatch(LONG_TIMEOUT_MILLIS);
+    broker.waitUntil(() -> broker.service.getStats().listener().requestCount() == 5);
+    broker.runOnLoop(() -> {
+      partitions.append(
+          groupId,
+          partitions.heldAppends.getFirst().batch(),
+          (_, offset) -> outcomes.getFirst().accept(offset));
+      outcomes.subList(1, 3).forEach(outcome -> outcome.accept(Partitions.UNKNOWN));
+    });
+    for (int expectedOffset = 0; expectedOffset < 4; expectedOffset++) {
+      assertThat(client.receiveProduceResult().baseOffset()).isEqualTo(expectedOffset);
+    }
+  }
+
+  @Test
+  void failsAtTheRequestTimeoutAndStartsNoSuccessor() throws Exception {
+    broker.runOnLoop(() -> partitions.refusesAppends = true);
+    sendBatch(500);
+    sendBatch(500);
+    assertThat(client.receiveProduceResult().errorCode())
+        .isEqualTo(Errors.NOT_ENOUGH_REPLICAS.code());
+    assertThat(client.isClosedByBroker()).isTrue();
+    assertThat(broker.callOnLoop(() -> broker.service.getStats().produce().requestCount())).isOne();
+  }
+
+  @Test
+  void unhealthyGatewayReportsTheOutcomesAndReleasesTheClient() throws Exception {
+    List<LongConsumer> outcomes = sendFailingBatches(2);
+    broker.runOnLoop(() -> {
+      broker.health.setServing(2);
+      broker.health.setDegraded(Reason.DISK_FULL, 1);
+      outcomes.getFirst().accept(7);
+      outcomes.getLast().accept(Partitions.UNKNOWN);
+    });
+    assertThat(client.receiveProduceResult().baseOffset()).isEqualTo(7);
+    assertThat(client.receiveProduceResult().errorCode()).isNotZero();
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @Test
+  void appendsNothingForAClientThatHasDisconnected() throws Exception {
+    List<LongConsumer> outcomes = sendFailingBatches(1);
+    client.close();
+    broker.waitUntil(() -> broker.service.getStats().listener().connectionCount() == 0);
+    broker.runOnLoop(() -> outcomes.getFirst().accept(Partitions.UNKNOWN));
+    broker.waitUntil(() -> broker.service.getStats().produce().pendingRequestCount() == 0);
+    assertThat(broker.callOnLoop(() -> partitions.getEndOffset(groupId))).isZero();
+  }
+}
