@@ -84,3 +84,18 @@ A model that wrote none of these changes read them for lost strictness.
 | `ModelProducer` and `PartitionStateTest` accept UNKNOWN_PRODUCER_ID | The batch is still refused, and the simulation still allows that only if its predecessor is unwritten. |
 
 Other assertions that commits removed had moved, or tested a deleted method. The patch `no-segment-fsync` no longer applied; repaired, it fails 118 of 120 seeds.
+
+## States that random schedules never reached
+
+A review of `6a85a4c` found four. `SimulationTest` now asserts each, so the counts in 600 seeds had to be high enough to survive any shift of the seeds:
+
+| Event | Count | How |
+| --- | --- | --- |
+| A node sends a snapshot above 16 KiB | 105 | The operator writes a large setting. At a random time only 20 in 400 seeds; half of the seeds now write it first. |
+| A node sends any snapshot in chunks | 1,158 | Half of the seeds have an inline limit of 0. |
+| Producer eviction | 611 | A limit of one producer per broker |
+| Deletion of a topic with data | 267 | The temporary topic has clients. No broker may keep its log. |
+| Single-copy recovery; with a gap at the survivor | 118; 34 | A last phase, because it breaks every invariant by design. Before the fix for gaps, 23 of 400 seeds failed there. |
+
+Five planted bugs were caught by at most 3 of 120 seeds, and one patch no longer applied. Each patch now names its detector, and CI runs them.
+Stopping at the first failing seed, and using scripted tests for the rare bugs, takes about 8 CPU minutes for 17 bugs.

@@ -19,8 +19,10 @@ record ClusterOptions(
     long backfillBytesPerSecond,
     int rebalanceDelayMillis,
     int copysetWidth,
-    int maxInlineSnapshotBytes) {
-  static final ClusterOptions DEFAULT = new ClusterOptions(2, 16 << 10, 0, 3_600_000, 1, 16 << 10);
+    int maxInlineSnapshotBytes,
+    int maxProducerCount) {
+  static final ClusterOptions DEFAULT =
+      new ClusterOptions(2, 16 << 10, 0, 3_600_000, 1, 16 << 10, 100_000);
 
   static ClusterOptions createRandom(RandomGenerator random) {
     return new ClusterOptions(
@@ -29,7 +31,19 @@ record ClusterOptions(
         random.nextInt(3) == 0 ? 32 << 10 : 0,
         random.nextInt(4) == 0 ? 2_000 : DEFAULT.rebalanceDelayMillis,
         random.nextBoolean() ? 1 : 3,
-        random.nextBoolean() ? 0 : DEFAULT.maxInlineSnapshotBytes);
+        random.nextBoolean() ? 0 : DEFAULT.maxInlineSnapshotBytes,
+        random.nextInt(5) == 0 ? 1 : DEFAULT.maxProducerCount);
+  }
+
+  ClusterOptions withRetainedEntryBytes(long byteCount) {
+    return new ClusterOptions(
+        brokersPerRegion,
+        byteCount,
+        backfillBytesPerSecond,
+        rebalanceDelayMillis,
+        copysetWidth,
+        maxInlineSnapshotBytes,
+        maxProducerCount);
   }
 
   ReplicationOptions createReplicationOptions() {
@@ -47,7 +61,7 @@ record ClusterOptions(
         base.diskCheckTimeoutMillis(),
         base.walStallMillis(),
         base.leaderReturnDelayMillis(),
-        100_000);
+        maxProducerCount);
   }
 
   BackfillConfig createBackfillConfig() {

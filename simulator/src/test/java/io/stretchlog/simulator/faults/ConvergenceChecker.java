@@ -55,9 +55,7 @@ final class ConvergenceChecker {
   }
 
   private boolean tryCheckReplica(ModelLog log, String region) {
-    ClusterNode node =
-        cluster.getNode(
-            cluster.getImage().getPartition(log.groupId).findReplicaInRegion(region).nodeId());
+    ClusterNode node = cluster.getReplicaNode(log.groupId, region);
     PartitionLog stored = node.isRunning() ? node.getProcess().findLog(log.groupId) : null;
     if (stored == null) {
       return false;
@@ -91,6 +89,13 @@ final class ConvergenceChecker {
           || registered.incarnation() != node.getLastIncarnation()
           || registered.state() == Node.State.DECOMMISSIONING) {
         return node + " is stopped, unregistered or being decommissioned: " + registered;
+      }
+      List<Long> storedIds = new ArrayList<>(node.getProcess().getGroups().listStoredGroupIds());
+      if (node.isBroker()) {
+        storedIds.addAll(node.getProcess().getPartitions().listStoredPartitionIds());
+      }
+      if (storedIds.stream().anyMatch(groupId -> image.findPartition(groupId) == null)) {
+        return node + " stores a deleted partition among " + storedIds;
       }
       if (image.findOpenPermit(node.id) != null) {
         return "permit is open: " + image.findOpenPermit(node.id);

@@ -10,7 +10,7 @@ import io.stretchlog.storage.Storage;
 import io.stretchlog.storage.StorageConfig;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +38,7 @@ final class DurabilityAudit {
 
   void auditDisks() {
     cluster.trace.recordEvent("durability-audit");
-    Map<ModelBatch, Integer> regionBits = new IdentityHashMap<>();
+    Map<Integer, Integer> regionBits = new HashMap<>();
     String lostRegion = budget.findLostRegion();
     for (ClusterNode broker : cluster.brokers) {
       // A former member may delete its copy at any time, so it does not count.
@@ -51,14 +51,14 @@ final class DurabilityAudit {
         recoverBatches(
             broker,
             hostedLogs,
-            batch -> regionBits.merge(batch, regionBit, (first, second) -> first | second));
+            batch -> regionBits.merge(batch.id, regionBit, (first, second) -> first | second));
       }
     }
     for (ModelLog log : logs.getLogs()) {
       for (long offset = log.getStartOffset();
           offset < log.getEndOffset();
           offset = log.getBatch(offset).getEndOffset()) {
-        int bits = regionBits.getOrDefault(log.getBatch(offset), 0);
+        int bits = regionBits.getOrDefault(log.getBatch(offset).id, 0);
         Invariant.DURABLE_IN_TWO_REGIONS.check(
             Integer.bitCount(bits) >= (lostRegion == null ? 2 : 1),
             "recovery finds %s only in regionBits=%d; the region with lost disks is %s",

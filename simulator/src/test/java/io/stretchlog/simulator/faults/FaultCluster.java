@@ -6,6 +6,7 @@ import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.NewTopic;
+import io.stretchlog.replication.partition.PartitionHost;
 import io.stretchlog.simulator.SimulatedCluster;
 import io.stretchlog.transport.SimulatedLoop;
 import io.stretchlog.transport.SimulatedNetwork;
@@ -15,6 +16,7 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -95,6 +97,20 @@ final class FaultCluster {
     imageListeners.add(listener);
   }
 
+  /** Ends the checks of steps and images. */
+  void removeListeners() {
+    stepListeners.clear();
+    imageListeners.clear();
+  }
+
+  /** Calls a serving broker, and runs until it has answered. */
+  <T> T callBroker(ClusterNode broker, BiConsumer<PartitionHost, Consumer<T>> request) {
+    List<T> responses = new ArrayList<>();
+    request.accept(broker.getProcess().getPartitions(), responses::add);
+    scheduler.runUntil(() -> !responses.isEmpty(), 15_000);
+    return responses.getFirst();
+  }
+
   /** Returns the newest metadata that any controller has applied. */
   MetadataImage getImage() {
     return image;
@@ -113,6 +129,10 @@ final class FaultCluster {
             node -> node.findRaftNode(groupId) != null && node.getProcess().hasGaps(groupId))) {
       trace.recordEvent(kind + "-during-gap", groupId);
     }
+  }
+
+  ClusterNode getReplicaNode(long groupId, String region) {
+    return getNode(image.getPartition(groupId).findReplicaInRegion(region).nodeId());
   }
 
   List<ClusterNode> listNodes(String region) {

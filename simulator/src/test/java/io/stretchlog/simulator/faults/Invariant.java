@@ -39,6 +39,8 @@ enum Invariant {
   NO_UNEXPECTED_FAILURE,
   /** Writes and reads resume within 15 s with one region, one link or all controllers down. */
   AVAILABILITY,
+  /** A recovery from one copy completes, and every region then serves that copy and new batches. */
+  SINGLE_COPY_RECOVERY,
   /** After all faults end, moves and permits finish, gaps close and clients catch up. */
   CONVERGENCE;
 

@@ -1,10 +1,15 @@
 package io.stretchlog.simulator.faults;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stretchlog.raft.Entry;
 import io.stretchlog.raft.RaftNode;
 import io.stretchlog.replication.partition.AppendListener;
 import io.stretchlog.replication.partition.PartitionHost;
+import io.stretchlog.replication.partition.PartitionProto.ControlCommand;
 import io.stretchlog.replication.partition.PartitionSettings;
 import io.stretchlog.replication.partition.ReadResult;
+import io.stretchlog.storage.StoredBatch;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -24,6 +29,7 @@ final class LogChecker {
     this.cluster = cluster;
     this.registry = registry;
     cluster.addStepListener(this::checkNode);
+    cluster.addImageListener(this::removeDeletedLogs);
   }
 
   /** Starts checking a partition that has no records yet. */
@@ -42,12 +48,45 @@ final class LogChecker {
     return logs;
   }
 
+  private void removeDeletedLogs() {
+    for (ModelLog log : logs) {
+      if (cluster.getImage().findPartition(log.groupId) == null) {
+        log.discard();
+        cluster.trace.recordEvent(
+            log.getEndOffset() > 0 ? "topic-with-data-deleted" : "topic-deleted");
+      }
+    }
+    logs.removeIf(ModelLog::isDiscarded);
+  }
+
+  /** Each entry is unapplied for at least one step of its leader. */
+  private void recordEvictions(ModelLog log, RaftNode leader) {
+    for (Entry entry : leader.getEntriesAfter(leader.getAppliedIndex())) {
+      if (entry.type() == Entry.Type.COMMAND
+          && entry.payload().length < StoredBatch.HEADER_BYTES
+          && log.evictProducersBelow(parseControlCommand(entry).getEvictProducers())) {
+        cluster.trace.recordEvent("producer-eviction", log.groupId);
+      }
+    }
+  }
+
+  private static ControlCommand parseControlCommand(Entry entry) {
+    try {
+      return ControlCommand.parseFrom(entry.payload());
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private void checkNode(ClusterNode node) {
     for (int i = 0; i < logs.size(); i++) {
       ModelLog log = logs.get(i);
       RaftNode raft = node.findRaftNode(log.groupId);
       if (raft == null) {
         continue;
+      }
+      if (raft.isLeader()) {
+        recordEvictions(log, raft);
       }
       PartitionHost partitions = node.getProcess().getPartitions();
       if (observedReplicas.add(raft)) {
@@ -77,7 +116,7 @@ final class LogChecker {
 
     @Override
     public void onAppend(long groupId) {
-      if (!partitions.hasReplica(groupId)) {
+      if (!partitions.hasReplica(groupId) || log.isDiscarded()) {
         return;
       }
       long previousEndOffset = endOffset;

@@ -1,6 +1,8 @@
 package io.stretchlog.simulator.faults;
 
+import io.stretchlog.replication.partition.BatchHeader;
 import io.stretchlog.storage.StoredBatch;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -31,6 +33,9 @@ final class ModelBatch {
 
   long baseOffset = NO_OFFSET;
 
+  /** The offsets of the copies that were stored after its producer's state had been evicted. */
+  final List<Long> duplicateOffsets = new ArrayList<>(0);
+
   ModelBatch(int id, long groupId, byte[] bytes, List<SimpleRecord> records) {
     this.id = id;
     this.groupId = groupId;
@@ -40,6 +45,14 @@ final class ModelBatch {
 
   boolean isCommitted() {
     return baseOffset != NO_OFFSET;
+  }
+
+  long getProducerId() {
+    return BatchHeader.getProducerId(bytes);
+  }
+
+  boolean isStoredAt(long offset) {
+    return isCommitted() && (offset == baseOffset || duplicateOffsets.contains(offset));
   }
 
   long getEndOffset() {

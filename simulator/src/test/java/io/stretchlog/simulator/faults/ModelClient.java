@@ -79,6 +79,9 @@ abstract class ModelClient {
                     cluster.scheduler.scheduleMillis(
                         0,
                         () -> {
+                          if (log.isDiscarded()) {
+                            return;
+                          }
                           checker.accept(response);
                           if (connection == connectionNumber) {
                             pendingRequestCount--;
@@ -96,6 +99,9 @@ abstract class ModelClient {
   }
 
   private void runTick() {
+    if (log.isDiscarded()) {
+      return;
+    }
     start();
     if (gateway != null && shouldDisconnect()) {
       disconnect();

@@ -9,9 +9,11 @@ import io.stretchlog.storage.StoredBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
@@ -22,6 +24,9 @@ final class ModelLog {
 
   private final List<ModelBatch> batchesByOffset = new ArrayList<>();
   private final Map<ByteBuffer, Long> latestOffsetsByKey = new HashMap<>();
+  private final Map<Long, Long> lastBaseOffsetsByProducerId = new HashMap<>();
+  private final Set<Long> evictedProducerIds = new HashSet<>();
+  private boolean isDiscarded;
   private long startOffset;
   private long requestedStartOffset;
 
@@ -43,7 +48,33 @@ final class ModelLog {
     return batchesByOffset.get((int) offset);
   }
 
+  /** Ends all checks of this log, because its topic is deleted or its majority is lost. */
+  void discard() {
+    isDiscarded = true;
+  }
+
+  boolean isDiscarded() {
+    return isDiscarded;
+  }
+
+  /** Records a proposed eviction, and returns whether it affects a further producer. */
+  boolean evictProducersBelow(long offset) {
+    return evictedProducerIds.addAll(
+        lastBaseOffsetsByProducerId.keySet().stream()
+            .filter(id -> id >= 0 && lastBaseOffsetsByProducerId.get(id) < offset)
+            .toList());
+  }
+
+  boolean mayHaveEvicted(long producerId) {
+    return evictedProducerIds.contains(producerId);
+  }
+
   void appendBatch(ModelBatch batch) {
+    if (batch.isCommitted() && mayHaveEvicted(batch.getProducerId())) {
+      batch.duplicateOffsets.add(getEndOffset());
+      storeBatch(new ModelBatch(batch.id, groupId, batch.bytes, batch.records));
+      return;
+    }
     Invariant.NO_DUPLICATES.check(
         !batch.isCommitted(), "%s is appended again at offset %d", batch, getEndOffset());
     Invariant.REFUSAL_IS_FINAL.check(!batch.isRefused, "%s is appended after its refusal", batch);
@@ -64,7 +95,12 @@ final class ModelLog {
         earlier = earlier.predecessor) {
       earlier.hasCommittedSuccessor = true;
     }
+    storeBatch(batch);
+  }
+
+  private void storeBatch(ModelBatch batch) {
     batch.baseOffset = getEndOffset();
+    lastBaseOffsetsByProducerId.put(batch.getProducerId(), batch.baseOffset);
     for (SimpleRecord record : batch.records) {
       latestOffsetsByKey.put(record.key(), getEndOffset());
       batchesByOffset.add(batch);

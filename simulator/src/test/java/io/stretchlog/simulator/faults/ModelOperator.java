@@ -5,29 +5,51 @@ import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
 import io.stretchlog.controller.api.MoveInfo;
 import io.stretchlog.controller.api.TopicInfo;
 import io.stretchlog.metadata.Partition;
+import io.stretchlog.metadata.Topic;
+import io.stretchlog.replication.partition.PartitionSettings;
 import io.stretchlog.simulator.SimulatedProcess;
+import java.util.List;
 import java.util.Map;
 
 /**
  * An operator who moves replicas, decommissions brokers, and deletes records and topics at random.
  */
 final class ModelOperator {
+  private static final String TEMPORARY_TOPIC = "temporary";
+
   private final FaultCluster cluster;
   private final LogChecker logs;
+  private final Workload temporaryWorkload;
   private boolean isRunning;
 
-  ModelOperator(FaultCluster cluster, LogChecker logs) {
-    this.cluster = cluster;
-    this.logs = logs;
+  ModelOperator(CheckedCluster checked) {
+    cluster = checked.cluster;
+    logs = checked.logs;
+    temporaryWorkload = new Workload(cluster, checked.registry);
+    cluster.addImageListener(this::startTemporaryClients);
   }
 
   void start(int meanIntervalMillis) {
     isRunning = true;
+    if (cluster.random.nextBoolean()) {
+      writeLargeSetting(cluster.chooseRandom(cluster.brokers));
+    }
     scheduleAction(meanIntervalMillis);
   }
 
   void stop() {
     isRunning = false;
+    temporaryWorkload.stop();
+  }
+
+  private void startTemporaryClients() {
+    Topic topic = cluster.getImage().findTopic(TEMPORARY_TOPIC);
+    if (isRunning
+        && topic != null
+        && logs.getLogs().stream().noneMatch(log -> log.groupId == topic.getGroupId(0))) {
+      temporaryWorkload.addClients(
+          logs.addLog(topic.getGroupId(0), PartitionSettings.parseTopicConfig(Map.of())), 100);
+    }
   }
 
   private void scheduleAction(int meanIntervalMillis) {
@@ -46,14 +68,13 @@ final class ModelOperator {
     Partition partition = cluster.getImage().getPartition(log.groupId);
     String topic = cluster.getImage().getTopic(partition.topicId()).name();
     ClusterNode broker = cluster.chooseRandom(cluster.brokers);
-    switch (cluster.random.nextInt(20)) {
+    switch (cluster.random.nextInt(22)) {
       case 0 -> sendRequest("POST", "/v1/brokers/" + broker.id + "/decommission", null);
       case 1, 2 -> sendRequest("DELETE", "/v1/brokers/" + broker.id + "/decommission", null);
       case 3, 4, 5 ->
           sendRequest("DELETE", "/v1/moves/" + topic + "/" + partition.partitionIndex(), null);
-      case 6 ->
-          sendRequest("POST", "/v1/topics", new TopicInfo.CreateRequest("temporary", 1, Map.of()));
-      case 7 -> sendRequest("DELETE", "/v1/topics/temporary", null);
+      case 6, 7, 10 -> createOrDeleteTopic();
+      case 11 -> writeLargeSetting(broker);
       case 8 -> deleteRecords(broker, log);
       case 9 -> transferLeadership(log.groupId, partition);
       default ->
@@ -66,6 +87,29 @@ final class ModelOperator {
 
   private void sendRequest(String method, String path, Object body) {
     cluster.sendAdminRequest(cluster.chooseRandom(REGIONS), method, path, body, result -> {});
+  }
+
+  private void createOrDeleteTopic() {
+    if (cluster.getImage().findTopic(TEMPORARY_TOPIC) == null) {
+      sendRequest("POST", "/v1/topics", new TopicInfo.CreateRequest(TEMPORARY_TOPIC, 1, Map.of()));
+    } else {
+      sendRequest("DELETE", "/v1/topics/" + TEMPORARY_TOPIC, null);
+    }
+  }
+
+  /** Makes the snapshot of the controllers too large for the live channel. */
+  private void writeLargeSetting(ClusterNode broker) {
+    if (broker.isServingClients()) {
+      SimulatedProcess process = broker.getProcess();
+      Map<String, String> updates =
+          Map.of("large", "x".repeat(cluster.random.nextInt(16_000, 40_000)));
+      process.execute(() ->
+          process
+              .broker()
+              .getAgent()
+              .getControllerClient()
+              .updateSettings(updates, List.of(), _ -> {}));
+    }
   }
 
   private void deleteRecords(ClusterNode broker, ModelLog log) {

@@ -17,7 +17,7 @@ final class ModelProducer extends ModelClient {
   private record Response(PartitionError error, long baseOffset) {}
 
   private final BatchRegistry registry;
-  private final long producerId;
+  private long producerId;
   private final List<ModelBatch> unacknowledgedBatches = new ArrayList<>();
   private ModelBatch lastBatch;
   private int nextSequence;
@@ -109,10 +109,27 @@ final class ModelProducer extends ModelClient {
             recordSuccess(sendMillis);
             // An acknowledgement implies all earlier sequences.
             unacknowledgedBatches.removeIf(earlier -> earlier.id <= batch.id);
+          } else if (isSequenceError(response) && log.mayHaveEvicted(producerId)) {
+            restartSequence();
           } else if (producerId >= 0 || getPendingRequestCount() == 0) {
             disconnect();
           }
         });
+  }
+
+  private static boolean isSequenceError(Response response) {
+    return response.error() == PartitionError.OUT_OF_ORDER_SEQUENCE
+        || response.error() == PartitionError.UNKNOWN_PRODUCER_ID;
+  }
+
+  /** Gives up the unacknowledged batches, and continues under a new id. */
+  private void restartSequence() {
+    cluster.trace.recordEvent("evicted-producer-restart", this);
+    producerId = cluster.random.nextLong(Long.MAX_VALUE);
+    nextSequence = 0;
+    lastBatch = null;
+    unacknowledgedBatches.clear();
+    disconnect();
   }
 
   /** A gateway answers a client's retry from this outcome, so it must be as final as a response. */
@@ -122,7 +139,9 @@ final class ModelProducer extends ModelClient {
     Response response =
         new Response(isStored ? PartitionError.NONE : PartitionError.UNAVAILABLE, baseOffset);
     // The model learns of an applied batch after the step.
-    cluster.scheduler.scheduleMillis(0, () -> checkResponse(batch, true, response));
+    if (!log.isDiscarded()) {
+      cluster.scheduler.scheduleMillis(0, () -> checkResponse(batch, true, response));
+    }
   }
 
   private void checkResponse(ModelBatch batch, boolean hadPredecessor, Response response) {
@@ -131,11 +150,10 @@ final class ModelProducer extends ModelClient {
         this,
         batch,
         response);
-    long expectedOffset =
-        response.error() == PartitionError.NONE ? batch.baseOffset : Partitions.UNKNOWN;
     Invariant.ACKNOWLEDGED_OFFSET.check(
-        response.baseOffset() == expectedOffset
-            && (batch.isCommitted() || response.error() != PartitionError.NONE),
+        response.error() == PartitionError.NONE
+            ? batch.isStoredAt(response.baseOffset())
+            : response.baseOffset() == Partitions.UNKNOWN,
         "%s got %s",
         batch,
         response);
@@ -154,10 +172,9 @@ final class ModelProducer extends ModelClient {
               response);
       default ->
           Invariant.NO_FALSE_SEQUENCE_ERROR.check(
-              (response.error() == PartitionError.OUT_OF_ORDER_SEQUENCE
-                      || response.error() == PartitionError.UNKNOWN_PRODUCER_ID)
+              isSequenceError(response)
                   && producerId >= 0
-                  && !hadPredecessor,
+                  && (!hadPredecessor || log.mayHaveEvicted(batch.getProducerId())),
               "%s got %s",
               batch,
               response);

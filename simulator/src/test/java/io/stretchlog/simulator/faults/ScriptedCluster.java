@@ -11,7 +11,6 @@ import io.stretchlog.replication.partition.PartitionError;
 import io.stretchlog.replication.partition.PartitionHost;
 import io.stretchlog.replication.partition.ReadResult;
 import io.stretchlog.simulator.faults.FaultInjector.Kind;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -68,10 +67,7 @@ final class ScriptedCluster extends CheckedCluster {
   /** Calls a broker, and runs until it has answered. */
   <T> T callBroker(int brokerId, BiConsumer<PartitionHost, Consumer<T>> request) {
     runUntil(getNode(brokerId)::isServingClients);
-    List<T> responses = new ArrayList<>();
-    request.accept(getNode(brokerId).getProcess().getPartitions(), responses::add);
-    cluster.scheduler.runUntil(() -> !responses.isEmpty(), TIMEOUT_MILLIS);
-    return responses.getFirst();
+    return cluster.callBroker(getNode(brokerId), request);
   }
 
   PartitionError appendBatch(int brokerId, ModelLog target) {

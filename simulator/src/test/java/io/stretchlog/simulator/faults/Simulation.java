@@ -3,10 +3,13 @@ package io.stretchlog.simulator.faults;
 import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
 
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.replication.ReplicationStats;
 import io.stretchlog.storage.SimulatedDisk;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
@@ -63,7 +66,8 @@ final class Simulation {
         .forEach(log -> checked.workload.addClients(log, random.nextInt(3) == 0 ? 800 : 200));
     auditPlacementChanges();
     auditSnapshots();
-    ModelOperator operator = new ModelOperator(cluster, checked.logs);
+    recordChunkedSnapshots();
+    ModelOperator operator = new ModelOperator(checked);
     if (random.nextInt(3) > 0) {
       operator.start(random.nextInt(300, 2_000));
     }
@@ -83,6 +87,9 @@ final class Simulation {
     checked.gateChecker.setFaultFree(false);
     checkAvailability();
     checked.healAndVerify();
+    if (random.nextInt(5) == 0) {
+      new SingleCopyScenario(checked).run();
+    }
   }
 
   private void runFaultPeriods() {
@@ -115,6 +122,18 @@ final class Simulation {
     checked.logs.addGapListener(() -> {
       if (random.nextBoolean() && auditCount.incrementAndGet() <= MAX_EVENT_AUDIT_COUNT) {
         cluster.scheduler.scheduleMillis(10, checked.audit::auditDisks);
+      }
+    });
+  }
+
+  private void recordChunkedSnapshots() {
+    String kind =
+        cluster.options.maxInlineSnapshotBytes() > 0 ? "large-snapshot" : "chunked-snapshot";
+    Set<ReplicationStats> senders = new HashSet<>();
+    cluster.addStepListener(node -> {
+      ReplicationStats stats = node.getProcess().getGroups().getStats();
+      if (stats.getChunkedSnapshotCount() > 0 && senders.add(stats)) {
+        cluster.trace.recordEvent(kind, node);
       }
     });
   }

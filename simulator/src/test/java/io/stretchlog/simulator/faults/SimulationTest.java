@@ -34,6 +34,13 @@ final class SimulationTest {
             "late-outcome-absent",
             "late-outcome-stored",
             "log-start",
+            "chunked-snapshot",
+            "large-snapshot",
+            "producer-eviction",
+            "evicted-producer-restart",
+            "topic-with-data-deleted",
+            "single-copy-recovery",
+            "single-copy-recovery-during-gap",
             "move-completed",
             "permitted-stop",
             "permitted-wipe");

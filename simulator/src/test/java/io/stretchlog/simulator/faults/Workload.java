@@ -64,6 +64,7 @@ final class Workload {
 
   private String describeFirstClient(Predicate<ModelClient> predicate, String problem) {
     return clients.stream()
+        .filter(client -> !client.log.isDiscarded())
         .filter(predicate)
         .findFirst()
         .map(client -> client + " " + problem)

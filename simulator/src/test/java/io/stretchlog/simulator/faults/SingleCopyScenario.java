@@ -1,0 +1,116 @@
+package io.stretchlog.simulator.faults;
+
+import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
+
+import io.stretchlog.controller.api.RecoveryInfo;
+import io.stretchlog.replication.partition.ReadResult;
+import io.stretchlog.simulator.faults.FaultInjector.Kind;
+import io.stretchlog.storage.PartitionLog;
+import io.stretchlog.storage.StoredBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/**
+ * Wipes the brokers of two regions under load, while the third may lag or have gaps, and recovers
+ * from its copies. That discards committed entries, so it ends all other checks of the run.
+ */
+final class SingleCopyScenario {
+  private final CheckedCluster checked;
+  private final FaultCluster cluster;
+  private final String survivorRegion;
+  private final List<ClusterNode> survivors;
+
+  SingleCopyScenario(CheckedCluster checked) {
+    this.checked = checked;
+    cluster = checked.cluster;
+    survivorRegion = cluster.chooseRandom(REGIONS);
+    survivors = cluster.listNodes(survivorRegion).stream().filter(ClusterNode::isBroker).toList();
+  }
+
+  /** The cluster must be in sync. */
+  void run() {
+    ModelLog log = checked.createPartition("recovered", Map.of("retention.ms", "-1"), List.of());
+    new Workload(cluster, checked.registry).addClients(log, 50);
+    cluster.scheduler.runForMillis(cluster.random.nextInt(500, 2_000));
+    if (cluster.random.nextBoolean()) {
+      checked.faults.injectFault(Kind.ISOLATE_REGION, survivors.getFirst(), 4_000);
+      survivors.forEach(node -> checked.faults.injectFault(Kind.STALL_BACKFILL, node, 60_000));
+      cluster.scheduler.runForMillis(cluster.random.nextInt(3_000, 8_000));
+    }
+    cluster.recordIfGapOpen("single-copy-recovery", log.groupId);
+    List<ModelBatch> survivingBatches = listSurvivingBatches(log);
+
+    cluster.removeListeners();
+    checked.logs.getLogs().forEach(ModelLog::discard);
+    cluster.brokers.stream()
+        .filter(node -> !survivors.contains(node))
+        .forEach(node -> checked.faults.injectFault(Kind.WIPE_DISK, node, 0));
+    checked.faults.endAllFaults();
+    recoverPartitions();
+
+    ModelBatch newBatch =
+        checked.registry.createBatch(log.groupId, -1, 0, cluster.scheduler.getWallClockMillis());
+    newBatch.baseOffset =
+        cluster.<Long>callBroker(
+            cluster.getReplicaNode(log.groupId, survivorRegion),
+            (partitions, callback) ->
+                partitions.append(
+                    log.groupId, newBatch.bytes, (_, offset) -> callback.accept(offset)));
+    survivingBatches.add(newBatch);
+    checked.convergence.waitUntilInSync(() -> null);
+    REGIONS.forEach(
+        region -> checkReadable(cluster.getReplicaNode(log.groupId, region), survivingBatches));
+    cluster.trace.recordEvent("single-copy-recovery");
+  }
+
+  private List<ModelBatch> listSurvivingBatches(ModelLog log) {
+    PartitionLog stored =
+        cluster.getReplicaNode(log.groupId, survivorRegion).getProcess().findLog(log.groupId);
+    return new ArrayList<>(
+        LongStream.range(0, log.getEndOffset())
+            .filter(stored::isCovered)
+            .mapToObj(log::getBatch)
+            .distinct()
+            .toList());
+  }
+
+  private void recoverPartitions() {
+    cluster.waitUntilResolved(
+        Invariant.SINGLE_COPY_RECOVERY,
+        60_000,
+        () -> {
+          for (ClusterNode survivor : survivors) {
+            cluster.scheduler.runForMillis(2_000);
+            RecoveryInfo.Request request = new RecoveryInfo.Request(survivor.id, null, true);
+            cluster.sendAdminRequest(survivorRegion, "POST", "/v1/recoveries", request, _ -> {});
+          }
+          return checked.convergence.findProblem();
+        });
+  }
+
+  /** Reads like a consumer, which an empty response leaves at its position. */
+  private void checkReadable(ClusterNode node, List<ModelBatch> expectedBatches) {
+    List<ModelBatch> unreadBatches = new ArrayList<>(expectedBatches);
+    for (long position = 0; !unreadBatches.isEmpty(); ) {
+      long offset = position;
+      ReadResult result =
+          cluster.callBroker(
+              node,
+              (partitions, callback) ->
+                  partitions.read(unreadBatches.getFirst().groupId, offset, 1 << 20, 0, callback));
+      Invariant.SINGLE_COPY_RECOVERY.check(
+          !result.batches().isEmpty(),
+          "%s answers %s at offset %d, before %s",
+          node,
+          result,
+          offset,
+          unreadBatches.getFirst());
+      for (StoredBatch stored : result.batches()) {
+        unreadBatches.removeIf(batch -> batch.isIdenticalTo(stored));
+        position = stored.getEndOffset();
+      }
+    }
+  }
+}
