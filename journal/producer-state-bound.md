@@ -22,3 +22,33 @@ Kafka accepts any sequence from an unknown producer. That reorders a new produce
 Checked once on a local cluster: after 16,500 other producers had written to its partition, a default Java 4.4 producer recovered with one retry and wrote no duplicate. Other clients are untested.
 
 A retry older than the last five batches gets DUPLICATE_SEQUENCE_NUMBER and not an out-of-order error, on which a client would bump its epoch and write the batch again. This is sound only because every epoch starts at sequence 0 and skips none.
+
+## Second design: a day of state, and resumption
+
+Two guesses above were wrong. The design's own 3,000 producers write to 100 partitions each, which is 300,000 states where a region has one broker. And librdkafka treats UNKNOWN_PRODUCER_ID as fatal if the batch was retried before, and retries for 5 minutes, not 2.
+
+### Memory
+
+15,000 producers make 1.5 million states. Each is now one byte array of varints, updated in place, and the eviction queue is built only when a table is full. With 1.5 million states of five batches and 8-byte references, on a busy machine:
+
+| Producers per partition | Heap per state | Check of a batch | Snapshot per state |
+| --- | --- | --- | --- |
+| 85 | 94 B | 163 ns | 41 B, 323 ns |
+| 100 | 86 B | 175 ns | 41 B, 338 ns |
+| 15,000 | 75 B | 160 ns | 41 B, 315 ns |
+
+A checkpoint still writes every state of each changed partition: 61 MB and 0.5 s of CPU for all 1.5 million.
+
+The limit is a sixth of the heap. Above it, the largest tables are cut to an equal share, so one application that creates a producer per message does not evict other topics' producers. A million such producers on a 256 MiB heap left 95 MB live. Refusing new producers instead would rule out every duplicate, but that application would then block all new producers of its partitions.
+
+### A producer without state
+
+| Option | Verdict |
+| --- | --- |
+| Refuse every nonzero sequence | Stops librdkafka |
+| Accept any sequence, as Kafka does | If batch 5 fails and 6 arrives, 5 can never be stored in order. The old rule for old retries would even have acknowledged it. |
+| Accept a batch that follows no failure on its connection | Chosen |
+
+The gateway sees a connection's batches in order, so it knows whether an earlier one failed (`FailedSequences`), and marks the batch. The state records the first stored sequence, and only sequences from there on count as duplicates. The Java client keeps UNKNOWN_PRODUCER_ID: it can have batches in flight at two brokers, and it recovers. The rule assumes that other clients do not send a partition's batches on two connections at once.
+
+With the topic recreated and the region then cut off for 4 s, librdkafka 2.0.2 stored 0 of 80 records on `6a85a4c` and stores 80 now. Java 4.4 stored all 80 once and in order on both.

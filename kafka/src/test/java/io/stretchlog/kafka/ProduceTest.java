@@ -264,6 +264,21 @@ class ProduceTest {
   }
 
   @Test
+  void retryReturnsTheStoredLogAppendTime() {
+    broker.createTopic("stamped", Map.of("message.timestamp.type", "LogAppendTime"));
+    long storedMillis =
+        client.produceBatch("stamped", 0, createIdempotentBatch(0, 0)).logAppendTimeMs();
+    broker.waitUntil(() -> System.currentTimeMillis() > storedMillis);
+    broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
+    client.sendBatch("stamped", 0, createIdempotentBatch(0, 0));
+    broker.waitUntil(() -> !broker.partitions.heldAppends.isEmpty());
+    broker.runOnLoop(() ->
+        broker.partitions.heldAppends.getFirst().callback().onComplete(PartitionError.NONE, 0));
+
+    assertThat(client.receiveProduceResult().logAppendTimeMs()).isEqualTo(storedMillis);
+  }
+
+  @Test
   void logAppendTimeReplacesTheClientsTimestamp() throws Exception {
     broker.createTopic("stamped", Map.of("message.timestamp.type", "LogAppendTime"));
     long timestamp = client.produceBatch("stamped", 0, createBatch(1)).logAppendTimeMs();
