@@ -3,12 +3,6 @@ package io.stretchlog.broker;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.stretchlog.kafka.KafkaService;
-import io.stretchlog.kafka.group.GroupService;
-import io.stretchlog.kafka.network.PeerGateways;
-import io.stretchlog.kafka.routing.ClusterView;
-import io.stretchlog.kafka.routing.StandbySessions;
-import io.stretchlog.kafka.security.AuthorizerAdapter;
 import io.stretchlog.kafka.security.ClientSecurity;
 import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.metadata.config.ClusterConfig;
@@ -21,14 +15,12 @@ import io.stretchlog.replication.agent.AgentConfig;
 import io.stretchlog.replication.agent.BrokerAgent;
 import io.stretchlog.replication.agent.NodeRuntime;
 import io.stretchlog.replication.backfill.BackfillConfig;
-import io.stretchlog.replication.health.HealthView;
 import io.stretchlog.transport.Transport;
 import io.stretchlog.transport.netty.NettyChannels;
 import io.stretchlog.transport.netty.NettyEventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,11 +28,9 @@ import org.slf4j.LoggerFactory;
 /** A broker process: a {@link BrokerNode} on real disk and sockets, with the Kafka listener. */
 public final class BrokerServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerServer.class);
-  private static final long DRAIN_POLL_MILLIS = 10;
 
   /** The components that live on the event loop. */
-  private record Services(
-      BrokerNode node, KafkaService kafka, GroupService groups, BrokerMonitor monitor) {}
+  private record Services(BrokerNode node, ClientServices clients, BrokerMonitor monitor) {}
 
   private final int nodeId;
   private final Tuning tuning;
@@ -113,44 +103,9 @@ public final class BrokerServer implements AutoCloseable {
     BrokerAgent agent = node.getAgent();
     agent.addCounterSource(
         counters -> counters.put(BrokerAgent.MAX_HEAP_BYTES, Runtime.getRuntime().maxMemory()));
-    HealthView health = node.getGroups().getHealth();
-    health.addListener(new StandbySessions(transport, health, agent.getMetadata())::updateSessions);
-    KafkaService kafka =
-        new KafkaService(
-            config,
-            nodeId,
-            new KafkaService.Backend(
-                loop,
-                agent.getMetadata(),
-                agent.getControllerClient(),
-                node.getPartitions(),
-                node.getGroups().getQueueingDelays(),
-                health,
-                new PeerGateways(loop, transport)),
-            security);
-    GroupService groups =
-        new GroupService(
-            loop,
-            transport,
-            node.getGroups(),
-            agent.getMetadata(),
-            kafka.getView(),
-            tuning,
-            security.isEnforcing() ? new AuthorizerAdapter(security) : null);
-    groups.registerHandlers(kafka.getRegistry());
-    node.setOffsetsHost(groups);
-    agent.addDrainListener(() -> updateRedirection(agent, kafka.getView()));
-    agent.setClientDrainCondition(kafka::isDrained);
-    return new Services(node, kafka, groups, new BrokerMonitor(runtime, node, kafka, groups));
-  }
-
-  /**
-   * Keeps a draining broker's clients for half of the drain time, in which its leaders move and the
-   * other brokers open their {@link StandbySessions}.
-   */
-  private void updateRedirection(BrokerAgent agent, ClusterView view) {
-    long delayMillis = agent.isDraining() ? tuning.get(Settings.CONTROLLER_CLIENT_DRAIN_MS) / 2 : 0;
-    runtime.getLoop().scheduleMillis(delayMillis, () -> view.setDraining(agent.isDraining()));
+    ClientServices clients = new ClientServices(loop, transport, node, config, security);
+    return new Services(
+        node, clients, new BrokerMonitor(runtime, node, clients.getKafka(), clients.getGroups()));
   }
 
   private static @Nullable MonitoringServer startMonitoring(
@@ -177,7 +132,8 @@ public final class BrokerServer implements AutoCloseable {
     EventLoopGroup threads =
         networkThreads != null ? networkThreads : runtime.getLoop().getNettyLoop();
     services
-        .kafka()
+        .clients()
+        .getKafka()
         .getListener()
         .bind(address, threads)
         .whenComplete((boundAddress, error) -> {
@@ -208,10 +164,7 @@ public final class BrokerServer implements AutoCloseable {
     isClosed = true;
     try {
       if (!runtime.isTerminated()) {
-        runtime.awaitOnLoop(services.node().getAgent()::prepareToStop);
-        runtime.awaitOnLoop(onDrained -> runWhen(services.kafka()::isDrained, onDrained));
-        runtime.awaitOnLoop(this::finishWrites);
-        runtime.awaitOnLoop(this::closeServices);
+        runtime.awaitOnLoop(services.clients()::shutDown);
         LOG.info("Broker {} has stopped", nodeId);
       }
     } finally {
@@ -224,31 +177,5 @@ public final class BrokerServer implements AutoCloseable {
       security.close();
       runtime.close();
     }
-  }
-
-  /** A producer without idempotence would repeat a write that was appended but not answered. */
-  private void finishWrites(Runnable onFinished) {
-    services.kafka().getListener().stopStartingRequests();
-    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(tuning.get(Settings.KAFKA_DRAIN_TIMEOUT_MS));
-    long deadlineNanos = runtime.getLoop().nanoTime() + timeoutNanos;
-    runWhen(
-        () ->
-            services.kafka().getStats().produce().pendingRequestCount() == 0
-                || runtime.getLoop().nanoTime() - deadlineNanos >= 0,
-        onFinished);
-  }
-
-  private void runWhen(BooleanSupplier condition, Runnable task) {
-    if (condition.getAsBoolean()) {
-      task.run();
-    } else {
-      runtime.getLoop().scheduleMillis(DRAIN_POLL_MILLIS, () -> runWhen(condition, task));
-    }
-  }
-
-  private void closeServices(Runnable onClosed) {
-    services.kafka().getListener().close();
-    services.groups().close();
-    services.node().close(onClosed);
   }
 }

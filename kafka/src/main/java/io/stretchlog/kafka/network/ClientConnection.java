@@ -429,7 +429,7 @@ final class ClientConnection implements Connection {
 
   /** Disconnects a producer with {@code acks=0} as soon as its queued requests have started. */
   void onListenerStopping() {
-    if (((DuplexChannelConfig) channel.config()).isAllowHalfClosure()) {
+    if (channel.config() instanceof DuplexChannelConfig config && config.isAllowHalfClosure()) {
       onInputEnded();
     }
   }

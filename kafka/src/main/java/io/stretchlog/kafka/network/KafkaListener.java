@@ -152,8 +152,8 @@ public final class KafkaListener {
     return result;
   }
 
-  /** Runs on the channel's thread. */
-  private void acceptChannel(Channel channel) {
+  /** Serves a connected channel. Runs on the channel's thread. */
+  public void acceptChannel(Channel channel) {
     int maxConnections = context.limits().maxConnections();
     channel.closeFuture().addListener(_ -> socketCount.decrementAndGet());
     if (socketCount.incrementAndGet() > maxConnections) {

@@ -1,0 +1,124 @@
+package io.stretchlog.broker;
+
+import io.stretchlog.kafka.KafkaService;
+import io.stretchlog.kafka.group.GroupService;
+import io.stretchlog.kafka.network.PeerGateways;
+import io.stretchlog.kafka.routing.StandbySessions;
+import io.stretchlog.kafka.security.AuthorizerAdapter;
+import io.stretchlog.kafka.security.ClientSecurity;
+import io.stretchlog.metadata.config.ClusterConfig;
+import io.stretchlog.metadata.config.Settings;
+import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.replication.agent.BrokerAgent;
+import io.stretchlog.replication.health.HealthView;
+import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.Transport;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The Kafka protocol and the consumer groups on top of a {@link BrokerNode}. It binds no socket, so
+ * it also runs under simulation. Create it before the node starts, and use it on the loop.
+ */
+public final class ClientServices {
+  private static final long DRAIN_POLL_MILLIS = 10;
+
+  private final EventLoop loop;
+  private final BrokerNode node;
+  private final Tuning tuning;
+  private final KafkaService kafka;
+  private final GroupService groups;
+
+  public ClientServices(
+      EventLoop loop,
+      Transport transport,
+      BrokerNode node,
+      ClusterConfig config,
+      ClientSecurity security) {
+    int nodeId = transport.getLocalNode().nodeId();
+    this.loop = loop;
+    this.node = node;
+    tuning = config.getTuning(config.getRegionOf(nodeId));
+    BrokerAgent agent = node.getAgent();
+    HealthView health = node.getGroups().getHealth();
+    health.addListener(new StandbySessions(transport, health, agent.getMetadata())::updateSessions);
+    kafka =
+        new KafkaService(
+            config,
+            nodeId,
+            new KafkaService.Backend(
+                loop,
+                agent.getMetadata(),
+                agent.getControllerClient(),
+                node.getPartitions(),
+                node.getGroups().getQueueingDelays(),
+                health,
+                new PeerGateways(loop, transport)),
+            security);
+    groups =
+        new GroupService(
+            loop,
+            transport,
+            node.getGroups(),
+            agent.getMetadata(),
+            kafka.getView(),
+            tuning,
+            security.isEnforcing() ? new AuthorizerAdapter(security) : null);
+    groups.registerHandlers(kafka.getRegistry());
+    node.setOffsetsHost(groups);
+    agent.addDrainListener(() -> updateRedirection(agent));
+    agent.setClientDrainCondition(kafka::isDrained);
+  }
+
+  public KafkaService getKafka() {
+    return kafka;
+  }
+
+  public GroupService getGroups() {
+    return groups;
+  }
+
+  /**
+   * Hands leaders and clients to other brokers, answers the writes in flight, and closes the node.
+   */
+  public void shutDown(Runnable onClosed) {
+    node.getAgent()
+        .prepareToStop(
+            () -> runWhen(kafka::isDrained, () -> finishWrites(() -> closeServices(onClosed))));
+  }
+
+  /**
+   * Keeps a draining broker's clients for half of the drain time, in which its leaders move and the
+   * other brokers open their {@link StandbySessions}.
+   */
+  private void updateRedirection(BrokerAgent agent) {
+    long delayMillis = agent.isDraining() ? tuning.get(Settings.CONTROLLER_CLIENT_DRAIN_MS) / 2 : 0;
+    loop.scheduleMillis(delayMillis, () -> kafka.getView().setDraining(agent.isDraining()));
+  }
+
+  /** A producer without idempotence would repeat a write that was appended but not answered. */
+  private void finishWrites(Runnable onFinished) {
+    kafka.getListener().stopStartingRequests();
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(tuning.get(Settings.KAFKA_DRAIN_TIMEOUT_MS));
+    long deadlineNanos = loop.nanoTime() + timeoutNanos;
+    runWhen(
+        () ->
+            kafka.getStats().produce().pendingRequestCount() == 0
+                || loop.nanoTime() - deadlineNanos >= 0,
+        onFinished);
+  }
+
+  private void runWhen(BooleanSupplier condition, Runnable task) {
+    if (condition.getAsBoolean()) {
+      task.run();
+    } else {
+      loop.scheduleMillis(DRAIN_POLL_MILLIS, () -> runWhen(condition, task));
+    }
+  }
+
+  private void closeServices(Runnable onClosed) {
+    kafka.getListener().close();
+    groups.close();
+    node.close(onClosed);
+  }
+}
