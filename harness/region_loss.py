@@ -46,6 +46,8 @@ def build_command(case: str, report_file: Path, overrides: list[str]) -> list[st
     settings = [f"faults={FAULT_SECOND} {start}; {RETURN_SECOND} {end}", *overrides]
     if idempotence == "off":
         settings.append("producer.config.enable.idempotence=false")
+        # Order is promised while no request times out, so the timeout must outlast the cut.
+        settings.append("producer.config.request.timeout.ms=100000")
     command = [ROOT / "bin/stretchlog", "bench", ROOT / "workloads/dense.properties"]
     command += ["--report", report_file]
     return [*map(str, command), *(f"--set={setting}" for setting in settings)]

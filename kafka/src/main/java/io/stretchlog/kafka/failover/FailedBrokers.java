@@ -73,6 +73,10 @@ final class FailedBrokers {
         && (!status.isReachable() || status.reason() == NodeStatus.Reason.UNRESPONSIVE);
   }
 
+  boolean hasFailedSince(long startNanos) {
+    return !isEmpty() && lastFailureNanos - startNanos > 0;
+  }
+
   /** Valid unless {@link #isEmpty}. */
   long getLastFailureNanos() {
     return lastFailureNanos;

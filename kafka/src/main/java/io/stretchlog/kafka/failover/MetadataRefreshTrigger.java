@@ -69,10 +69,9 @@ public final class MetadataRefreshTrigger {
     }
     countRefusal(state);
     state.refusedGroupId = groupId;
-    request.runWhenSent(() -> {
-      rebootstrap.expectMetadataRequest(connection);
-      loop.scheduleMillis(PIPELINE_MILLIS, () -> state.refusedGroupId = TopicRoute.NO_GROUP);
-    });
+    rebootstrap.recordRefusal(connection);
+    request.runWhenSent(() ->
+        loop.scheduleMillis(PIPELINE_MILLIS, () -> state.refusedGroupId = TopicRoute.NO_GROUP));
     return true;
   }
 
@@ -118,7 +117,8 @@ public final class MetadataRefreshTrigger {
   private State getState(Connection connection) {
     State state = connection.getAttachment(State.class, State::new);
     long failureNanos = failedBrokers.getLastFailureNanos();
-    if (state.failureNanos != failureNanos && connection.getOpenNanos() - failureNanos < 0) {
+    if (state.failureNanos != failureNanos
+        && failedBrokers.hasFailedSince(connection.getOpenNanos())) {
       state.failureNanos = failureNanos;
       state.nextRefusalNanos = failureNanos + DELAY_NANOS;
       state.remainingRefusalCount =

@@ -6,7 +6,6 @@ import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.transport.EventLoop;
 import java.net.InetAddress;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +14,6 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrok
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a Java producer of release 4.4 or later abandon its requests to a failed broker. It does so
@@ -44,7 +42,7 @@ final class ProducerRebootstrap {
   private static final Set<ApiKeys> BOOTSTRAP_APIS =
       Set.of(ApiKeys.METADATA, ApiKeys.INIT_PRODUCER_ID);
 
-  /** A producer between the first two steps. */
+  /** A producer after the first step. Others of its host may match, which costs them the second. */
   private record PendingClient(InetAddress address, String clientId, int correlationId) {
     boolean precedesRequest(KafkaRequest request) {
       return address.equals(request.getClientAddress())
@@ -56,7 +54,11 @@ final class ProducerRebootstrap {
   private static final class State implements Connection.Attachment {
     boolean checksNodeId;
     boolean isBootstrapOnly;
-    @Nullable Long firstStepDeadlineNanos;
+    boolean isProducer;
+    boolean wasRefused;
+    boolean isAfterSecondStep;
+    int metadataRequestCount;
+    long handledFailureNanos;
   }
 
   private final EventLoop loop;
@@ -90,6 +92,7 @@ final class ProducerRebootstrap {
     } else if (state.isBootstrapOnly) {
       state.isBootstrapOnly = BOOTSTRAP_APIS.contains(request.getHeader().apiKey());
     }
+    state.isProducer |= request.getHeader().apiKey() == ApiKeys.PRODUCE;
   }
 
   /** A rebootstrap after the failure of this broker would reuse an open bootstrap connection. */
@@ -103,22 +106,28 @@ final class ProducerRebootstrap {
         });
   }
 
-  /** Starts the steps if the producer's next Metadata request arrives on {@code connection}. */
-  void expectMetadataRequest(Connection connection) {
-    State state = getState(connection);
-    if (state.checksNodeId) {
-      state.firstStepDeadlineNanos = loop.nanoTime() + STEP_TIMEOUT_NANOS;
-    }
+  /** Records that the producer must move even if the failed brokers still respond. */
+  void recordRefusal(Connection connection) {
+    getState(connection).wasRefused = true;
   }
 
   void rewriteMetadata(KafkaRequest request, MetadataResponseData response) {
-    State state = getState(request.getConnection());
-    Long deadlineNanos = state.firstStepDeadlineNanos;
-    state.firstStepDeadlineNanos = null;
+    Connection connection = request.getConnection();
+    State state = getState(connection);
+    state.metadataRequestCount++;
+    if (state.isBootstrapOnly && state.isAfterSecondStep) {
+      limitLifetime(connection);
+    }
     if (failedBrokers.isEmpty() || response.brokers().find(nodeId) == null) {
       return;
     }
-    if (deadlineNanos != null && loop.nanoTime() - deadlineNanos < 0) {
+    if (state.checksNodeId
+        && state.isProducer
+        && state.handledFailureNanos != failedBrokers.getLastFailureNanos()
+        && failedBrokers.hasFailedSince(connection.getOpenNanos())
+        && (state.wasRefused
+            || failedBrokers.getNodeIds().stream().anyMatch(failedBrokers::isSilent))) {
+      state.handledFailureNanos = failedBrokers.getLastFailureNanos();
       var client =
           new PendingClient(
               request.getClientAddress(),
@@ -127,21 +136,14 @@ final class ProducerRebootstrap {
       pendingClients.add(client);
       loop.scheduleNanos(STEP_TIMEOUT_NANOS, () -> pendingClients.remove(client));
       replaceBrokers(response, List.of(FIRST_BOOTSTRAP_NODE_ID), MetadataResponse.NO_LEADER_ID);
-    } else if (state.isBootstrapOnly && removePendingClient(request)) {
-      limitLifetime(request.getConnection());
+    } else if (state.isBootstrapOnly
+        && state.metadataRequestCount == 1
+        && pendingClients.stream().anyMatch(client -> client.precedesRequest(request))) {
+      state.isAfterSecondStep = true;
       List<Integer> nodeIds = new ArrayList<>(failedBrokers.getNodeIds());
       nodeIds.add(WRONG_NODE_ID);
       replaceBrokers(response, nodeIds, WRONG_NODE_ID);
     }
-  }
-
-  /** Processes of one host can share a client id, so the closest correlation id decides. */
-  private boolean removePendingClient(KafkaRequest request) {
-    return pendingClients.stream()
-        .filter(client -> client.precedesRequest(request))
-        .max(Comparator.comparingInt(PendingClient::correlationId))
-        .map(pendingClients::remove)
-        .orElse(false);
   }
 
   /** Lists this broker's address once for each of {@code nodeIds}. */
