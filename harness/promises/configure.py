@@ -43,7 +43,7 @@ def write_config_file(topology: Topology) -> None:
         "admin_token_file": "tls/admin-{region}.token",
         "regions": {region: describe_region(topology, region) for region in REGIONS},
         # The default interval is longer than a run.
-        "tuning": {"scrub": {"interval_ms": 60_000}},
+        "tuning": {"scrub": {"interval_ms": 60_000}, "controller": {"admin_tls": True}},
     }
     if topology.has_client_security:
         settings["client_security"] = CLIENT_SECURITY

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import ssl
 import time
 import urllib.request
 from pathlib import Path
@@ -87,12 +88,13 @@ class Topology:
         (controller,) = self.list_nodes(region, "controller")
         token = self.get_secret_file(f"admin-{region}.token").read_text().strip()
         request = urllib.request.Request(
-            f"http://{controller.host}:{controller.service_port}/v1/{path}",
+            f"https://{controller.host}:{controller.service_port}/v1/{path}",
             data=None if body is None else json.dumps(body).encode(),
             headers={"Authorization": f"Bearer {token}"},
         )
+        context = ssl.create_default_context(cafile=self.get_secret_file("ca.crt"))
         try:
-            with urllib.request.urlopen(request, timeout=2) as response:
+            with urllib.request.urlopen(request, timeout=2, context=context) as response:
                 return json.load(response)
         except (http.client.HTTPException, ValueError) as error:
             raise OSError(f"incomplete response to {request.full_url}") from error

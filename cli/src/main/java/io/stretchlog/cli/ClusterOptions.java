@@ -124,10 +124,11 @@ final class ClusterOptions {
   }
 
   private static URI parseUrl(String url) {
-    URI uri = URI.create(url.contains("://") ? url.strip() : "http://" + url.strip());
+    // Only an explicit "http://" may send the token in the clear.
+    URI uri = URI.create(url.contains("://") ? url.strip() : "https://" + url.strip());
     if (uri.getHost() == null || !List.of("http", "https").contains(uri.getScheme())) {
       throw new CommandException(
-          "--controller '" + url + "' is not a URL such as http://host:9080");
+          "--controller '" + url + "' is not a URL such as https://host:9080");
     }
     return uri;
   }

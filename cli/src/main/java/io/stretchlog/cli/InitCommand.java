@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -34,8 +33,8 @@ final class InitCommand implements Callable<Integer> {
       paramLabel = "ID",
       split = ",",
       description =
-          "Format this controller's data directory. Never do that for a replacement disk: start the"
-              + " controller on the empty directory instead.")
+          "Format this controller's data directory for a new cluster. A replacement disk needs no"
+              + " formatting.")
   private List<Integer> controllerIds = List.of();
 
   @Override
@@ -63,8 +62,7 @@ final class InitCommand implements Callable<Integer> {
               + "; nothing was changed.");
       return;
     }
-    ClusterIdentity identity =
-        ClusterIdentity.generate(config.getControllers(), new SecureRandom());
+    ClusterIdentity identity = ClusterIdentity.generate();
     String original = Files.readString(file);
     String section =
         "\n# Written by \"stretchlog init\". Keep it unchanged for the life of the cluster.\n"
@@ -79,8 +77,8 @@ final class InitCommand implements Callable<Integer> {
               Map.of(
                   "cluster_id",
                   identity.clusterId(),
-                  "controller_disk_ids",
-                  identity.controllerDiskIds())));
+                  "initial_release",
+                  String.valueOf(identity.initialRelease()))));
       throw new CommandException(
           "cannot append to "
               + file

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ConfigFile;
 import io.stretchlog.metadata.config.PeerTlsConfig;
+import io.stretchlog.storage.DataDirectory;
+import io.stretchlog.storage.disk.FileSystemDisk;
+import io.stretchlog.supervisor.process.StateFiles;
 import io.stretchlog.transport.tls.PeerTls;
 import io.stretchlog.transport.tls.TlsFiles;
 import java.io.IOException;
@@ -28,8 +31,38 @@ class SetupCommandsTest {
     run("init", "--config", file).assertSuccess();
 
     assertThat(Files.readString(file)).isEqualTo(initialized).startsWith(original);
-    assertThat(ConfigFile.read(file).getIdentity().controllerDiskIds())
-        .containsOnlyKeys(1001, 1002, 1003);
+    assertThat(ConfigFile.read(file).getAdminUri("east")).hasScheme("https");
+  }
+
+  @Test
+  void clusterOfTheFirstReleaseKeepsPlainHttpUntilItOptsIn() throws IOException {
+    Path file = copyExample();
+    String text =
+        Files.readString(file) + "\nidentity: {cluster_id: x, controller_disk_ids: {1001: 1}}\n";
+
+    assertThat(ConfigFile.parse(text, file).getAdminUri("east")).hasScheme("http");
+    assertThat(
+            ConfigFile.parse(text + "tuning: {controller: {admin_tls: true}}", file)
+                .getAdminUri("east"))
+        .hasScheme("https");
+  }
+
+  @Test
+  void repeatedInitNeverRecreatesADiskId() throws IOException {
+    Path file = copyExample();
+    Files.writeString(file, Files.readString(file).replaceFirst("/var/lib/stretchlog", "data"));
+    run("init", "--config", file).assertSuccess();
+    long diskId = formatController(file);
+    assertThat(formatController(file)).isEqualTo(diskId);
+
+    StateFiles.deleteContent(directory.resolve("data"));
+
+    assertThat(formatController(file)).isNotEqualTo(diskId);
+  }
+
+  private long formatController(Path file) throws IOException {
+    run("init", "--config", file, "--controller-id", 1001).assertSuccess();
+    return DataDirectory.readIdentity(new FileSystemDisk(directory.resolve("data"))).diskId();
   }
 
   @Test

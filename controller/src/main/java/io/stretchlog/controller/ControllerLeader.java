@@ -28,11 +28,13 @@ import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.metadata.wire.Wire;
+import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.Release;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Everything that a controller does only while it leads. One instance serves one term. */
 final class ControllerLeader {
@@ -51,6 +53,7 @@ final class ControllerLeader {
   private final Rebalancer rebalancer;
   private final LeaderElection elections;
   private final AdminRouter admin;
+  private final ClusterFormation formation;
   private final ControllerRecovery recovery;
   private long lastRegistrationNanos;
 
@@ -62,11 +65,13 @@ final class ControllerLeader {
       NodeReports reports,
       Prober prober,
       StatusBuilder status,
+      ClusterFormation formation,
       ControllerRecovery recovery) {
     this.loop = loop;
     this.options = options;
     this.release = release;
     this.writer = writer;
+    this.formation = formation;
     this.recovery = recovery;
     Tuning tuning = options.agent().tuning();
     topics = new TopicChanges(tuning, loop.getRandom(), reports::getMaxHeapBytes);
@@ -88,7 +93,7 @@ final class ControllerLeader {
 
   void start() {
     lastRegistrationNanos = loop.nanoTime();
-    if (recovery.isLoadRequired(writer.getCommittedImage())) {
+    if (!formation.isMarked() && recovery.isLoadRequired(writer.getCommittedImage())) {
       recovery.loadMetadata(writer, this::initializeCluster);
     } else {
       initializeCluster();
@@ -200,7 +205,11 @@ final class ControllerLeader {
     writer.update((image, delta) -> {
       if (image.getRegions().isEmpty()) {
         NodeChanges.bootstrapCluster(
-            delta, options.listInitialControllers(), release.maxFeatureLevel());
+            delta,
+            options.listControllers(
+                formation.getVoters().stream()
+                    .collect(Collectors.toMap(ReplicaId::nodeId, ReplicaId::diskId))),
+            release.maxFeatureLevel());
       } else if (image.findTopic(Topic.CONSUMER_OFFSETS) == null && haveBrokersRegistered(image)) {
         topics.createOffsetsTopic(image, delta);
       }

@@ -18,7 +18,6 @@ import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataCodec;
 import io.stretchlog.metadata.MetadataSource;
-import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
@@ -65,6 +64,7 @@ public final class ControllerNode {
   private final CoalescedRead staleStatusRead;
   private final ControllerChannel controllers;
   private final NodeAgent agent;
+  private final ClusterFormation formation;
   private final ControllerRecovery recovery;
   private final Consumer<Throwable> onFatalError;
   private @Nullable ControllerLeader leader;
@@ -78,7 +78,8 @@ public final class ControllerNode {
       Storage storage,
       ControllerOptions options,
       ReplicationOptions replicationOptions,
-      Consumer<Throwable> onFatalError) {
+      Consumer<Throwable> onFatalError)
+      throws IOException {
     this.loop = loop;
     this.options = options;
     this.onFatalError = onFatalError;
@@ -86,7 +87,7 @@ public final class ControllerNode {
     NodeInfo local = transport.getLocalNode();
     self = new ReplicaId(local.nodeId(), local.diskId(), local.region(), 0);
     List<Integer> controllerIds =
-        options.listInitialControllers().stream().map(Node::nodeId).toList();
+        options.listInitialVoters().stream().map(ReplicaId::nodeId).toList();
     groups =
         new ReplicationHost(
             loop,
@@ -110,6 +111,10 @@ public final class ControllerNode {
         new NodeAgent(
             loop, transport, groups, callbacks, state, controllers, options.agent(), callbacks);
     agent.addReportSource(featureLevel::extendReport);
+    formation =
+        new ClusterFormation(
+            groups, reports, storage.getSmallFiles(), controllerIds, local.nodeId());
+    agent.addReportSource(formation::extendReport);
     recovery =
         new ControllerRecovery(
             loop, groups, reports, agent.getAgentRpc(), options.listInitialVoters());
@@ -117,7 +122,7 @@ public final class ControllerNode {
 
   public void start() {
     List<ReplicaId> initialVoters = options.listInitialVoters();
-    if (!initialVoters.contains(self)) {
+    if (!initialVoters.contains(self) && !formation.isMarked()) {
       LOGGER.info(
           "Controller {} runs on a replacement disk; it votes only as a member that the other two"
               + " have added",
@@ -211,6 +216,7 @@ public final class ControllerNode {
     ControllerLeader currentLeader = leader;
     if (request.hasReport()) {
       reports.addReport(peer, request.getReport());
+      formation.formGroupIfComplete();
       respond.accept(Wire.ControllerResponse.newBuilder());
     } else if (request.hasFetchAfterVersion()) {
       publisher.fetchDeltas(
@@ -279,6 +285,7 @@ public final class ControllerNode {
               reports,
               new Prober(loop, agent.getAgentRpc()),
               status,
+              formation,
               recovery);
       loop.execute(leader::start);
     }

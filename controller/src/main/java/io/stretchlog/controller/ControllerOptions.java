@@ -16,7 +16,8 @@ import java.util.stream.Collectors;
 /**
  * What a {@link ControllerNode} needs from the configuration.
  *
- * @param initialDiskIds by controller id, the disks that {@code init} formatted
+ * @param initialDiskIds by controller id, the disks of a first configuration that the log does not
+ *     record; 0 if it does
  * @param configuredBrokerIds the brokers that the configuration lists; a new cluster waits briefly
  *     for them before it places the consumer offsets topic
  */
@@ -39,11 +40,11 @@ public record ControllerOptions(
   }
 
   List<ReplicaId> listInitialVoters() {
-    return listInitialControllers().stream().map(node -> node.toReplicaId(0)).toList();
+    return listControllers(initialDiskIds).stream().map(node -> node.toReplicaId(0)).toList();
   }
 
-  /** Returns the controllers as {@code init} fixed them, ordered by region. */
-  List<Node> listInitialControllers() {
+  /** Returns the configured controllers on the disks {@code diskIds}, ordered by region. */
+  List<Node> listControllers(Map<Integer, Long> diskIds) {
     return agent.controllers().stream()
         .sorted(Comparator.comparing(PeerAddress::region))
         .map(address ->
@@ -52,7 +53,7 @@ public record ControllerOptions(
                 address,
                 "",
                 0,
-                Objects.requireNonNull(initialDiskIds.get(address.nodeId())),
+                Objects.requireNonNull(diskIds.get(address.nodeId())),
                 0,
                 Node.State.ACTIVE))
         .toList();

@@ -9,12 +9,12 @@ import io.stretchlog.monitoring.MonitoringEndpoints;
 import io.stretchlog.replication.ReplicationOptions;
 import io.stretchlog.replication.agent.NodeRuntime;
 import io.stretchlog.storage.DataDirectory;
-import io.stretchlog.storage.DiskIdentity;
 import io.stretchlog.storage.disk.FileSystemDisk;
 import io.stretchlog.transport.tls.HttpsContext;
 import io.stretchlog.transport.tls.PemFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,6 +79,11 @@ public final class ControllerServer implements AutoCloseable {
     runtime.startTransport();
     LOGGER.info(
         "Controller {} serves the admin API at {}", controller.id(), config.getAdminUri(region));
+    if (tlsFiles == null && !config.insecure()) {
+      LOGGER.warn(
+          "Admin tokens cross the network unencrypted: set controller.admin_tls as"
+              + " docs/upgrading.md describes");
+    }
   }
 
   /** Starts a controller. On an empty directory it has a new disk id, and joins as a learner. */
@@ -94,18 +99,13 @@ public final class ControllerServer implements AutoCloseable {
     }
   }
 
-  /**
-   * Gives an empty data directory the disk id that votes in a new cluster. This must happen once in
-   * the life of a cluster: a replacement disk with that id would vote without its history.
-   */
+  /** Formats an empty data directory for a new cluster: see {@link ClusterFormation}. */
   public static void formatDataDirectory(ClusterConfig config, int nodeId) throws IOException {
+    String clusterId = config.getClusterId();
+    FileSystemDisk disk = new FileSystemDisk(config.getController(nodeId).dataDirectory());
+    ClusterFormation.markDirectory(disk);
     DataDirectory.initialize(
-        new FileSystemDisk(config.getController(nodeId).dataDirectory()),
-        new DiskIdentity(
-            config.getClusterId(),
-            nodeId,
-            config.getRegionOf(nodeId),
-            config.getIdentity().getControllerDiskId(nodeId)));
+        disk, clusterId, nodeId, config.getRegionOf(nodeId), new SecureRandom());
   }
 
   /** Returns the node, which may be used only on the runtime's loop. */

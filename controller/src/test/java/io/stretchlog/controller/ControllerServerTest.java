@@ -60,7 +60,7 @@ class ControllerServerTest {
             """
             peer_tls: {certificate_file: "{region}.crt", private_key_file: "{region}.key", ca_file: ca.crt}
             admin_token_file: "{region}.token"
-            tuning: {controller: {admin_tls: true, shutdown_drain_timeout_ms: 0}}
+            tuning: {controller: {shutdown_drain_timeout_ms: 0}}
             regions:
             """);
     Iterator<Integer> ports = findFreePorts(2 * REGIONS.size()).iterator();
@@ -73,7 +73,7 @@ class ControllerServerTest {
               .formatted(region, 1001 + REGIONS.indexOf(region), ports.next(), ports.next()));
     }
     config = ConfigFile.parse(yaml.toString(), directory.resolve("cluster.yaml"));
-    config = config.withIdentity(ClusterIdentity.generate(config.getControllers(), new Random(1)));
+    config = config.withIdentity(ClusterIdentity.generate());
     for (ControllerConfig controller : config.getControllers()) {
       ControllerServer.formatDataDirectory(config, controller.id());
       servers.add(ControllerServer.start(config, controller.id()));

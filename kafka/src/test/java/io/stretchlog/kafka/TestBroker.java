@@ -118,7 +118,7 @@ final class TestBroker implements AutoCloseable {
             nodeId, address.getHostString(), null, null, 1, address.getPort(), null, Path.of("1"));
     regions.put("a", regions.get("a").withBrokers(List.of(broker)));
     return new ClusterConfig(
-        new ClusterIdentity("test", Map.of()), true, null, null, regions, Tuning.DEFAULTS);
+        new ClusterIdentity("test", "0.2.0", null), true, null, null, regions, Tuning.DEFAULTS);
   }
 
   <T> T callOnLoop(Supplier<T> task) {

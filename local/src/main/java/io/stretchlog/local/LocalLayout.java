@@ -90,8 +90,7 @@ record LocalLayout(Path directory) {
             directory.resolve("tls/admin-{region}.token"),
             regions,
             Tuning.DEFAULTS);
-    config =
-        config.withIdentity(ClusterIdentity.generate(config.getControllers(), new SecureRandom()));
+    config = config.withIdentity(ClusterIdentity.generate());
     config = applyOptions(setPeerTls(config, true), options);
     Credentials.createMissing(config, List.of());
     for (ControllerConfig controller : config.getControllers()) {

@@ -1,6 +1,7 @@
 package io.stretchlog.simulator;
 
 import io.stretchlog.broker.BrokerNode;
+import io.stretchlog.controller.ClusterFormation;
 import io.stretchlog.controller.ControllerNode;
 import io.stretchlog.controller.ControllerOptions;
 import io.stretchlog.controller.api.ClusterStatus;
@@ -244,6 +245,13 @@ public final class SimulatedCluster {
   /** Gives a stopped node an empty disk. */
   void wipeDisk(int nodeId) {
     disks.remove(nodeId);
+  }
+
+  /** Gives a stopped controller an empty disk as {@code init} formats it. */
+  void markEmptyDisk(int controllerId) throws IOException {
+    wipeDisk(controllerId);
+    initialDiskIds.put(controllerId, 0L);
+    ClusterFormation.markDirectory(getDisk(controllerId));
   }
 
   /** Gives a stopped node a new host name, in {@code region}. */

@@ -80,7 +80,7 @@ final class SmallFiles implements SmallFileStore {
             });
   }
 
-  private static String toPath(String name) {
+  static String toPath(String name) {
     if (!name.matches("[a-z0-9-]+")) {
       throw new IllegalArgumentException("name must match [a-z0-9-]+, but is \"" + name + "\"");
     }

@@ -1,7 +1,9 @@
 package io.stretchlog.supervisor;
 
+import io.stretchlog.controller.api.AdminClient;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ConfigFile;
+import io.stretchlog.metadata.config.ControllerConfig;
 import io.stretchlog.metadata.config.NodeConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.supervisor.process.JavaLauncher;
@@ -55,18 +57,27 @@ final class NodeProcesses {
 
   private final SupervisorFiles files;
   private final StateStore store;
+  private final AdminClient controller;
   private final String nodeMainClass;
   private final JvmSizing sizing = JvmSizing.forThisMachine();
   private final Map<Integer, NodeProcess> processes = new HashMap<>();
 
   private String writtenConfig = "";
+  private String writtenAdminScheme = "";
 
   /** Adopts the nodes that an earlier supervisor started. */
-  NodeProcesses(SupervisorFiles files, StateStore store, String nodeMainClass) {
+  NodeProcesses(
+      SupervisorFiles files, StateStore store, AdminClient controller, String nodeMainClass)
+      throws IOException {
+    this.controller = controller;
     this.files = files;
     this.store = store;
     this.nodeMainClass = nodeMainClass;
     adoptProcesses();
+    if (Files.exists(files.getAdminSchemeFile())) {
+      writtenAdminScheme = Files.readString(files.getAdminSchemeFile());
+      controller.setScheme(writtenAdminScheme);
+    }
   }
 
   private void adoptProcesses() {
@@ -199,6 +210,9 @@ final class NodeProcesses {
         StateFiles.writeText(files.getNodeConfigFile(), configText);
         writtenConfig = configText;
       }
+      if (node instanceof ControllerConfig) {
+        recordAdminScheme(config.getAdminUri(files.region()).getScheme());
+      }
       List<String> arguments =
           List.of(
               nodeMainClass,
@@ -220,6 +234,15 @@ final class NodeProcesses {
     } catch (IOException e) {
       LOG.error("Cannot start node {}: {}", node.id(), e.toString());
     }
+  }
+
+  /** The running process decides the scheme, because the configuration may have changed since. */
+  private void recordAdminScheme(String scheme) throws IOException {
+    if (!scheme.equals(writtenAdminScheme)) {
+      StateFiles.writeText(files.getAdminSchemeFile(), scheme);
+      writtenAdminScheme = scheme;
+    }
+    controller.setScheme(scheme);
   }
 
   private List<String> getJvmOptions(ClusterConfig config, NodeConfig node) {

@@ -46,7 +46,7 @@ public final class Supervisor implements AutoCloseable {
     lock = StateFiles.lock(files.getLockFile(), "another supervisor uses " + files.directory());
     store = new StateStore(files, configFile);
     controller = AdminClient.createForScheduler(config, region);
-    NodeProcesses processes = new NodeProcesses(files, store, nodeMainClass);
+    NodeProcesses processes = new NodeProcesses(files, store, controller, nodeMainClass);
     RequestInbox inbox = new RequestInbox(files, store);
     TaskRunner tasks = new TaskRunner(region, store, processes, controller);
     threads =

@@ -29,6 +29,11 @@ record SupervisorFiles(String region, Path directory, String scope) {
     return directory.resolve("state.json");
   }
 
+  /** Holds the URL scheme of the admin API of the controller process that was started last. */
+  Path getAdminSchemeFile() {
+    return directory.resolve("admin-scheme");
+  }
+
   Path getLockFile() {
     return directory.resolve("lock");
   }

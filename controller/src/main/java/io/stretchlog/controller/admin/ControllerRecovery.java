@@ -166,7 +166,9 @@ public final class ControllerRecovery {
           ControllerError.BLOCKED,
           "controller " + nodeId + " is not reachable; all three must run");
     }
-    if (report.getMetadataVersion() > 0 || process.diskId() == initialVoter.diskId()) {
+    if (report.getMetadataVersion() > 0
+        || report.getAwaitsFormation()
+        || process.diskId() == initialVoter.diskId()) {
       throw new RequestException(
           ControllerError.CONFLICT,
           "the data directory of controller %d is not empty. Only if two controllers have lost their disks for good, restart all three on empty directories"

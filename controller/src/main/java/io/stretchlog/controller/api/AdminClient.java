@@ -14,6 +14,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -35,7 +36,7 @@ public final class AdminClient implements AutoCloseable {
   private static final ObjectMapper JSON =
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
-  private final URI baseUri;
+  private volatile URI baseUri;
   private final @Nullable String token;
   private final HttpClient http;
 
@@ -72,7 +73,11 @@ public final class AdminClient implements AutoCloseable {
     this(
         config.getAdminUri(region),
         token,
-        config.findAdminTls(region).map(PeerTlsConfig::caFile).orElse(null));
+        config
+            .findPeerTls(config.getRegion(region).controller().id())
+            .map(PeerTlsConfig::caFile)
+            .filter(file -> config.findAdminTls(region).isPresent() || Files.isReadable(file))
+            .orElse(null));
   }
 
   /** Returns a client of the region's controller that may do everything. */
@@ -89,6 +94,11 @@ public final class AdminClient implements AutoCloseable {
             .readAdminToken(region)
             .map(adminToken -> AdminTokens.deriveSchedulerToken(adminToken, region))
             .orElse(null));
+  }
+
+  /** Follows a controller that has restarted with another {@code controller.admin_tls}. */
+  public void setScheme(String scheme) {
+    baseUri = URI.create(scheme + ":" + baseUri.getRawSchemeSpecificPart());
   }
 
   /** Answers even without a controller leader; see {@link ClusterStatus#isStale}. */

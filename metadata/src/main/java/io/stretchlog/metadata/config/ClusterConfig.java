@@ -151,7 +151,9 @@ public record ClusterConfig(
 
   /** Returns the TLS files of the admin API of {@code region}, or nothing if it is plain HTTP. */
   public Optional<PeerTlsConfig> findAdminTls(String region) {
-    if (!getTuning(region).get(Settings.CONTROLLER_ADMIN_TLS)) {
+    // The schedulers and scripts of a cluster that 0.1.0 created use http URLs.
+    boolean isDefaultOff = insecure || (identity != null && identity.initialRelease() == null);
+    if (!getTuning(region).findOverride(Settings.CONTROLLER_ADMIN_TLS).orElse(!isDefaultOff)) {
       return Optional.empty();
     }
     return Optional.of(

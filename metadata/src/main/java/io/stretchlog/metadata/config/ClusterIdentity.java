@@ -1,21 +1,25 @@
 package io.stretchlog.metadata.config;
 
+import io.stretchlog.transport.Release;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values that {@code stretchlog init} fixes once.
  *
- * @param controllerDiskIds by controller id, the disks that vote in the first configuration of the
- *     controller group. Only {@code init} writes them to a disk: a controller that starts on an
- *     empty directory takes a new random disk id.
+ * @param initialRelease the release that created the cluster, and whose security defaults it keeps;
+ *     null for 0.1.0
+ * @param controllerDiskIds only in a cluster that 0.1.0 created: by controller id, the disks of the
+ *     controller group's first configuration, which its log does not record
  */
-public record ClusterIdentity(String clusterId, Map<Integer, Long> controllerDiskIds) {
+public record ClusterIdentity(
+    String clusterId,
+    @Nullable String initialRelease,
+    @Nullable Map<Integer, Long> controllerDiskIds) {
   private static final Pattern CLUSTER_ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
 
   public ClusterIdentity {
@@ -23,18 +27,24 @@ public record ClusterIdentity(String clusterId, Map<Integer, Long> controllerDis
       throw new ConfigException(
           "/cluster_id", "'" + clusterId + "' is not 1 to 64 letters, digits, '-' or '_'");
     }
-    controllerDiskIds = Collections.unmodifiableMap(new TreeMap<>(controllerDiskIds));
+    if (controllerDiskIds != null) {
+      controllerDiskIds = Collections.unmodifiableMap(new TreeMap<>(controllerDiskIds));
+    } else if (initialRelease == null) {
+      throw new ConfigException(
+          "the section has neither initial_release nor controller_disk_ids: restore it as"
+              + " 'stretchlog init' wrote it");
+    }
   }
 
-  public static ClusterIdentity generate(
-      List<ControllerConfig> controllers, RandomGenerator random) {
-    Map<Integer, Long> diskIds = new TreeMap<>();
-    controllers.forEach(
-        controller -> diskIds.put(controller.id(), random.nextLong(1, Long.MAX_VALUE)));
-    return new ClusterIdentity(new UUID(random.nextLong(), random.nextLong()).toString(), diskIds);
+  public static ClusterIdentity generate() {
+    return new ClusterIdentity(UUID.randomUUID().toString(), Release.CURRENT.version(), null);
   }
 
+  /** Returns 0, which is no disk's id, if the identity lists no disks. */
   public long getControllerDiskId(int controllerId) {
+    if (controllerDiskIds == null) {
+      return 0;
+    }
     Long diskId = controllerDiskIds.get(controllerId);
     if (diskId == null) {
       throw new ConfigException(

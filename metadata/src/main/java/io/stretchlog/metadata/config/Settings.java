@@ -328,9 +328,10 @@ public final class Settings {
       register(
           Setting.ofBoolean(
               "controller.admin_tls",
-              false,
+              true,
               "Serve the admin API over HTTPS with the controller's peer certificate, which must"
-                  + " name its host."));
+                  + " name its host. The default is false with 'insecure: true', and in a cluster"
+                  + " that release 0.1.0 created."));
   public static final Setting<Integer> CONTROLLER_COPYSET_WIDTH =
       register(
           Setting.ofInt(

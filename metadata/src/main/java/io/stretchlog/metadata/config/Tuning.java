@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +31,13 @@ public record Tuning(@JsonValue Map<String, Map<String, String>> sections) {
   }
 
   public <T> T get(Setting<T> setting) {
+    return findOverride(setting).orElse(setting.defaultValue());
+  }
+
+  <T> Optional<T> findOverride(Setting<T> setting) {
     String[] parts = setting.name().split("\\.", 2);
     String text = sections.getOrDefault(parts[0], Map.of()).get(parts[1]);
-    return text == null ? setting.defaultValue() : setting.parser().apply(text);
+    return Optional.ofNullable(text).map(setting.parser());
   }
 
   public <T> Tuning with(Setting<T> setting, T value) {

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Random;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,7 +47,7 @@ class ConfigFileTest {
                 example.replace("  west:\n", "  west:\n    cross_region_proxy: '[::1]:1080'\n"),
                 FILE)
             .withTuning(Tuning.DEFAULTS.with(Settings.SUPERVISOR_STOP_TIMEOUT_MS, 500));
-    config = config.withIdentity(ClusterIdentity.generate(config.getControllers(), new Random(1)));
+    config = config.withIdentity(ClusterIdentity.generate());
 
     assertThat(ConfigFile.parse(ConfigFile.format(config, FILE), FILE)).isEqualTo(config);
   }

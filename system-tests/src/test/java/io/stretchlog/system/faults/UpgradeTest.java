@@ -9,7 +9,11 @@ import io.stretchlog.controller.api.UpgradeStatus;
 import io.stretchlog.local.ClusterAdmin;
 import io.stretchlog.local.LocalCluster;
 import io.stretchlog.local.LocalOptions;
+import io.stretchlog.metadata.config.ClusterConfig;
+import io.stretchlog.metadata.config.ConfigFile;
 import io.stretchlog.metadata.config.NodeConfig;
+import io.stretchlog.metadata.config.Settings;
+import io.stretchlog.supervisor.process.StateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,6 +75,7 @@ class UpgradeTest {
         cluster.killAll();
         LocalCluster.start(directory, new LocalOptions());
         verifyCluster("after a crash of all nodes");
+        enableAdminTls();
         clients.verifyHistory();
       }
       state.verifyAccessControl();
@@ -139,6 +144,18 @@ class UpgradeTest {
         .atMost(TIMEOUT)
         .until(() -> Files.readString(logFile).contains("node 2 needs release 0.2.0 or later"));
     crashRegion("b", current);
+  }
+
+  private void enableAdminTls() throws Exception {
+    ClusterConfig config = ConfigFile.read(cluster.getConfigFile());
+    ClusterConfig changed =
+        config.withTuning(config.tuning().with(Settings.CONTROLLER_ADMIN_TLS, true));
+    StateFiles.writeText(
+        cluster.getConfigFile(), ConfigFile.format(changed, cluster.getConfigFile()));
+    runCommand(current, "supervisor rolling-restart --region b");
+    cluster = LocalCluster.open(directory);
+    assertThat(runCommand(current, "status-page --via b")).contains("https://");
+    assertThat(runCommand(current, "status --via b")).contains("led by controller");
   }
 
   private String runCommand(InstalledRelease release, String arguments)

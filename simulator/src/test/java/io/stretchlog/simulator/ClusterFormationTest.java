@@ -1,0 +1,68 @@
+package io.stretchlog.simulator;
+
+import static io.stretchlog.simulator.SimulatedCluster.CONTROLLER_IDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.metadata.Partition;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The first start of a cluster, and repetitions of {@code init}. */
+class ClusterFormationTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 1);
+
+  @BeforeEach
+  void markDisks() throws IOException {
+    for (int controllerId : CONTROLLER_IDS) {
+      cluster.markEmptyDisk(controllerId);
+    }
+  }
+
+  private void assertNoLeader() {
+    cluster.scheduler.runForMillis(30_000);
+    assertThat(cluster.findLeader(Partition.CONTROLLER_GROUP_ID)).isNegative();
+  }
+
+  @Test
+  void groupFormsWhenAllThreeControllersRunAndSurvivesAPowerLoss() {
+    cluster.start(1001);
+    cluster.start(1002);
+    assertNoLeader();
+    cluster.kill(1001);
+    cluster.kill(1002);
+
+    cluster.startAll().getAdmin("a").createTopic("orders", 1);
+    CONTROLLER_IDS.forEach(cluster::powerOff);
+    CONTROLLER_IDS.forEach(cluster::start);
+
+    cluster.awaitInSync();
+    assertThat(cluster.getProcess(1001).getImage().findTopic("orders")).isNotNull();
+  }
+
+  @Test
+  void reformattedControllerJoinsAsAReplacement() throws IOException {
+    cluster.startAll().getAdmin("a").createTopic("orders", 1);
+
+    cluster.kill(1001);
+    cluster.markEmptyDisk(1001);
+    cluster.start(1001);
+
+    cluster.awaitInSync();
+    assertThat(cluster.getProcess(1001).getImage().findTopic("orders")).isNotNull();
+    assertThat(cluster.fatalErrors).isEmpty();
+  }
+
+  @Test
+  void twoReformattedControllersElectNoLeaderWhileNoOtherNodeRuns() throws IOException {
+    cluster.startAll();
+    SimulatedCluster.REGIONS.forEach(region -> cluster.listNodeIds(region).forEach(cluster::kill));
+
+    for (int controllerId : CONTROLLER_IDS.subList(0, 2)) {
+      cluster.markEmptyDisk(controllerId);
+      cluster.start(controllerId);
+    }
+
+    assertNoLeader();
+  }
+}
