@@ -201,3 +201,19 @@ groups:
         annotations:
           summary: 'Peer sessions keep ending and leaders keep changing in region {{ $labels.region }}'
           description: 'Look for a node that crashes or stalls repeatedly, or a link that flaps.'
+
+      - alert: StretchlogCertificateExpiring
+        expr: 86400 <= stretchlog_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels:
+          severity: warning
+        annotations:
+          summary: 'The {{ $labels.certificate }} certificate of node {{ $labels.node_id }} expires within 14 days'
+          description: 'Replace its files. See "Renewing certificates" in docs/security.md.'
+
+      - alert: StretchlogCertificateExpiryImminent
+        expr: stretchlog_certificate_expiry_timestamp_seconds - time() < 86400
+        labels:
+          severity: critical
+        annotations:
+          summary: 'The {{ $labels.certificate }} certificate of node {{ $labels.node_id }} has expired or expires within a day'
+          description: 'Replace its files. See "Renewing certificates" in docs/security.md.'

@@ -342,3 +342,26 @@ tests:
         values: 3x29 0x300
     alert_rule_test:
       - { alertname: StretchlogBrokersDown, eval_time: 20m, exp_alerts: [] }
+
+  - name: A certificate that expires in 15 days, then in 10, and then has expired
+    interval: 1m
+    input_series:
+      - series: stretchlog_certificate_expiry_timestamp_seconds{node_id="1",certificate="client"}
+        values: 1296000x9 864000x9 600x9
+    alert_rule_test:
+      - { alertname: StretchlogCertificateExpiring, eval_time: 5m, exp_alerts: [] }
+      - alertname: StretchlogCertificateExpiring
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: "warning", node_id: "1", certificate: "client" }
+            exp_annotations:
+              summary: 'The client certificate of node 1 expires within 14 days'
+              description: 'Replace its files. See "Renewing certificates" in docs/security.md.'
+      - { alertname: StretchlogCertificateExpiryImminent, eval_time: 15m, exp_alerts: [] }
+      - alertname: StretchlogCertificateExpiryImminent
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { severity: "critical", node_id: "1", certificate: "client" }
+            exp_annotations:
+              summary: 'The client certificate of node 1 has expired or expires within a day'
+              description: 'Replace its files. See "Renewing certificates" in docs/security.md.'

@@ -9,8 +9,12 @@ rule_files:
 scrape_configs:
   # StretchlogScrapeFailing expects this job name. The nodes label their samples with role, region and node_id.
   - job_name: stretchlog
+    # The controller's certificate is signed by the peer CA.
+    tls_config: {ca_file: /etc/stretchlog/tls/ca.crt}
     static_configs:
-      - targets:
+      - labels: {__scheme__: https} # http without controller.admin_tls
+        targets:
           - controller.a.example.com:9080 # admin_port
+      - targets:
           - broker-1.a.example.com:9080 # http_port
           - broker-2.a.example.com:9080

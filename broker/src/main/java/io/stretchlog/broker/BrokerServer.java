@@ -49,7 +49,7 @@ public final class BrokerServer implements AutoCloseable {
     this.runtime = runtime;
     this.security = security;
     this.services = runtime.callOnLoop(() -> createServices(config));
-    this.monitoringServer = startMonitoring(config, runtime, nodeId, services.monitor());
+    this.monitoringServer = startMonitoring(config, services.monitor());
     int threadCount = tuning.get(Settings.KAFKA_NETWORK_THREADS);
     this.networkThreads =
         threadCount == 0
@@ -108,8 +108,7 @@ public final class BrokerServer implements AutoCloseable {
         node, clients, new BrokerMonitor(runtime, node, clients.getKafka(), clients.getGroups()));
   }
 
-  private static @Nullable MonitoringServer startMonitoring(
-      ClusterConfig config, NodeRuntime runtime, int nodeId, BrokerMonitor monitor)
+  private @Nullable MonitoringServer startMonitoring(ClusterConfig config, BrokerMonitor monitor)
       throws IOException {
     BrokerConfig broker = config.getBroker(nodeId);
     Integer port = broker.httpPort();
@@ -118,7 +117,9 @@ public final class BrokerServer implements AutoCloseable {
         : new MonitoringServer(
             new InetSocketAddress(broker.getBindHost(), port),
             new MonitoringEndpoints(
-                runtime.getLoop(), "broker", config.getRegionOf(nodeId), nodeId, monitor));
+                    runtime.getLoop(), "broker", config.getRegionOf(nodeId), nodeId, monitor)
+                .addCertificates("peer", runtime::getCertificateExpiry)
+                .addCertificates("client", security::getCertificateExpiry));
   }
 
   private void startServices(InetSocketAddress address) {

@@ -3,13 +3,18 @@ package io.stretchlog.cli;
 import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.metadata.config.ClusterConfig;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code stretchlog check-config}. */
-@Command(name = "check-config", description = "Validate a configuration file and list its nodes.")
+@Command(
+    name = "check-config",
+    description = "Validate a configuration file and its credentials, and list its nodes.")
 final class CheckConfigCommand implements Callable<Integer> {
   private record NodeRow(
       int id, String region, String role, String peerAddress, String dataDirectory) {}
@@ -17,9 +22,18 @@ final class CheckConfigCommand implements Callable<Integer> {
   @Mixin private final ConfigOption configOption = new ConfigOption();
   @Mixin private final Output output = new Output();
 
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description =
+          "Check this node's credentials, all of which must be readable. Default: check the"
+              + " readable credentials of all nodes.")
+  private @Nullable Integer nodeId;
+
   @Override
   public Integer call() throws IOException {
     ClusterConfig config = configOption.read();
+    checkCredentials(config);
     List<NodeRow> nodes =
         config.getNodes().stream()
             .map(node ->
@@ -48,5 +62,22 @@ final class CheckConfigCommand implements Callable<Integer> {
           "The file is valid, but has no identity section yet: run 'stretchlog init'.");
     }
     return 0;
+  }
+
+  private void checkCredentials(ClusterConfig config) {
+    CredentialCheck check = new CredentialCheck();
+    (nodeId == null ? config.getNodes() : List.of(config.getNode(nodeId)))
+        .forEach(node -> check.checkNode(config, node));
+    check.warnings.forEach(warning -> output.printNotice("warning: " + warning));
+    for (Path file : check.unreadableFiles) {
+      if (nodeId == null) {
+        output.printNotice("not checked: " + file + " is missing or unreadable on this machine");
+      } else {
+        check.errors.add(file + " is missing or unreadable");
+      }
+    }
+    if (!check.errors.isEmpty()) {
+      throw new CommandException(String.join("\n", check.errors));
+    }
   }
 }

@@ -9,11 +9,14 @@ import io.stretchlog.metadata.config.PeerTlsConfig;
 import io.stretchlog.storage.DataDirectory;
 import io.stretchlog.storage.disk.FileSystemDisk;
 import io.stretchlog.supervisor.process.StateFiles;
+import io.stretchlog.transport.tls.CertificateGenerator;
+import io.stretchlog.transport.tls.CertifiedKey;
 import io.stretchlog.transport.tls.PeerTls;
 import io.stretchlog.transport.tls.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -80,6 +83,30 @@ class SetupCommandsTest {
         .isPresent()
         .isNotEqualTo(config.readAdminToken("west"));
     assertThat(run("certificates", "create", "--config", file, "--json").readJson()).isEmpty();
+  }
+
+  @Test
+  void checkConfigReportsExpiredExpiringAndMissingCredentials() throws IOException {
+    Path file = copyExample();
+    run("certificates", "create", "--config", file).assertSuccess();
+    Path tls = directory.resolve("tls");
+    Files.delete(tls.resolve("node-6.key"));
+    issueCertificate(tls, Duration.ofDays(3));
+    CommandResult result = run("check-config", "--config", file);
+    result.assertSuccess();
+    assertThat(result.toString()).contains("node-1.crt expires at", "node-6.key is missing");
+    run("check-config", "--config", file, "--id", 6).assertFailure(1, "node-6.key is missing");
+
+    issueCertificate(tls, Duration.ofMinutes(-1));
+
+    run("check-config", "--config", file).assertFailure(1, "node-1.crt expired at");
+    run("check-config", "--config", file, "--id", 2).assertSuccess();
+  }
+
+  private static void issueCertificate(Path tls, Duration validity) throws IOException {
+    CertifiedKey authority = CertifiedKey.read(tls.resolve("ca.crt"), tls.resolve("ca.key"));
+    CertificateGenerator.issueCertificate(authority, "node-1", "east", List.of(), validity)
+        .write(tls.resolve("node-1.crt"), tls.resolve("node-1.key"));
   }
 
   @Test

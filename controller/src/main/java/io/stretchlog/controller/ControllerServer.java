@@ -73,6 +73,7 @@ public final class ControllerServer implements AutoCloseable {
       throw e;
     }
     new MonitoringEndpoints(runtime.getLoop(), "controller", region, controller.id(), monitor)
+        .addCertificates("peer", runtime::getCertificateExpiry)
         .registerHandlers(http::addHandler);
     http.addHandler("/", new StatusPage());
     http.start();

@@ -11,11 +11,16 @@ import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.stretchlog.transport.tls.ReloadingSslContext.Expiry;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +43,7 @@ public final class MonitoringEndpoints {
   private final Source source;
   private final LoopQuery<MetricSnapshots> metrics;
   private final LoopQuery<Optional<String>> readiness;
+  private final Map<String, Supplier<@Nullable Expiry>> certificates = new ConcurrentHashMap<>();
   private @Nullable HttpHandler metricsHandler;
 
   /** {@code role} is {@code broker} or {@code controller}. */
@@ -46,6 +52,12 @@ public final class MonitoringEndpoints {
     nodeLabels = Labels.of("role", role, "region", region, "node_id", Integer.toString(nodeId));
     metrics = new LoopQuery<>(loop, this::collectOnLoop, MAX_METRICS_AGE, LOOP_TIMEOUT);
     readiness = new LoopQuery<>(loop, source::findUnreadyReason, MAX_READINESS_AGE, LOOP_TIMEOUT);
+  }
+
+  /** Exports the expiry times of the TLS files in use for {@code traffic}: peer or client. */
+  public MonitoringEndpoints addCertificates(String traffic, Supplier<@Nullable Expiry> expiry) {
+    certificates.put(traffic, expiry);
+    return this;
   }
 
   /** Passes each path and its handler to {@code server}. */
@@ -86,7 +98,25 @@ public final class MonitoringEndpoints {
     MetricWriter writer = createWriter(true);
     writer.addFlag("ready", "1 if /readyz succeeds.", source.findUnreadyReason().isEmpty());
     source.writeMetrics(writer);
+    certificates.forEach((traffic, supplier) -> {
+      Expiry expiry = supplier.get();
+      if (expiry != null) {
+        writeExpiry(writer, traffic, expiry.certificate());
+        writeExpiry(writer, traffic + "_ca", expiry.authorities());
+      }
+    });
     return writer.buildSnapshots();
+  }
+
+  private static void writeExpiry(MetricWriter writer, String certificate, @Nullable Instant time) {
+    if (time != null) {
+      writer.addGauge(
+          "certificate_expiry_timestamp_seconds",
+          "Unix time at which a certificate in use expires.",
+          time.getEpochSecond(),
+          "certificate",
+          certificate);
+    }
   }
 
   private MetricSnapshots collectUnresponsive() {

@@ -6,6 +6,7 @@ import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.config.ClientSecurityConfig;
 import io.stretchlog.transport.tls.ReloadingSslContext;
+import io.stretchlog.transport.tls.ReloadingSslContext.Expiry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -100,6 +101,11 @@ public final class ClientSecurity implements AutoCloseable {
   /** Returns null for a plaintext listener. May be called on any thread. */
   public @Nullable SslContext getTlsContext() {
     return tls == null ? null : tls.getContext();
+  }
+
+  /** Returns null for a plaintext listener. May be called on any thread. */
+  public @Nullable Expiry getCertificateExpiry() {
+    return tls == null ? null : tls.getExpiry();
   }
 
   /** Returns the state of a new connection. May be called on any thread. */

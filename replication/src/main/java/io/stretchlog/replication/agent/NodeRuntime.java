@@ -13,6 +13,7 @@ import io.stretchlog.storage.disk.FileSystemDisk;
 import io.stretchlog.transport.Transport;
 import io.stretchlog.transport.netty.NettyEventLoop;
 import io.stretchlog.transport.netty.NettyTransport;
+import io.stretchlog.transport.tls.ReloadingSslContext.Expiry;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Objects;
@@ -78,6 +79,11 @@ public final class NodeRuntime implements AutoCloseable {
 
   public Transport getTransport() {
     return transport.getTransport();
+  }
+
+  /** Returns null without peer TLS. Thread-safe. */
+  public @Nullable Expiry getCertificateExpiry() {
+    return transport.getCertificateExpiry();
   }
 
   public Storage getStorage() {

@@ -10,6 +10,7 @@ import io.stretchlog.transport.Release;
 import io.stretchlog.transport.Transport;
 import io.stretchlog.transport.session.SessionTransport;
 import io.stretchlog.transport.tls.PeerTls;
+import io.stretchlog.transport.tls.ReloadingSslContext.Expiry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -80,6 +81,11 @@ public final class NettyTransport implements AutoCloseable {
   /** Returns the API for the core loop. Before {@link #start}, one other thread may set it up. */
   public Transport getTransport() {
     return transport;
+  }
+
+  /** Returns null without peer TLS. Thread-safe. */
+  public @Nullable Expiry getCertificateExpiry() {
+    return tls == null ? null : tls.getExpiry();
   }
 
   /** Starts dialing and accepting sessions. Thread-safe. */

@@ -20,7 +20,8 @@ public final class CertifiedKey {
   }
 
   /**
-   * Reads both files and checks that they belong together, which may not hold during a rotation.
+   * Reads both files. Checks that the certificate is valid now, and that the files belong together,
+   * which may not hold during a rotation.
    */
   public static CertifiedKey read(Path certificateFile, Path privateKeyFile) throws IOException {
     return read(certificateFile, privateKeyFile, PemFiles::readPrivateKey);
@@ -30,6 +31,7 @@ public final class CertifiedKey {
   static CertifiedKey read(Path certificateFile, Path privateKeyFile, PrivateKeyReader keyReader)
       throws IOException {
     List<X509Certificate> chain = PemFiles.readCertificates(certificateFile);
+    PemFiles.checkValidity(certificateFile, chain.getFirst());
     PublicKey publicKey = chain.getFirst().getPublicKey();
     CertifiedKey key =
         new CertifiedKey(keyReader.readPrivateKey(privateKeyFile, publicKey.getAlgorithm()), chain);

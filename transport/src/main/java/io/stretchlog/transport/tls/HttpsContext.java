@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
-import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 
@@ -26,7 +25,9 @@ public final class HttpsContext implements AutoCloseable {
     // The JDK's HTTPS server keeps one SSLContext for life, so a reload initializes that one again.
     reloader =
         ReloadingSslContext.start(
-            List.of(certificateFile, privateKeyFile),
+            certificateFile,
+            privateKeyFile,
+            null,
             () -> {
               loadKey(
                   context.context(), CertifiedKey.read(certificateFile, privateKeyFile, keyReader));

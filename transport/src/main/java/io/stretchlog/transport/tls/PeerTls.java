@@ -6,10 +6,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -38,12 +36,9 @@ public final class PeerTls implements AutoCloseable {
    * @throws IOException if peers would refuse the certificate for a node of {@code region}
    */
   public static PeerTls load(TlsFiles files, String region) throws IOException {
-    List<Path> paths = List.of(files.certificateFile(), files.privateKeyFile(), files.caFile());
-    ReloadingSslContext client =
-        ReloadingSslContext.start(paths, () -> createContext(files, region, false));
+    ReloadingSslContext client = startContext(files, region, false);
     try {
-      return new PeerTls(
-          client, ReloadingSslContext.start(paths, () -> createContext(files, region, true)));
+      return new PeerTls(client, startContext(files, region, true));
     } catch (IOException e) {
       client.close();
       throw e;
@@ -61,6 +56,10 @@ public final class PeerTls implements AutoCloseable {
     }
   }
 
+  public ReloadingSslContext.Expiry getExpiry() {
+    return serverContext.getExpiry();
+  }
+
   public SslHandler createClientHandler(ByteBufAllocator allocator) {
     return clientContext.getContext().newHandler(allocator, handshakeExecutor);
   }
@@ -74,6 +73,15 @@ public final class PeerTls implements AutoCloseable {
     clientContext.close();
     serverContext.close();
     handshakeExecutor.shutdown();
+  }
+
+  private static ReloadingSslContext startContext(TlsFiles files, String region, boolean server)
+      throws IOException {
+    return ReloadingSslContext.start(
+        files.certificateFile(),
+        files.privateKeyFile(),
+        files.caFile(),
+        () -> createContext(files, region, server));
   }
 
   private static SslContext createContext(TlsFiles files, String region, boolean server)

@@ -12,10 +12,14 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Instant;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -44,6 +48,30 @@ public final class PemFiles {
     } catch (GeneralSecurityException e) {
       throw new IOException(file + " is not a PEM certificate file: " + e.getMessage(), e);
     }
+  }
+
+  /** Throws unless {@code certificate}, read from {@code file}, is within its validity period. */
+  static void checkValidity(Path file, X509Certificate certificate) throws IOException {
+    try {
+      certificate.checkValidity();
+    } catch (CertificateExpiredException e) {
+      throw new IOException(file + " expired at " + certificate.getNotAfter().toInstant(), e);
+    } catch (CertificateNotYetValidException e) {
+      throw new IOException(
+          file + " is not valid before " + certificate.getNotBefore().toInstant(), e);
+    }
+  }
+
+  /** Returns the expiry time of the first certificate of a chain. */
+  public static Instant readLeafExpiry(Path file) throws IOException {
+    return readCertificates(file).getFirst().getNotAfter().toInstant();
+  }
+
+  /** Returns when the last authority of a bundle expires. Earlier ones remain from a rotation. */
+  public static Instant readBundleExpiry(Path file) throws IOException {
+    return Collections.max(
+            readCertificates(file).stream().map(X509Certificate::getNotAfter).toList())
+        .toInstant();
   }
 
   /** Writes the certificates, concatenated, replacing {@code file} atomically. */

@@ -8,8 +8,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,30 +26,44 @@ public final class ReloadingSslContext implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReloadingSslContext.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
+  /** The expiry times of the loaded files; {@code authorities} is null without a CA file. */
+  public record Expiry(Instant certificate, @Nullable Instant authorities) {}
+
   /** Builds a context from the current files. */
   @FunctionalInterface
   public interface Loader {
     SslContext load() throws IOException;
   }
 
+  private final Path certificateFile;
+  private final @Nullable Path caFile;
   private final List<Path> files;
   private final Loader loader;
   private final Thread poller;
   private volatile SslContext context;
+  private volatile Expiry expiry;
   private List<ByteBuffer> loadedContents;
   private String lastFailure = "";
 
-  private ReloadingSslContext(List<Path> files, Loader loader) throws IOException {
-    this.files = List.copyOf(files);
+  private ReloadingSslContext(
+      Path certificateFile, Path privateKeyFile, @Nullable Path caFile, Loader loader)
+      throws IOException {
+    this.certificateFile = certificateFile;
+    this.caFile = caFile;
+    files = Stream.of(certificateFile, privateKeyFile, caFile).filter(Objects::nonNull).toList();
     this.loader = loader;
     loadedContents = readContents();
     context = loader.load();
+    expiry = readExpiry();
     poller = Thread.ofVirtual().name("certificate-reload").unstarted(this::pollFiles);
   }
 
-  /** Loads a context now, and again whenever one of {@code files} changes. */
-  public static ReloadingSslContext start(List<Path> files, Loader loader) throws IOException {
-    ReloadingSslContext reloading = new ReloadingSslContext(files, loader);
+  /** Loads a context now, and again whenever one of the files changes. */
+  public static ReloadingSslContext start(
+      Path certificateFile, Path privateKeyFile, @Nullable Path caFile, Loader loader)
+      throws IOException {
+    ReloadingSslContext reloading =
+        new ReloadingSslContext(certificateFile, privateKeyFile, caFile, loader);
     reloading.poller.start();
     return reloading;
   }
@@ -59,14 +76,13 @@ public final class ReloadingSslContext implements AutoCloseable {
   public static ReloadingSslContext startServer(
       Path certificateFile, Path privateKeyFile, @Nullable Path clientCaFile, ClientAuth clientAuth)
       throws IOException {
-    List<Path> files = new ArrayList<>(List.of(certificateFile, privateKeyFile));
-    if (clientCaFile != null) {
-      files.add(clientCaFile);
-    } else if (clientAuth != ClientAuth.NONE) {
+    if (clientCaFile == null && clientAuth != ClientAuth.NONE) {
       throw new IllegalArgumentException("clientAuth " + clientAuth + " needs a clientCaFile");
     }
     return start(
-        files,
+        certificateFile,
+        privateKeyFile,
+        clientCaFile,
         () -> {
           CertifiedKey key = CertifiedKey.read(certificateFile, privateKeyFile);
           SslContextBuilder builder =
@@ -85,12 +101,17 @@ public final class ReloadingSslContext implements AutoCloseable {
     return context;
   }
 
+  public Expiry getExpiry() {
+    return expiry;
+  }
+
   /** Checks the files now instead of at the next poll. Blocks on the disk. */
   public synchronized void reloadIfChanged() {
     try {
       List<ByteBuffer> contents = readContents();
       if (!contents.equals(loadedContents)) {
         context = loader.load();
+        expiry = readExpiry();
         loadedContents = contents;
         lastFailure = "";
         LOG.info("Reloaded the TLS files {}", files);
@@ -107,6 +128,12 @@ public final class ReloadingSslContext implements AutoCloseable {
   @Override
   public void close() {
     poller.interrupt();
+  }
+
+  private Expiry readExpiry() throws IOException {
+    return new Expiry(
+        PemFiles.readLeafExpiry(certificateFile),
+        caFile == null ? null : PemFiles.readBundleExpiry(caFile));
   }
 
   private List<ByteBuffer> readContents() throws IOException {

@@ -12,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,9 +65,7 @@ class CertificateTest {
   @Test
   void halfRotatedFilesKeepPreviousContext() throws IOException {
     TlsFiles files = writeFiles(authorityA, "a");
-    try (ReloadingSslContext reloading =
-        ReloadingSslContext.startServer(
-            files.certificateFile(), files.privateKeyFile(), null, ClientAuth.NONE)) {
+    try (ReloadingSslContext reloading = startServer(files)) {
       SslContext original = reloading.getContext();
       CertifiedKey rotated = issue(authorityA, "a");
       PemFiles.writePrivateKey(files.privateKeyFile(), rotated.getPrivateKey());
@@ -80,11 +79,43 @@ class CertificateTest {
   }
 
   @Test
+  void expiredCertificateIsRefusedAtStartAndOnReload() throws IOException {
+    TlsFiles files = writeFiles(authorityA, "a");
+    try (ReloadingSslContext reloading = startServer(files)) {
+      SslContext original = reloading.getContext();
+
+      replaceCertificate(files, Duration.ofMinutes(-1));
+      reloading.reloadIfChanged();
+      assertThat(reloading.getContext()).isSameAs(original);
+      assertThat(reloading.getExpiry().certificate()).isInTheFuture();
+      assertThatThrownBy(() -> startServer(files))
+          .hasMessageStartingWith(files.certificateFile() + " expired at ");
+
+      Instant renewedExpiry = replaceCertificate(files, Duration.ofDays(90));
+      reloading.reloadIfChanged();
+      assertThat(reloading.getExpiry().certificate()).isEqualTo(renewedExpiry);
+    }
+  }
+
+  @Test
   void missingFileIsNamed() throws IOException {
     TlsFiles files = writeFiles(authorityA, "a");
     Files.delete(files.caFile());
     assertThatThrownBy(() -> PeerTls.load(files, "a"))
         .hasMessage(files.caFile() + " does not exist");
+  }
+
+  private static ReloadingSslContext startServer(TlsFiles files) throws IOException {
+    return ReloadingSslContext.startServer(
+        files.certificateFile(), files.privateKeyFile(), null, ClientAuth.NONE);
+  }
+
+  /** Returns the new expiry time. */
+  private Instant replaceCertificate(TlsFiles files, Duration validity) throws IOException {
+    CertifiedKey key =
+        CertificateGenerator.issueCertificate(authorityA, "node", "a", List.of(), validity);
+    key.write(files.certificateFile(), files.privateKeyFile());
+    return key.getCertificate().getNotAfter().toInstant();
   }
 
   private static CertifiedKey issue(CertifiedKey authority, String region) {
