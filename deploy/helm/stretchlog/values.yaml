@@ -14,7 +14,8 @@ listenAddress: 0.0.0.0
 # Secrets that you create in the release's namespace.
 secrets:
   peerTls: stretchlog-peer-tls # tls.crt, tls.key, ca.crt
-  adminToken: stretchlog-admin-token # token
+  adminToken: stretchlog-admin-token # token; only the controller gets it
+  schedulerToken: stretchlog-scheduler-token # token, from "stretchlog certificates scheduler-token"
   clientSecurity: "" # optional; the brokers get its files in /etc/stretchlog/client
 
 brokers:

@@ -1,7 +1,4 @@
 {{- $config := include "stretchlog.config" . | fromJson }}
-{{- $controller := include "stretchlog.controller" . | fromJson }}
-{{- $clusterTls := dig "tuning" "controller" "admin_tls" false $config }}
-{{- $adminTls := dig "regions" (toString .Values.region) "tuning" "controller" "admin_tls" $clusterTls $config | toString | lower | eq "true" }}
 apiVersion: apps/v1
 kind: Deployment
 metadata:
@@ -30,14 +27,12 @@ spec:
             - --region={{ .Values.region }}
             - --namespace={{ .Release.Namespace }}
             - --identity=$(POD_NAME)
-            - --controller={{ ternary "https" "http" $adminTls }}://stretchlog-admin.{{ .Release.Namespace }}.svc:{{ int $controller.admin_port }}
+            {{- include "stretchlog.adminArguments" . | nindent 12 }}
             - {{ printf "--listen-address=%s" .Values.listenAddress | quote }}
             - --tls-directory=/etc/stretchlog/webhook-tls
+            - --webhook-token-file=/etc/stretchlog/webhook-token/token
             {{- if $config.admin_token_file }}
-            - --token-file=/etc/stretchlog/admin/token
-            {{- end }}
-            {{- if $adminTls }}
-            - --ca-file=/etc/stretchlog/peer-ca/ca.crt
+            - --{{ if include "stretchlog.schedulerTokenSecret" . }}scheduler-{{ end }}token-file=/etc/stretchlog/admin/token
             {{- end }}
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
@@ -56,29 +51,18 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: webhook-tls, mountPath: /etc/stretchlog/webhook-tls, readOnly: true}
-            {{- if $config.admin_token_file }}
-            - {name: admin-token, mountPath: /etc/stretchlog/admin, readOnly: true}
-            {{- end }}
-            {{- if $adminTls }}
-            - {name: peer-ca, mountPath: /etc/stretchlog/peer-ca, readOnly: true}
-            {{- end }}
+            - {name: webhook-token, mountPath: /etc/stretchlog/webhook-token, readOnly: true}
+            {{- include "stretchlog.adminMounts" . | indent 12 }}
       volumes:
         - name: webhook-tls
           secret:
             secretName: {{ .Values.webhook.tlsSecret | default "stretchlog-webhook-tls" | quote }}
             defaultMode: 0440
-        {{- if $config.admin_token_file }}
-        - name: admin-token
+        - name: webhook-token
           secret:
-            secretName: {{ quote .Values.secrets.adminToken }}
+            secretName: stretchlog-webhook-token
             defaultMode: 0440
-        {{- end }}
-        {{- if $adminTls }}
-        - name: peer-ca
-          secret:
-            secretName: {{ quote .Values.secrets.peerTls }}
-            items: [{key: ca.crt, path: ca.crt}]
-        {{- end }}
+        {{- include "stretchlog.adminVolumes" . | indent 8 }}
 ---
 # The webhook does not gate the operator's own pods. This keeps one of them up during a drain.
 {{ include "stretchlog.disruptionBudget" (list . "operator") }}

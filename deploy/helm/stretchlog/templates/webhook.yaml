@@ -1,3 +1,13 @@
+{{- $storedToken := dig "data" "token" "" (lookup "v1" "Secret" .Release.Namespace "stretchlog-webhook-token") | b64dec }}
+{{- $token := $storedToken | default (randAlphaNum 40 | lower) }}
+# The API server presents it in the webhook's URL path.
+apiVersion: v1
+kind: Secret
+metadata:
+  name: stretchlog-webhook-token
+  namespace: {{ .Release.Namespace }}
+data: {token: {{ b64enc $token | quote }}}
+---
 {{- $caBundle := "" }}
 {{- if .Values.webhook.tlsSecret }}
 {{- $caBundle = required "webhook.tlsSecret needs webhook.caCertificate" .Values.webhook.caCertificate | b64enc }}
@@ -49,7 +59,7 @@ webhooks:
     timeoutSeconds: 25
     clientConfig:
       caBundle: {{ $caBundle }}
-      service: {name: stretchlog-webhook, namespace: {{ quote $.Release.Namespace }}, port: 8443, path: /validate}
+      service: {name: stretchlog-webhook, namespace: {{ quote $.Release.Namespace }}, port: 8443, path: "/validate/{{ $token }}"}
     namespaceSelector:
       matchLabels:
         kubernetes.io/metadata.name: {{ quote $.Release.Namespace }}

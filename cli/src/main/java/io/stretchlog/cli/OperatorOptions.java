@@ -1,6 +1,8 @@
 package io.stretchlog.cli;
 
+import io.stretchlog.controller.api.AdminTokens;
 import io.stretchlog.kubernetes.Operator;
+import io.stretchlog.metadata.config.ConfigFile;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -33,8 +35,25 @@ final class OperatorOptions {
       description = "The admin API of the region's controller.")
   private URI controllerUri;
 
-  @Option(names = "--token-file", paramLabel = "FILE", description = "The region's admin token.")
-  private @Nullable Path tokenFile;
+  @Option(
+      names = "--scheduler-token-file",
+      paramLabel = "FILE",
+      description = "The region's scheduler token.")
+  private @Nullable Path schedulerTokenFile;
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description =
+          "The region's admin token, for an installation that has no --scheduler-token-file yet.")
+  private @Nullable Path adminTokenFile;
+
+  @Option(
+      names = "--webhook-token-file",
+      paramLabel = "FILE",
+      description =
+          "The API server must call /validate/TOKEN. Only the chart of release 0.1.0 omits this.")
+  private @Nullable Path webhookTokenFile;
 
   @Option(names = "--ca-file", paramLabel = "FILE", description = "The CAs of an https controller.")
   private @Nullable Path caFile;
@@ -64,9 +83,19 @@ final class OperatorOptions {
         namespace,
         identity,
         controllerUri,
-        tokenFile,
+        readSchedulerToken(),
         caFile,
         new InetSocketAddress(listenAddress, port),
-        tlsDirectory);
+        tlsDirectory,
+        webhookTokenFile);
+  }
+
+  private @Nullable String readSchedulerToken() {
+    if (schedulerTokenFile != null) {
+      return ConfigFile.readToken(schedulerTokenFile);
+    }
+    return adminTokenFile == null
+        ? null
+        : AdminTokens.deriveSchedulerToken(ConfigFile.readToken(adminTokenFile), region);
   }
 }

@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       PermitCommand.ListAll.class,
       PermitCommand.Acquire.class,
+      CheckRegionCommand.class,
       PermitCommand.Withdraw.class,
       PermitCommand.Revoke.class
     })

@@ -3,6 +3,7 @@ package io.stretchlog.deploy;
 import static io.stretchlog.deploy.Waits.waitFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,8 +25,8 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
- * One stock producer per region, with default settings except for SASL, and the check of everything
- * that they sent.
+ * One stock producer per region, with default settings except for TLS and SASL, and the check of
+ * everything that they sent.
  */
 final class ClientLoad {
   static final String TOPIC = "events";
@@ -35,6 +36,7 @@ final class ClientLoad {
   private static final String VALUE = "x".repeat(1000);
 
   private final String name;
+  private final Path caFile;
   private final List<String> bootstrapAddresses;
   private final List<Thread> threads = new ArrayList<>();
   private final Map<String, String> positionByKey = new ConcurrentHashMap<>();
@@ -44,7 +46,8 @@ final class ClientLoad {
   private volatile boolean isStopped;
 
   /** Starts to send, and returns once sends are acknowledged. {@code name} prefixes the keys. */
-  ClientLoad(String name, List<String> bootstrapAddresses) {
+  ClientLoad(String name, List<String> bootstrapAddresses, Path caFile) {
+    this.caFile = caFile;
     this.name = name + "/";
     this.bootstrapAddresses = bootstrapAddresses;
     bootstrapAddresses.forEach(
@@ -70,12 +73,16 @@ final class ClientLoad {
             .formatted(name, sendCount.get(), Duration.ofNanos(maxWaitNanos.get()).toMillis()));
   }
 
-  private static Map<String, Object> createConfig(String address) {
+  private Map<String, Object> createConfig(String address) {
     return Map.of(
         "bootstrap.servers",
         address,
         "security.protocol",
-        "SASL_PLAINTEXT",
+        "SASL_SSL",
+        "ssl.truststore.type",
+        "PEM",
+        "ssl.truststore.location",
+        caFile.toString(),
         "sasl.mechanism",
         "SCRAM-SHA-256",
         "sasl.jaas.config",

@@ -2,10 +2,7 @@ package io.stretchlog.deploy;
 
 import static io.stretchlog.deploy.Waits.waitFor;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import io.fabric8.kubernetes.api.model.Pod;
-import io.stretchlog.controller.api.AdminClient;
 import io.stretchlog.controller.api.ClusterStatus.NodeStatus;
 import io.stretchlog.metadata.Node;
 import java.io.IOException;
@@ -14,117 +11,19 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
-import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import org.junit.jupiter.api.extension.ExtensionContext;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.extension.TestWatcher;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Operates one Stretchlog cluster on three real control planes, with kubectl and Helm. Every test
- * runs under load, and fails if a send fails or if nodes of two regions are stopped together. Run
- * it with {@code deploy/test-kubernetes}.
- */
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class KubernetesIT {
-  private static final String EXTENDED = "kubernetes.extended";
+/** Operates a new installation with kubectl and Helm. */
+class KubernetesIT extends KubernetesFixture {
   private static final String EVICTION_RETRY = "will retry after";
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  static Path directory;
-
-  private static ThreeClusters clusters;
-  private static KubernetesRegion regionA;
-  private static KubernetesRegion regionB;
-  private static boolean hasFailed = true;
-
-  @RegisterExtension
-  static final TestWatcher FAILURE_WATCHER =
-      new TestWatcher() {
-        @Override
-        public void testFailed(ExtensionContext context, Throwable cause) {
-          hasFailed = true;
-        }
-      };
-
-  private ClientLoad load;
-
   @BeforeAll
-  static void installClusters() throws IOException {
-    Waits.printProgress("Installing three clusters in " + directory);
-    clusters = new ThreeClusters(directory);
-    clusters.installRegions();
-    regionA = clusters.getRegions().get(0);
-    regionB = clusters.getRegions().get(1);
-    for (KubernetesRegion region : clusters.getRegions()) {
-      region.awaitCondition(
-          "Initialized",
-          condition -> condition.getMessage().contains("stretchlog.io/bootstrap=new-cluster"));
-      assertThat(region.listPods())
-          .allMatch(pod -> pod.getMetadata().getName().startsWith("stretchlog-operator-"));
-      region
-          .controlPlane()
-          .runKubectl("annotate stretchlogregion stretchlog stretchlog.io/bootstrap=new-cluster");
-    }
-    for (KubernetesRegion region : clusters.getRegions()) {
-      region.awaitReady();
-      assertThat(
-              region
-                  .controlPlane()
-                  .runKubectl(
-                      "get stretchlogregion stretchlog -o jsonpath={.metadata.annotations}"))
-          .contains("existing-cluster");
-      Stream.of("node-2", "node-3").forEach(region.kubelet()::registerNode);
-    }
-    try (AdminClient admin = regionA.connectAdmin()) {
-      waitFor("the topic")
-          .ignoreExceptions()
-          .until(() ->
-              admin.listTopics().stream().anyMatch(topic -> topic.name().equals(ClientLoad.TOPIC))
-                  || admin.createTopic(ClientLoad.TOPIC, 12, Map.of()) != null);
-    }
-    clusters.awaitSteadyState();
-    hasFailed = false;
-    Waits.printProgress("All regions are ready");
-  }
-
-  @AfterAll
-  static void stopClusters() throws IOException, InterruptedException {
-    try {
-      if (hasFailed) {
-        clusters.printDiagnostics();
-      }
-    } finally {
-      clusters.stopClusters();
-    }
-  }
-
-  @BeforeEach
-  void startLoad(TestInfo test) {
-    assumeFalse(hasFailed, "an earlier test has failed, and the cluster's state is unknown");
-    clusters.getStoppedPodNames().clear();
-    load =
-        new ClientLoad(
-            test.getDisplayName(),
-            clusters.getRegions().stream().map(KubernetesRegion::getBootstrapAddress).toList());
-  }
-
-  @AfterEach
-  void verifyLoad() throws InterruptedException {
-    if (load != null) {
-      load.stopAndVerify();
-      assertThat(clusters.getViolations()).isEmpty();
-    }
+  static void installCurrentRelease() throws IOException, InterruptedException {
+    installClusters(false);
+    regionA.verifySecurityDefaults();
   }
 
   /** The stand-in kubelet runs only Stretchlog's image, so HAProxy only checks the file here. */
@@ -185,6 +84,11 @@ class KubernetesIT {
     regionA.awaitCondition(
         "PermitsReleased",
         condition -> condition.getMessage().contains("region c has no reachable broker"));
+    assertThat(regionB.controlPlane().startTool("helm", "uninstall stretchlog").awaitFailure())
+        .contains("stretchlog-uninstall-check");
+    assertThat(regionB.controlPlane().getDirectory().resolve("logs/stretchlog-uninstall-check.log"))
+        .content()
+        .contains("would lose their in-sync majority", "of region a is WAITING");
     assertThat(drain.process().isAlive()).isTrue();
     assertThat(clusters.getStoppedPodNames()).isEmpty();
 
@@ -333,6 +237,8 @@ class KubernetesIT {
             "202",
             "--controller",
             regionA.getAdminUrl(),
+            "--ca-file",
+            regionA.getCaFile().toString(),
             "--token-file",
             regionA.getTokenFile().toString())
         .awaitSuccess();
@@ -348,7 +254,7 @@ class KubernetesIT {
     regionB.controlPlane().startTool("helm", "uninstall stretchlog").awaitSuccess();
     waitFor("the pods of region b to end").until(regionB::listPods, List::isEmpty);
 
-    regionB.installChart();
+    regionB.installChart(regionB.release());
     regionB
         .controlPlane()
         .runKubectl(
@@ -406,10 +312,6 @@ class KubernetesIT {
             Map.of(),
             List.of("bash", "-c", "kill -" + signal + " " + sandbox.child.process().pid()))
         .awaitSuccess();
-  }
-
-  private static String getImage(Pod pod) {
-    return pod.getSpec().getContainers().getFirst().getImage();
   }
 
   private static NodeStatus getBroker(int nodeId) throws IOException {

@@ -1,10 +1,13 @@
 package io.stretchlog.deploy;
 
 import static io.stretchlog.deploy.Waits.waitFor;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabric8.kubernetes.api.model.Condition;
 import io.fabric8.kubernetes.api.model.Pod;
+import io.fabric8.kubernetes.client.KubernetesClient;
 import io.stretchlog.controller.api.AdminClient;
+import io.stretchlog.kubernetes.reconcile.Workloads;
 import io.stretchlog.kubernetes.resource.StretchlogRegion;
 import io.stretchlog.metadata.config.ConfigFile;
 import java.io.IOException;
@@ -58,15 +61,31 @@ record KubernetesRegion(
                 controlPlane.getAddress(BOOTSTRAP_SERVICE_OCTET)));
   }
 
-  /** Installs the chart into the namespace that {@link #prepareNamespace} has prepared. */
-  void installChart() {
+  void createSchedulerTokenSecret() {
+    ChildProcess command =
+        release.startCommand(
+            setupDirectory,
+            "certificates",
+            "scheduler-token",
+            "--config",
+            "cluster.yaml",
+            "--region",
+            name);
+    command.awaitSuccess();
+    controlPlane.runKubectl(
+        "create secret generic stretchlog-scheduler-token --from-file=token=" + command.logFile());
+  }
+
+  /** Installs a chart into the namespace that {@link #prepareNamespace} has prepared. */
+  void installChart(Release chartRelease) {
     runHelm(
+        chartRelease,
         "install",
         "-f values.yaml --set-file clusterConfig=" + setupDirectory.resolve("cluster.yaml"));
   }
 
   void upgradeChart(String options) {
-    runHelm("upgrade", "--reuse-values " + options);
+    runHelm(release, "upgrade", "--reuse-values " + options);
   }
 
   /**
@@ -76,6 +95,7 @@ record KubernetesRegion(
     Files.writeString(
         controlPlane.getDirectory().resolve("load-balancer.yaml"),
         runHelm(
+            release,
             "template",
             "-f values.yaml -s templates/load-balancer.yaml --set loadBalancer.enabled=true"
                 + " --set-file clusterConfig="
@@ -85,13 +105,13 @@ record KubernetesRegion(
             + " jsonpath={..initContainers[0].args[1:]}");
   }
 
-  private String runHelm(String command, String options) {
+  private String runHelm(Release chartRelease, String command, String options) {
     return controlPlane
         .startTool(
             "helm",
             command,
             "stretchlog",
-            release.home().resolve("deploy/helm/stretchlog").toString(),
+            chartRelease.home().resolve("deploy/helm/stretchlog").toString(),
             "--namespace stretchlog",
             options)
         .awaitSuccess();
@@ -102,15 +122,35 @@ record KubernetesRegion(
   }
 
   String getAdminUrl() {
-    return "http://"
-        + controlPlane
-            .getClient()
-            .services()
-            .withName("stretchlog-admin")
-            .require()
-            .getSpec()
-            .getClusterIP()
-        + ":9080";
+    KubernetesClient client = controlPlane.getClient();
+    return "%s://%s:9080"
+        .formatted(
+            Workloads.findAdminScheme(client).orElse("https"),
+            client.services().withName("stretchlog-admin").require().getSpec().getClusterIP());
+  }
+
+  Path getCaFile() {
+    return setupDirectory.resolve("tls/ca.crt");
+  }
+
+  /** Checks that the operator lacks the admin token, and that both servers protect theirs. */
+  void verifySecurityDefaults() throws IOException, InterruptedException {
+    assertThat(getAdminUrl()).startsWith("https://");
+    List<PodSandbox> operators =
+        kubelet.getSandboxes().stream()
+            .filter(
+                sandbox -> sandbox.getName().startsWith("stretchlog-operator") && sandbox.isReady)
+            .toList();
+    assertThat(operators).isNotEmpty();
+    for (PodSandbox operator : operators) {
+      assertThat(operator.pod.getSpec().getVolumes())
+          .filteredOn(volume -> volume.getSecret() != null)
+          .extracting(volume -> volume.getSecret().getSecretName())
+          .contains("stretchlog-scheduler-token")
+          .doesNotContain("stretchlog-admin-token");
+      assertThat(operator.fetchStatusCode("https", "webhook", "/validate", Waits.TIMEOUT))
+          .isEqualTo(401);
+    }
   }
 
   Path getTokenFile() {
@@ -118,7 +158,8 @@ record KubernetesRegion(
   }
 
   AdminClient connectAdmin() {
-    return new AdminClient(URI.create(getAdminUrl()), ConfigFile.readToken(getTokenFile()));
+    return new AdminClient(
+        URI.create(getAdminUrl()), ConfigFile.readToken(getTokenFile()), getCaFile());
   }
 
   Pod getPod(String podName) {

@@ -2,6 +2,7 @@ package io.stretchlog.deploy;
 
 import io.fabric8.kubernetes.api.model.Container;
 import io.fabric8.kubernetes.api.model.EnvVar;
+import io.fabric8.kubernetes.api.model.HTTPGetAction;
 import io.fabric8.kubernetes.api.model.Pod;
 import io.fabric8.kubernetes.api.model.Probe;
 import io.fabric8.kubernetes.api.model.Volume;
@@ -104,25 +105,26 @@ final class PodSandbox {
       return probe == null
           || FreePorts.isListening(address, getPort(probe.getTcpSocket().getPort().getStrVal()));
     }
-    URI uri =
-        URI.create(
-            probe.getHttpGet().getScheme()
-                + "://"
-                + address
-                + ":"
-                + getPort(probe.getHttpGet().getPort().getStrVal())
-                + probe.getHttpGet().getPath());
+    HTTPGetAction action = probe.getHttpGet();
     try {
-      return HTTP.send(
-                  HttpRequest.newBuilder(uri)
-                      .timeout(Duration.ofSeconds(probe.getTimeoutSeconds()))
-                      .build(),
-                  HttpResponse.BodyHandlers.discarding())
-              .statusCode()
+      return fetchStatusCode(
+              action.getScheme(),
+              action.getPort().getStrVal(),
+              action.getPath(),
+              Duration.ofSeconds(probe.getTimeoutSeconds()))
           == 200;
     } catch (IOException e) {
       return false;
     }
+  }
+
+  int fetchStatusCode(String scheme, String portName, String path, Duration timeout)
+      throws IOException, InterruptedException {
+    URI uri = URI.create(scheme + "://" + address + ":" + getPort(portName) + path);
+    return HTTP.send(
+            HttpRequest.newBuilder(uri).timeout(timeout).build(),
+            HttpResponse.BodyHandlers.discarding())
+        .statusCode();
   }
 
   /**

@@ -8,6 +8,12 @@ import java.util.stream.Stream;
 
 /** The release archive, unpacked outside the checkout. */
 record Release(Path home) {
+  /** The output of {@code system-tests/build-previous-release}. */
+  static final Release PREVIOUS =
+      new Release(Path.of("../.build/previous-release").toAbsolutePath());
+
+  static final String PREVIOUS_IMAGE = "stretchlog:0.1.0";
+
   static Release unpack(Path directory) {
     Path home = directory.resolve("release");
     ChildProcess.start(

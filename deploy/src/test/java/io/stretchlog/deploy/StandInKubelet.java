@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 
 /** Does the work of a cluster's kubelets and of its volume provisioner, on one thread. */
 final class StandInKubelet implements AutoCloseable {
-  /** The pull of this image fails; every other image is the release archive. */
+  /** The pull of this image fails. */
   static final String MISSING_IMAGE = "stretchlog:missing";
 
   private static final Duration SYNC_INTERVAL = Duration.ofMillis(200);
@@ -176,10 +176,14 @@ final class StandInKubelet implements AutoCloseable {
         reportStatus(sandbox, "Pending", "{\"waiting\":{\"reason\":\"ImagePullBackOff\"}}");
       } else if (sandbox.child != null
           && sandbox.child.process().exitValue() == 0
-          && pod.getSpec().getRestartPolicy().equals("OnFailure")) {
+          && !pod.getSpec().getRestartPolicy().equals("Always")) {
         reportStatus(sandbox, "Succeeded", "{\"terminated\":{\"exitCode\":0}}");
+      } else if (sandbox.child != null && pod.getSpec().getRestartPolicy().equals("Never")) {
+        reportStatus(sandbox, "Failed", "{\"terminated\":{\"exitCode\":1}}");
       } else {
-        sandbox.startContainer(release, proxy.getHostsFile());
+        sandbox.startContainer(
+            image.equals(Release.PREVIOUS_IMAGE) ? Release.PREVIOUS : release,
+            proxy.getHostsFile());
         sandbox.image = image;
       }
     }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Three control planes with one Stretchlog region each, connected through the WAN emulator. */
@@ -39,8 +40,9 @@ final class ThreeClusters {
    * Installs the chart in each cluster. Each has one Kubernetes node, so one drain evicts all its
    * pods.
    */
-  void installRegions() throws IOException {
+  void installRegions(boolean usesPreviousRelease) throws IOException {
     Release release = Release.unpack(directory);
+    Release installed = usesPreviousRelease ? Release.PREVIOUS : release;
     String prefix = "127." + ThreadLocalRandom.current().nextInt(1, 255) + ".";
     int firstSubnet = ThreadLocalRandom.current().nextInt(0, 250);
     List<ControlPlane> controlPlanes = new ArrayList<>();
@@ -55,17 +57,21 @@ final class ThreeClusters {
             Map.of("a", 0, "b", 0, "c", 0),
             WanSettings.DEFAULTS);
     Files.writeString(directory.resolve("cluster.yaml"), formatConfig(controlPlanes, wanAddress));
-    release
-        .startCommand(
-            directory,
+    // This JVM has no cluster DNS, so it reaches Services and pods by their addresses.
+    Stream<String> hostOptions =
+        controlPlanes.stream()
+            .flatMap(controlPlane -> IntStream.range(32, 128).mapToObj(controlPlane::getAddress))
+            .map(address -> "--controller-host=" + address);
+    Stream<String> command =
+        Stream.of(
             "certificates",
             "create",
-            "--config",
-            "cluster.yaml",
-            "--controller-host",
-            "stretchlog-admin.stretchlog.svc")
+            "--config=cluster.yaml",
+            "--controller-host=stretchlog-admin.stretchlog.svc");
+    installed
+        .startCommand(directory, Stream.concat(command, hostOptions).toArray(String[]::new))
         .awaitSuccess();
-    release.startCommand(directory, "init", "--config", "cluster.yaml").awaitSuccess();
+    installed.startCommand(directory, "init", "--config", "cluster.yaml").awaitSuccess();
     controlPlanes.forEach(ControlPlane::startControllers);
     for (ControlPlane controlPlane : controlPlanes) {
       String name = REGION_NAMES.get(regions.size());
@@ -79,7 +85,10 @@ final class ThreeClusters {
               directory));
       regions.getLast().kubelet().registerNode("node-1");
       regions.getLast().prepareNamespace();
-      regions.getLast().installChart();
+      if (!usesPreviousRelease) {
+        regions.getLast().createSchedulerTokenSecret();
+      }
+      regions.getLast().installChart(installed);
     }
   }
 
@@ -92,6 +101,7 @@ final class ThreeClusters {
             peer_tls: {certificate_file: "tls/{region}.crt", private_key_file: "tls/{region}.key", ca_file: tls/ca.crt}
             admin_token_file: tls/{region}.token
             client_security:
+              tls: {certificate_file: /etc/stretchlog/peer-tls/tls.crt, private_key_file: /etc/stretchlog/peer-tls/tls.key}
               scram: true
               bootstrap_user: {name: admin, password_file: /etc/stretchlog/client/admin-password}
             tuning: {transport: {heartbeat_timeout_ms: 2000}}
@@ -102,13 +112,11 @@ final class ThreeClusters {
       text.append(
           """
             %s:
-              tuning: {controller: {admin_tls: %b}}
               cross_region_proxy: %s:%d
               controller: {id: %d, host: %s, peer_port: 9093, admin_port: 9080, data_directory: /var/lib/stretchlog}
           """
               .formatted(
                   name,
-                  name.equals("b"),
                   wanAddress,
                   wan.getPort(name),
                   1001 + index,

@@ -8,12 +8,11 @@ import io.fabric8.kubernetes.client.extended.leaderelection.LeaderCallbacks;
 import io.fabric8.kubernetes.client.extended.leaderelection.LeaderElectionConfigBuilder;
 import io.fabric8.kubernetes.client.extended.leaderelection.resourcelock.LeaseLock;
 import io.stretchlog.controller.api.AdminClient;
-import io.stretchlog.controller.api.AdminTokens;
 import io.stretchlog.kubernetes.admission.AdmissionReviewer;
 import io.stretchlog.kubernetes.admission.PermitGate;
 import io.stretchlog.kubernetes.admission.WebhookServer;
 import io.stretchlog.kubernetes.reconcile.Reconciler;
-import io.stretchlog.metadata.config.ConfigFile;
+import io.stretchlog.kubernetes.reconcile.Workloads;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -47,18 +46,20 @@ public final class Operator implements AutoCloseable {
    * The settings of one replica.
    *
    * @param identity unique among the replicas, such as the pod's name
-   * @param adminTokenFile null if the admin API is unauthenticated
+   * @param schedulerToken null if the admin API is unauthenticated
    * @param controllerCaFile the authorities of an {@code https} controller; null for the JDK's
+   * @param webhookTokenFile see {@link WebhookServer}
    */
   public record Options(
       String region,
       String namespace,
       String identity,
       URI controllerUri,
-      @Nullable Path adminTokenFile,
+      @Nullable String schedulerToken,
       @Nullable Path controllerCaFile,
       InetSocketAddress webhookAddress,
-      Path webhookTlsDirectory) {}
+      Path webhookTlsDirectory,
+      @Nullable Path webhookTokenFile) {}
 
   private final Options options;
   private final KubernetesClient client;
@@ -69,15 +70,9 @@ public final class Operator implements AutoCloseable {
 
   private Operator(Options options) throws IOException {
     this.options = options;
-    Path tokenFile = options.adminTokenFile();
     controller =
         new AdminClient(
-            options.controllerUri(),
-            tokenFile == null
-                ? null
-                : AdminTokens.deriveSchedulerToken(
-                    ConfigFile.readToken(tokenFile), options.region()),
-            options.controllerCaFile());
+            options.controllerUri(), options.schedulerToken(), options.controllerCaFile());
     Config config = Config.autoConfigure(null);
     config.setNamespace(options.namespace());
     // Every pass and every review is itself a retry.
@@ -86,7 +81,7 @@ public final class Operator implements AutoCloseable {
     client = new KubernetesClientBuilder().withConfig(config).build();
     try {
       // Fails early without credentials, and takes class loading out of the first review.
-      client.pods().list();
+      updateControllerScheme();
     } catch (KubernetesClientException e) {
       throw new IOException(
           "cannot list the pods of namespace "
@@ -105,7 +100,10 @@ public final class Operator implements AutoCloseable {
             REVIEW_TIMEOUT);
     webhook =
         new WebhookServer(
-            options.webhookAddress(), options.webhookTlsDirectory(), reviewer::reviewRequest);
+            options.webhookAddress(),
+            options.webhookTlsDirectory(),
+            options.webhookTokenFile(),
+            reviewer::reviewRequest);
     LOG.info(
         "The operator of region {} serves its webhook on {}",
         options.region(),
@@ -130,6 +128,7 @@ public final class Operator implements AutoCloseable {
         election = startElection();
       }
       try {
+        updateControllerScheme();
         isSettled = isLeader && reconciler.reconcileRegion();
       } catch (RuntimeException e) {
         // The process must stay up for the webhook, whatever the resource holds.
@@ -147,6 +146,11 @@ public final class Operator implements AutoCloseable {
     webhook.close();
     controller.close();
     client.close();
+  }
+
+  /** After a change of {@code controller.admin_tls}, the old process grants its own restart. */
+  private void updateControllerScheme() {
+    Workloads.findAdminScheme(client).ifPresent(controller::setScheme);
   }
 
   /** The result completes when this replica loses the Lease. */

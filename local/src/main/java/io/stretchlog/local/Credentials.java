@@ -1,6 +1,5 @@
 package io.stretchlog.local;
 
-import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ConfigException;
 import io.stretchlog.metadata.config.NodeConfig;
@@ -29,9 +28,9 @@ public final class Credentials {
   /**
    * Returns the files that it created. Existing files are never replaced.
    *
-   * @param controllerHosts further names in the controllers' certificates
+   * @param extraHosts further names in the certificates
    */
-  public static List<Path> createMissing(ClusterConfig config, List<String> controllerHosts)
+  public static List<Path> createMissing(ClusterConfig config, List<String> extraHosts)
       throws IOException {
     List<Path> created = new ArrayList<>();
     for (String region : config.getRegionNames()) {
@@ -45,8 +44,7 @@ public final class Credentials {
     }
     for (NodeConfig node : config.getNodes()) {
       created.addAll(
-          createCertificateIfMissing(
-              config, node.id(), config.getRegionOf(node.id()), controllerHosts));
+          createCertificateIfMissing(config, node.id(), config.getRegionOf(node.id()), extraHosts));
     }
     return created;
   }
@@ -55,8 +53,7 @@ public final class Credentials {
    * Issues a node's certificate, and the CA if there is none. Returns the files that it created.
    */
   public static List<Path> createCertificateIfMissing(
-      ClusterConfig config, int nodeId, String region, List<String> controllerHosts)
-      throws IOException {
+      ClusterConfig config, int nodeId, String region, List<String> extraHosts) throws IOException {
     PeerTlsConfig template = config.peerTls();
     if (template == null) {
       return List.of();
@@ -80,16 +77,22 @@ public final class Credentials {
     }
     CertifiedKey authority = CertifiedKey.read(files.caFile(), caKeyFile);
     List<String> hosts =
-        config.getNodes().stream()
-            .filter(node -> node.id() == nodeId)
-            .flatMap(node ->
-                node instanceof BrokerConfig broker
-                    ? Stream.of(broker.getClientAddress().host())
-                    : Stream.concat(Stream.of(node.host()), controllerHosts.stream()))
+        Stream.concat(Stream.of(getVerifiedHost(config, nodeId, region)), extraHosts.stream())
             .toList();
     CertificateGenerator.issueCertificate(authority, "node-" + nodeId, region, hosts, VALIDITY)
         .write(files.certificateFile(), files.privateKeyFile());
     created.addAll(List.of(files.certificateFile(), files.privateKeyFile()));
     return created;
+  }
+
+  /**
+   * A broker that the file does not list is one that a supervisor adds, on its controller's host.
+   */
+  private static String getVerifiedHost(ClusterConfig config, int nodeId, String region) {
+    return config.getBrokers().stream()
+        .filter(broker -> broker.id() == nodeId)
+        .map(broker -> broker.getClientAddress().host())
+        .findFirst()
+        .orElse(config.getRegion(region).controller().host());
   }
 }

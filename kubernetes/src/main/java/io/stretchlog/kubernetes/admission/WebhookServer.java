@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.fabric8.kubernetes.client.internal.CertUtils;
+import io.stretchlog.metadata.config.ConfigFile;
 import io.stretchlog.transport.tls.HttpsContext;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,15 +18,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.MessageDigest;
 import java.security.PrivateKey;
 import java.util.Collections;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves AdmissionReview requests over HTTPS. */
+/**
+ * Serves AdmissionReview requests over HTTPS. The API server authenticates with a token in the URL
+ * path, the only credential that a webhook configuration can carry by itself.
+ */
 public final class WebhookServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WebhookServer.class);
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -33,10 +39,12 @@ public final class WebhookServer implements AutoCloseable {
   /** A review holds two objects, and the API server limits each to about 1.5 MiB. */
   private static final int MAX_REQUEST_BYTES = 4 << 20;
 
+  private static final String PATH = "/validate";
   private static final int MAX_CONCURRENT_REVIEWS = 64;
   private static final int STOP_TIMEOUT_SECONDS = 15;
   private static final String CERTIFICATE_FILE_NAME = "tls.crt";
 
+  private final @Nullable Path tokenFile;
   private final HttpsContext tls;
   private final HttpsServer server;
   private final Function<JsonNode, Verdict> reviewer;
@@ -45,11 +53,20 @@ public final class WebhookServer implements AutoCloseable {
   /**
    * Starts to listen. {@code tlsDirectory} holds {@code tls.crt} and {@code tls.key}, which are
    * reloaded when they change.
+   *
+   * @param tokenFile read for each request; null if callers are not authenticated
    */
   public WebhookServer(
-      InetSocketAddress address, Path tlsDirectory, Function<JsonNode, Verdict> reviewer)
+      InetSocketAddress address,
+      Path tlsDirectory,
+      @Nullable Path tokenFile,
+      Function<JsonNode, Verdict> reviewer)
       throws IOException {
     this.reviewer = reviewer;
+    this.tokenFile = tokenFile;
+    if (tokenFile == null) {
+      LOG.warn("The webhook does not authenticate its callers: upgrade the Helm chart");
+    }
     tls =
         new HttpsContext(
             tlsDirectory.resolve(CERTIFICATE_FILE_NAME),
@@ -58,7 +75,7 @@ public final class WebhookServer implements AutoCloseable {
     server = HttpsServer.create(address, 0);
     server.setHttpsConfigurator(new HttpsConfigurator(tls.getServerContext()));
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.createContext("/validate", this::handleExchange);
+    server.createContext(PATH, this::handleExchange);
     server.start();
   }
 
@@ -75,6 +92,11 @@ public final class WebhookServer implements AutoCloseable {
 
   private void handleExchange(HttpExchange exchange) throws IOException {
     try (exchange) {
+      if (!isAuthenticated(exchange)) {
+        LOG.warn("Refused a review from {}: wrong webhook token", exchange.getRemoteAddress());
+        sendResponse(exchange, 401, "text/plain", "the URL path lacks the webhook token");
+        return;
+      }
       byte[] body = exchange.getRequestBody().readNBytes(MAX_REQUEST_BYTES + 1);
       if (body.length > MAX_REQUEST_BYTES) {
         sendResponse(
@@ -102,6 +124,13 @@ public final class WebhookServer implements AutoCloseable {
         sendResponse(exchange, 400, "text/plain", "expected an AdmissionReview with request.uid");
       }
     }
+  }
+
+  private boolean isAuthenticated(HttpExchange exchange) {
+    return tokenFile == null
+        || MessageDigest.isEqual(
+            exchange.getRequestURI().getPath().getBytes(StandardCharsets.UTF_8),
+            (PATH + "/" + ConfigFile.readToken(tokenFile)).getBytes(StandardCharsets.UTF_8));
   }
 
   private Verdict reviewRequest(JsonNode request) {

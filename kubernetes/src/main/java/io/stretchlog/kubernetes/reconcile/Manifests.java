@@ -124,7 +124,7 @@ final class Manifests {
     return Role.formatClaimName(Role.CONTROLLER.formatPodName(getFirstId(Role.CONTROLLER)));
   }
 
-  private static Map<String, String> createLabels(String component) {
+  static Map<String, String> createLabels(String component) {
     return new TreeMap<>(
         Map.of("app.kubernetes.io/name", "stretchlog", "app.kubernetes.io/component", component));
   }

@@ -7,6 +7,7 @@ import io.stretchlog.kubernetes.resource.NodePod;
 import io.stretchlog.kubernetes.resource.Role;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -14,7 +15,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes a region's StatefulSets, pods and volume claims. */
-final class Workloads {
+public final class Workloads {
   private static final Map<String, String> SELECTOR =
       Map.of("app.kubernetes.io/name", "stretchlog");
 
@@ -31,6 +32,21 @@ final class Workloads {
 
   Workloads(KubernetesClient client) {
     this.client = client;
+  }
+
+  /** Returns the URL scheme of the admin API of the controller's pod, if that exists. */
+  public static Optional<String> findAdminScheme(KubernetesClient client) {
+    return client
+        .pods()
+        .withLabels(Manifests.createLabels(Role.CONTROLLER.getLabel()))
+        .list()
+        .getItems()
+        .stream()
+        .flatMap(pod -> pod.getSpec().getContainers().stream())
+        .filter(container -> container.getName().equals(NodePod.CONTAINER_NAME))
+        .map(container ->
+            container.getReadinessProbe().getHttpGet().getScheme().toLowerCase(Locale.ROOT))
+        .findFirst();
   }
 
   List<NodePod> listPods() {

@@ -3,6 +3,7 @@ package io.stretchlog.kubernetes.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.stretchlog.transport.tls.CertificateGenerator;
 import io.stretchlog.transport.tls.CertifiedKey;
 import java.io.IOException;
@@ -11,10 +12,13 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
@@ -27,11 +31,7 @@ class WebhookServerTest {
   @Test
   void refusalCarriesItsCodeAndMalformedRequestsAreErrors() throws Exception {
     CertifiedKey authority = writeCertificateOfNewAuthority();
-    try (WebhookServer server =
-            new WebhookServer(
-                new InetSocketAddress("127.0.0.1", 0),
-                directory,
-                request -> Verdict.requireRetry("blocked"));
+    try (WebhookServer server = startServer(request -> Verdict.requireRetry("blocked"));
         HttpClient client = createClient(authority)) {
       assertThat(sendReview(client, server, "{\"request\": {\"uid\": \"1\"}}").body())
           .endsWith(
@@ -46,9 +46,7 @@ class WebhookServerTest {
   @Test
   void rotatedCertificateIsServedWithoutARestart() throws Exception {
     writeCertificateOfNewAuthority();
-    try (WebhookServer server =
-            new WebhookServer(
-                new InetSocketAddress("127.0.0.1", 0), directory, request -> Verdict.ALLOWED);
+    try (WebhookServer server = startServer(request -> Verdict.ALLOWED);
         HttpClient client = createClient(writeCertificateOfNewAuthority())) {
       await()
           .atMost(Duration.ofSeconds(30))
@@ -56,6 +54,30 @@ class WebhookServerTest {
           .until(() ->
               sendReview(client, server, "{\"request\": {\"uid\": \"1\"}}").statusCode() == 200);
     }
+  }
+
+  @Test
+  void reviewWithoutTheTokenNeverReachesTheGate() throws Exception {
+    List<JsonNode> reviews = new CopyOnWriteArrayList<>();
+    try (HttpClient client = createClient(writeCertificateOfNewAuthority());
+        WebhookServer server =
+            startServer(request -> {
+              reviews.add(request);
+              return Verdict.ALLOWED;
+            })) {
+      for (String path :
+          List.of("/validate", "/validate/", "/validate/other", "/validate/secret/x")) {
+        assertThat(sendReview(client, server, path, "{\"request\": {\"uid\": \"1\"}}").statusCode())
+            .as(path)
+            .isEqualTo(401);
+      }
+    }
+    assertThat(reviews).isEmpty();
+  }
+
+  private WebhookServer startServer(Function<JsonNode, Verdict> reviewer) throws IOException {
+    Path tokenFile = Files.writeString(directory.resolve("token"), "secret");
+    return new WebhookServer(new InetSocketAddress("127.0.0.1", 0), directory, tokenFile, reviewer);
   }
 
   /** Returns the authority. */
@@ -69,8 +91,13 @@ class WebhookServerTest {
 
   private static HttpResponse<String> sendReview(
       HttpClient client, WebhookServer server, String body) throws Exception {
+    return sendReview(client, server, "/validate/secret", body);
+  }
+
+  private static HttpResponse<String> sendReview(
+      HttpClient client, WebhookServer server, String path, String body) throws Exception {
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + server.getPort() + "/validate"))
+        HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + server.getPort() + path))
             .POST(HttpRequest.BodyPublishers.ofString(body))
             .build();
     return client.send(request, HttpResponse.BodyHandlers.ofString());
