@@ -9,6 +9,7 @@ import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import javax.net.SocketFactory;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -29,12 +30,13 @@ import org.apache.kafka.common.utils.Utils;
 final class RawClient implements AutoCloseable {
   static final short PRODUCE_VERSION = 9;
 
-  private final Socket socket = new Socket();
+  private final Socket socket;
   private final ArrayDeque<RequestHeader> unansweredHeaders = new ArrayDeque<>();
   private int correlationId;
 
-  RawClient(InetSocketAddress address) {
+  RawClient(InetSocketAddress address, SocketFactory socketFactory) {
     try {
+      socket = socketFactory.createSocket();
       // The Java consumer's default. A fixed size bounds what the kernel takes of an unread
       // response.
       socket.setReceiveBufferSize(64 << 10);

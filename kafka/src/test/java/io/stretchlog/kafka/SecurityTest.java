@@ -45,6 +45,8 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -206,6 +208,28 @@ class SecurityTest {
       assertThatThrownBy(() -> listTopics(broker, alice))
           .hasCauseInstanceOf(SaslAuthenticationException.class);
     }
+  }
+
+  @Test
+  void plainChecksTheScramPasswordAndIsOfferedOnlyOverTls() throws Exception {
+    try (var broker = startBroker(true, true)) {
+      broker.createTopic("t", 1);
+      assertThat(listTopics(broker, configurePlain("root-secret"))).containsExactly("t");
+      assertThatThrownBy(() -> listTopics(broker, configurePlain("wrong")))
+          .hasCauseInstanceOf(SaslAuthenticationException.class);
+    }
+    try (var broker = startBroker(false, true);
+        var client = broker.connect()) {
+      SaslHandshakeResponseData response =
+          client.exchange(new SaslHandshakeRequestData().setMechanism("PLAIN"), 1);
+      assertThat(response.errorCode()).isEqualTo(Errors.UNSUPPORTED_SASL_MECHANISM.code());
+    }
+  }
+
+  private Map<String, Object> configurePlain(String password) {
+    Map<String, Object> config = configureScram("root", password);
+    config.put("sasl.mechanism", "PLAIN");
+    return config;
   }
 
   @Test

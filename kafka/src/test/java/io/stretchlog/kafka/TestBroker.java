@@ -36,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import javax.net.SocketFactory;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -160,7 +161,11 @@ final class TestBroker implements AutoCloseable {
   }
 
   RawClient connect() {
-    return new RawClient(address);
+    return connect(SocketFactory.getDefault());
+  }
+
+  RawClient connect(SocketFactory socketFactory) {
+    return new RawClient(address, socketFactory);
   }
 
   Admin createAdmin(Map<String, Object> settings) {

@@ -22,7 +22,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.resource.ResourceType;
@@ -86,7 +85,7 @@ final class ClientConnection implements Connection {
     this.clientAddress = ((InetSocketAddress) channel.remoteAddress()).getAddress();
     this.clientRegion = context.regionLocator().apply(clientAddress);
     this.openNanos = loop.nanoTime();
-    this.authentication = context.security().startAuthentication();
+    this.authentication = context.security().startAuthentication(loop);
     this.produceFlow = listener.getProduceWindow().createFlow(this::advance);
     this.unsentBytes = new UnsentBytes(loop, context.responseBudget());
   }
@@ -271,7 +270,7 @@ final class ClientConnection implements Connection {
 
   private void admitRequest(Frame.Request frame) {
     if (!authentication.admitRequest(frame.header().apiKey())) {
-      close(frame.header().apiKey() + " request before authentication");
+      close(frame.header().apiKey() + " request before authentication, or after its expiry");
       return;
     }
     ClientRequest request = new ClientRequest(this, frame, listener.getProduceWindow());
@@ -299,11 +298,14 @@ final class ClientConnection implements Connection {
   }
 
   private void exchangeSaslToken(Frame.SaslToken token) {
-    try {
-      send(new Reply.SaslToken(authentication.evaluateToken(token.bytes()), token.chargedBytes()));
-    } catch (AuthenticationException e) {
-      close("authentication failed");
-    }
+    authentication.evaluateToken(
+        token.bytes(),
+        answer -> {
+          if (channel.isActive()) {
+            send(new Reply.SaslToken(answer, token.chargedBytes()));
+          }
+        },
+        error -> close("authentication failed"));
   }
 
   private boolean canRespond() {

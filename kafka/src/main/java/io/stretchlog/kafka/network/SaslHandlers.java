@@ -28,14 +28,28 @@ final class SaslHandlers {
 
   static void handleAuthenticate(KafkaRequest request) {
     byte[] token = ((SaslAuthenticateRequest) request.getBody()).data().authBytes();
-    SaslAuthenticateResponseData response = new SaslAuthenticateResponseData();
-    try {
-      response.setAuthBytes(getAuthentication(request).evaluateToken(token));
-    } catch (AuthenticationException e) {
-      response.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
+    Authentication authentication = getAuthentication(request);
+    authentication.evaluateToken(
+        token,
+        answer ->
+            request.respond(
+                new SaslAuthenticateResponseData()
+                    .setAuthBytes(answer)
+                    .setSessionLifetimeMs(authentication.getSessionLifetimeMillis())),
+        error -> handleFailure(request, error));
+  }
+
+  private static void handleFailure(KafkaRequest request, Throwable error) {
+    if (error instanceof AuthenticationException) {
       request.runWhenSent(() -> request.getConnection().close("authentication failed"));
+      request.respond(
+          new SaslAuthenticateResponseData()
+              .setErrorCode(Errors.forException(error).code())
+              .setErrorMessage(error.getMessage()));
+    } else {
+      // Clients treat an error code as final, and retry after a disconnect.
+      request.getConnection().close("its credentials cannot be checked: " + error);
     }
-    request.respond(response);
   }
 
   private static Authentication getAuthentication(KafkaRequest request) {

@@ -1,32 +1,40 @@
 package io.stretchlog.kafka.security;
 
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.IllegalSaslStateException;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
-import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The identity of one connection. It is fixed before the first request other than ApiVersions and
- * the SASL requests. Changed only on the node's event loop.
+ * the SASL requests. A client whose credential expires may authenticate again, as the same user.
+ * Changed only on the node's event loop.
  */
 public final class Authentication {
-  private final @Nullable CredentialStore credentials;
+  private final Map<String, SaslMechanism> mechanisms;
+  private final Executor loop;
   private KafkaPrincipal principal = KafkaPrincipal.ANONYMOUS;
-  private @Nullable ScramExchange exchange;
+  private Executor exchangeExecutor = Runnable::run;
+  private @Nullable SaslExchange exchange;
+  private boolean expectsToken;
+  private boolean isEvaluating;
   private boolean isFinal;
+  private long expiryMillis = SaslExchange.NO_EXPIRY;
   private volatile boolean isAuthenticated;
   private volatile boolean expectsBareToken;
 
-  /**
-   * Creates the state of a new connection.
-   *
-   * @param credentials null if SASL is disabled
-   */
-  Authentication(boolean isRequired, @Nullable CredentialStore credentials) {
-    this.credentials = credentials;
+  /** Creates the state of a new connection; {@code mechanisms} is empty if SASL is disabled. */
+  Authentication(boolean isRequired, Map<String, SaslMechanism> mechanisms, Executor loop) {
+    this.mechanisms = mechanisms;
+    this.loop = loop;
     this.isAuthenticated = !isRequired;
   }
 
@@ -40,18 +48,17 @@ public final class Authentication {
 
   /** Returns whether a request of {@code api} may be served now. */
   public boolean admitRequest(ApiKeys api) {
-    if (isFinal
-        || api == ApiKeys.API_VERSIONS
+    if (api == ApiKeys.API_VERSIONS
         || api == ApiKeys.SASL_HANDSHAKE
         || api == ApiKeys.SASL_AUTHENTICATE) {
       return true;
     }
-    isFinal = isAuthenticated;
-    return isFinal;
+    isFinal = isFinal || isAuthenticated;
+    return isFinal && (!hasExpiry() || System.currentTimeMillis() < expiryMillis);
   }
 
   public List<String> getMechanisms() {
-    return credentials == null ? List.of() : List.copyOf(ScramMechanism.mechanismNames());
+    return List.copyOf(mechanisms.keySet());
   }
 
   /**
@@ -60,37 +67,84 @@ public final class Authentication {
    * @param usesBareTokens whether the tokens come without Kafka request headers
    */
   public Errors selectMechanism(String name, boolean usesBareTokens) {
-    ScramMechanism mechanism = ScramMechanism.forMechanismName(name);
-    if (credentials == null || isFinal || exchange != null) {
+    boolean mayStart = isFinal ? hasExpiry() && !expectsToken && !isEvaluating : exchange == null;
+    if (mechanisms.isEmpty() || !mayStart) {
       return Errors.ILLEGAL_SASL_STATE;
     }
+    SaslMechanism mechanism = mechanisms.get(name);
     if (mechanism == null) {
       return Errors.UNSUPPORTED_SASL_MECHANISM;
     }
-    exchange = new ScramExchange(mechanism, credentials);
-    isAuthenticated = false;
+    exchange = mechanism.exchangeFactory().get();
+    exchangeExecutor = mechanism.executor();
+    expectsToken = true;
+    isAuthenticated = isFinal;
     expectsBareToken = usesBareTokens;
     return Errors.NONE;
   }
 
   /**
-   * Returns the answer to the client's next SASL token.
+   * Evaluates the client's next SASL token, and calls one of the callbacks on the loop.
    *
-   * @throws AuthenticationException if authentication fails; the connection must then be closed
+   * @param onFailure must close the connection. Only an {@link AuthenticationException} blames the
+   *     client; after any other error it may try again.
    */
-  public byte[] evaluateToken(byte[] token) {
-    if (exchange == null || isFinal) {
-      throw new IllegalSaslStateException("No SASL exchange is in progress");
+  public void evaluateToken(
+      byte[] token, Consumer<byte[]> onAnswer, Consumer<Throwable> onFailure) {
+    SaslExchange current = exchange;
+    if (current == null || !expectsToken) {
+      onFailure.accept(new IllegalSaslStateException("No SASL exchange expects a token"));
+      return;
     }
-    byte[] answer = exchange.evaluateToken(token);
-    String userName = exchange.getAuthenticatedUserName();
-    if (userName != null) {
-      principal = new KafkaPrincipal(KafkaPrincipal.USER_TYPE, userName);
-      isFinal = true;
-      expectsBareToken = false;
-      isAuthenticated = true;
+    expectsToken = false;
+    isEvaluating = true;
+    try {
+      exchangeExecutor.execute(() -> {
+        try {
+          byte[] answer = current.evaluateToken(token);
+          loop.execute(() -> {
+            if (acceptOutcome(current)) {
+              onAnswer.accept(answer);
+            } else {
+              onFailure.accept(
+                  new SaslAuthenticationException(
+                      "Authentication failed: the user has changed or was deleted"));
+            }
+          });
+        } catch (RuntimeException e) {
+          loop.execute(() -> onFailure.accept(e));
+        }
+      });
+    } catch (RejectedExecutionException e) {
+      onFailure.accept(e);
     }
-    return answer;
+  }
+
+  private boolean acceptOutcome(SaslExchange evaluated) {
+    isEvaluating = false;
+    String userName = evaluated.getAuthenticatedUserName();
+    if (userName == null) {
+      expectsToken = true;
+      return true;
+    }
+    if (evaluated.isCredentialDeleted() || (isFinal && !principal.getName().equals(userName))) {
+      return false;
+    }
+    principal = new KafkaPrincipal(KafkaPrincipal.USER_TYPE, userName);
+    expiryMillis = evaluated.getExpiryMillis();
+    isFinal = true;
+    expectsBareToken = false;
+    isAuthenticated = true;
+    return true;
+  }
+
+  /** Returns the time within which the client must authenticate again; 0 if it need not. */
+  public long getSessionLifetimeMillis() {
+    return hasExpiry() ? Math.max(1, expiryMillis - System.currentTimeMillis()) : 0;
+  }
+
+  private boolean hasExpiry() {
+    return expiryMillis != SaslExchange.NO_EXPIRY;
   }
 
   /** Returns whether the SCRAM credential that this connection has named no longer exists. */

@@ -15,10 +15,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.apache.kafka.common.security.plain.internals.PlainSaslServer;
 import org.apache.kafka.common.security.scram.ScramCredential;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.apache.kafka.common.utils.internals.SecurityUtils;
@@ -26,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A listener's encryption, authentication and authorization. */
 public final class ClientSecurity implements AutoCloseable {
+  private static final int MAX_QUEUED_TOKEN_COUNT = 1_024;
+
   private final ClientSecurityConfig config;
   private final @Nullable ReloadingSslContext tls;
   private final Set<String> superUserNames = new HashSet<>();
@@ -33,9 +43,12 @@ public final class ClientSecurity implements AutoCloseable {
   /** By settings key. */
   private final Map<String, ScramCredential> bootstrapCredentials = new HashMap<>();
 
+  private final Map<String, SaslMechanism> mechanisms = new TreeMap<>();
+  private final List<Runnable> closeActions = new ArrayList<>();
+  private volatile MetadataImage image = MetadataImage.EMPTY;
+
   // Confined to the node's event loop.
   private final List<Runnable> credentialRemovalListeners = new ArrayList<>();
-  private MetadataImage image = MetadataImage.EMPTY;
   private AclSet acls = new AclSet(MetadataImage.EMPTY);
 
   /** Reads the certificate and password files, so it must not run on an event loop. */
@@ -56,7 +69,41 @@ public final class ClientSecurity implements AutoCloseable {
       }
     }
     ClientSecurityConfig.Tls tlsFiles = config.tls();
-    this.tls = tlsFiles == null ? null : startTls(tlsFiles.resolve(nodeId, region), config.scram());
+    this.tls =
+        tlsFiles == null ? null : startTls(tlsFiles.resolve(nodeId, region), config.allowsSasl());
+    addMechanisms();
+  }
+
+  private void addMechanisms() {
+    if (config.scram()) {
+      for (ScramMechanism scram : ScramMechanism.values()) {
+        mechanisms.put(
+            scram.mechanismName(),
+            new SaslMechanism(() -> new ScramExchange(scram, this::findCredential), Runnable::run));
+      }
+      if (tls != null) {
+        addWorkerMechanism(
+            PlainSaslServer.PLAIN_MECHANISM, () -> new PlainExchange(this::findCredential));
+      }
+    }
+    if (config.oauth() != null) {
+      OauthValidator validator = new OauthValidator(config.oauth());
+      addWorkerMechanism(OauthValidator.MECHANISM, validator::startExchange);
+      closeActions.add(validator::close);
+    }
+  }
+
+  private void addWorkerMechanism(String name, Supplier<SaslExchange> exchangeFactory) {
+    ExecutorService worker =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED_TOKEN_COUNT),
+            Thread.ofPlatform().name("sasl-" + name).daemon().factory());
+    closeActions.add(worker::shutdownNow);
+    mechanisms.put(name, new SaslMechanism(exchangeFactory, worker));
   }
 
   private static ReloadingSslContext startTls(ClientSecurityConfig.Tls files, boolean allowsSasl)
@@ -93,6 +140,7 @@ public final class ClientSecurity implements AutoCloseable {
 
   @Override
   public void close() {
+    closeActions.forEach(Runnable::run);
     if (tls != null) {
       tls.close();
     }
@@ -109,9 +157,8 @@ public final class ClientSecurity implements AutoCloseable {
   }
 
   /** Returns the state of a new connection. May be called on any thread. */
-  public Authentication startAuthentication() {
-    return new Authentication(
-        config.requiresAuthentication(), config.scram() ? this::findCredential : null);
+  public Authentication startAuthentication(Executor loop) {
+    return new Authentication(config.requiresAuthentication(), mechanisms, loop);
   }
 
   private @Nullable ScramCredential findCredential(String userName, ScramMechanism mechanism) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * which repeats the client nonce in front of the combined nonce. The proof covers the server's
  * nonce either way.
  */
-final class ScramExchange {
+final class ScramExchange implements SaslExchange {
   private record Challenge(
       ClientFirstMessage clientFirst, ServerFirstMessage serverFirst, ScramCredential credential) {}
 
@@ -36,7 +36,8 @@ final class ScramExchange {
     this.credentials = credentials;
   }
 
-  byte[] evaluateToken(byte[] token) {
+  @Override
+  public byte[] evaluateToken(byte[] token) {
     try {
       return challenge == null
           ? createChallenge(new ClientFirstMessage(token))
@@ -46,12 +47,13 @@ final class ScramExchange {
     }
   }
 
-  /** Returns null until the client has proved its password. */
-  @Nullable String getAuthenticatedUserName() {
+  @Override
+  public @Nullable String getAuthenticatedUserName() {
     return authenticatedUserName;
   }
 
-  boolean isCredentialDeleted() {
+  @Override
+  public boolean isCredentialDeleted() {
     return challenge != null
         && credentials.findCredential(
                 ScramFormatter.username(challenge.clientFirst().saslName()), mechanism)

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encryption and authentication of Kafka clients. ACLs are enforced whenever clients authenticate.
  *
- * @param scram whether clients may authenticate with SASL/SCRAM
+ * @param scram whether clients may authenticate with SASL/SCRAM and, over TLS, with SASL/PLAIN
  * @param bootstrapUser a SCRAM super user that exists without a record in the cluster's metadata
  * @param superUsers principals, such as {@code User:admin}, to which ACLs do not apply
  */
@@ -16,7 +16,8 @@ public record ClientSecurityConfig(
     @Nullable Tls tls,
     boolean scram,
     @Nullable BootstrapUser bootstrapUser,
-    List<String> superUsers) {
+    List<String> superUsers,
+    @Nullable Oauth oauth) {
 
   /** Plaintext, without authentication. */
   public static final ClientSecurityConfig NONE =
@@ -50,7 +51,35 @@ public record ClientSecurityConfig(
     }
   }
 
+  /**
+   * The identity provider whose tokens SASL/OAUTHBEARER accepts.
+   *
+   * @param subjectClaim the claim that holds the user name; null for {@code sub}
+   */
+  public record Oauth(
+      String jwksUrl, String issuer, String audience, @Nullable String subjectClaim) {
+    public Oauth {
+      if (!jwksUrl.matches("(?i)(https://|file:/)[^,\\s]+")) {
+        throw new ConfigException(
+            "/jwks_url", "'" + jwksUrl + "' is not an https:// or file:/ URL");
+      }
+    }
+  }
+
+  /** Creates a configuration without OAUTHBEARER. */
+  public ClientSecurityConfig(
+      @Nullable Tls tls,
+      boolean scram,
+      @Nullable BootstrapUser bootstrapUser,
+      List<String> superUsers) {
+    this(tls, scram, bootstrapUser, superUsers, null);
+  }
+
   public ClientSecurityConfig {
+    if (oauth != null && tls == null) {
+      throw new ConfigException(
+          "/oauth", "oauth requires the tls section, which protects the tokens");
+    }
     superUsers = Checks.copyOrEmpty(superUsers);
     for (String superUser : superUsers) {
       if (!superUser.startsWith("User:")) {
@@ -70,13 +99,17 @@ public record ClientSecurityConfig(
       throw new ConfigException(
           "the Kafka listener on "
               + address.getHostString()
-              + " is not on loopback and does not authenticate clients: set"
-              + " client_security.scram or client_security.tls.client_ca_file, or 'insecure: true'"
+              + " is not on loopback and does not authenticate clients: set client_security.scram,"
+              + " client_security.oauth or client_security.tls.client_ca_file, or 'insecure: true'"
               + " on a trusted network");
     }
   }
 
   public boolean requiresAuthentication() {
-    return scram || (tls != null && tls.clientCaFile() != null);
+    return allowsSasl() || (tls != null && tls.clientCaFile() != null);
+  }
+
+  public boolean allowsSasl() {
+    return scram || oauth != null;
   }
 }
