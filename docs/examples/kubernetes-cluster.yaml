@@ -7,6 +7,7 @@ peer_tls:
 admin_token_file: tls/{region}.token
 
 client_security:
+  tls: {certificate_file: /etc/stretchlog/peer-tls/tls.crt, private_key_file: /etc/stretchlog/peer-tls/tls.key}
   scram: true
   bootstrap_user: {name: admin, password_file: /etc/stretchlog/client/admin-password}
 
