@@ -8,17 +8,20 @@ import io.stretchlog.transport.tls.HttpsContext;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -261,6 +264,17 @@ public final class AdminClient implements AutoCloseable {
     http.shutdownNow();
   }
 
+  private String suggestScheme(IOException error) {
+    if (error instanceof SSLException) {
+      return ". Pass its CA with --ca-file, or use http:// if it has no TLS";
+    }
+    boolean hasConnected =
+        !(error instanceof ConnectException || error instanceof HttpTimeoutException);
+    return hasConnected && baseUri.getScheme().equals("http")
+        ? ". If it uses TLS, use https:// and --ca-file"
+        : "";
+  }
+
   private static String encode(String segment) {
     return URLEncoder.encode(segment, StandardCharsets.UTF_8);
   }
@@ -287,7 +301,16 @@ public final class AdminClient implements AutoCloseable {
       throw new InterruptedIOException(method + " " + path + " was interrupted");
     } catch (IOException e) {
       throw new IOException(
-          "the controller at " + baseUri + " did not answer " + method + " " + path + ": " + e, e);
+          "the controller at "
+              + baseUri
+              + " did not answer "
+              + method
+              + " "
+              + path
+              + ": "
+              + e
+              + suggestScheme(e),
+          e);
     }
     if (response.statusCode() != 200) {
       throw new AdminException(
