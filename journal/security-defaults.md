@@ -35,6 +35,8 @@ already authorized to stop the pod.
 
 A webhook on the region's resource would not do: the operator and the webhook are deleted by the same
 command. A `pre-delete` hook runs before any deletion, and `--no-hooks` is Helm's own override.
+The extended tests found its cost: Helm marks the release `uninstalling` before the hook runs, and then
+refuses upgrades. A rollback to the current revision clears that.
 
 ## PLAIN and OAUTHBEARER
 

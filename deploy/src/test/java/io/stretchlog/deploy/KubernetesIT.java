@@ -89,6 +89,9 @@ class KubernetesIT extends KubernetesFixture {
     assertThat(regionB.controlPlane().getDirectory().resolve("logs/stretchlog-uninstall-check.log"))
         .content()
         .contains("would lose their in-sync majority", "of region a is WAITING");
+    // Helm leaves the release in the state "uninstalling", in which it refuses upgrades.
+    regionB.controlPlane().startTool("helm", "rollback stretchlog 1").awaitSuccess();
+    regionB.upgradeChart("");
     assertThat(drain.process().isAlive()).isTrue();
     assertThat(clusters.getStoppedPodNames()).isEmpty();
 
