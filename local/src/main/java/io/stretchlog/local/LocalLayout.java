@@ -11,6 +11,7 @@ import io.stretchlog.metadata.config.ControllerConfig;
 import io.stretchlog.metadata.config.HostPort;
 import io.stretchlog.metadata.config.PeerTlsConfig;
 import io.stretchlog.metadata.config.RegionConfig;
+import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.SupervisorConfig;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.supervisor.process.FreePorts;
@@ -89,7 +90,8 @@ record LocalLayout(Path directory) {
             null,
             directory.resolve("tls/admin-{region}.token"),
             regions,
-            Tuning.DEFAULTS);
+            // Nothing leaves loopback, and a browser would not trust the status page's certificate.
+            Tuning.DEFAULTS.with(Settings.CONTROLLER_ADMIN_TLS, false));
     config = config.withIdentity(ClusterIdentity.generate());
     config = applyOptions(setPeerTls(config, true), options);
     Credentials.createMissing(config, List.of());
