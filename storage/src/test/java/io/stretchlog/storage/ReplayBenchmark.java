@@ -30,7 +30,7 @@ public final class ReplayBenchmark {
 
   /** Runs the reads and prints one line of results. */
   public static void main(String[] args) throws IOException {
-    ThreadedNode node = new ThreadedNode(Path.of(args[0]), StorageConfig.DEFAULT);
+    ThreadedNode node = new ThreadedNode(Path.of(args[0]));
     int maxRunningCount = Integer.parseInt(args[1]);
     long startNanos = System.nanoTime();
     long byteCount =

@@ -4,40 +4,46 @@ import io.stretchlog.raft.Entry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.agrona.collections.LongArrayList;
 
 /**
  * Drives storage on a real disk as a broker would: each batch goes to the WAL, and to its log once
  * it is durable. A fifth of the traffic goes to ten partitions.
  *
- * <p>Arguments: directory, partition count, batch bytes, batches per second, seconds. The process
- * ends without closing storage, so a second run on the directory times crash recovery.
+ * <p>Arguments: directory, partition count, batch bytes, batches per second, seconds, and
+ * optionally {@code crash} to end without closing storage, so that a second run times crash
+ * recovery.
  */
 public final class StorageBenchmark implements WalListener {
   private static final long TICK_NANOS = 1_000_000;
   private static final int HOT_PARTITION_COUNT = 10;
 
+  /** The state of about 20 producers. */
+  private static final int SNAPSHOT_BYTES = Integer.getInteger("snapshotBytes", 2000);
+
   private final Storage storage;
   private final byte[] template;
   private final long[] appliedIndexes;
   private final long[] lastIndexes;
+  private final List<ArrayDeque<Entry>> unappliedEntries;
   private final ArrayDeque<Write> writes = new ArrayDeque<>();
   private final LongArrayList latencies = new LongArrayList();
   private final Random random = new Random();
   private long scheduledCount;
   private long lastMaintenanceNanos = System.nanoTime();
 
-  private record Write(long position, int groupId, Entry entry, long scheduledNanos) {}
+  private record Write(long position, int groupId, long scheduledNanos) {}
 
   private StorageBenchmark(Storage storage, int partitionCount, int batchBytes) {
     this.storage = storage;
     template = TestBatches.create(1, 1, batchBytes - StoredBatch.HEADER_BYTES, 1);
     appliedIndexes = new long[partitionCount];
+    unappliedEntries = Stream.generate(ArrayDeque<Entry>::new).limit(partitionCount).toList();
     storage
         .getRecovery()
         .groups()
@@ -55,7 +61,7 @@ public final class StorageBenchmark implements WalListener {
     long intervalNanos = 1_000_000_000L / Integer.parseInt(args[3]);
     int seconds = Integer.parseInt(args[4]);
     long openNanos = System.nanoTime();
-    ThreadedNode node = new ThreadedNode(Path.of(args[0]), StorageConfig.DEFAULT);
+    ThreadedNode node = new ThreadedNode(Path.of(args[0]));
     System.out.printf(
         "open %d ms, replayed %d MB; ",
         (System.nanoTime() - openNanos) / 1_000_000,
@@ -73,6 +79,9 @@ public final class StorageBenchmark implements WalListener {
     }
     String report = node.await(done -> done.accept(benchmark.formatReport(seconds, batchBytes)));
     System.out.println(report);
+    if (!args[args.length - 1].equals("crash")) {
+      node.close();
+    }
     Runtime.getRuntime().halt(0);
   }
 
@@ -88,8 +97,9 @@ public final class StorageBenchmark implements WalListener {
           random.nextInt(random.nextInt(5) == 0 ? HOT_PARTITION_COUNT : lastIndexes.length);
       Entry entry =
           new Entry(++lastIndexes[groupId], 1, Entry.Type.COMMAND, null, template.clone());
+      unappliedEntries.get(groupId).add(entry);
       long scheduledNanos = startNanos + ++scheduledCount * intervalNanos;
-      writes.add(new Write(wal.appendEntry(groupId, entry), groupId, entry, scheduledNanos));
+      writes.add(new Write(wal.appendEntry(groupId, entry), groupId, scheduledNanos));
     }
     wal.flush();
   }
@@ -100,7 +110,7 @@ public final class StorageBenchmark implements WalListener {
     while (!writes.isEmpty() && writes.element().position() <= position) {
       Write write = writes.remove();
       latencies.addLong(nowNanos - write.scheduledNanos());
-      applyEntry(write.groupId(), write.entry());
+      applyEntry(write.groupId(), unappliedEntries.get(write.groupId()).remove());
     }
   }
 
@@ -111,11 +121,8 @@ public final class StorageBenchmark implements WalListener {
 
   private GroupState capture(long groupId) {
     long appliedIndex = appliedIndexes[(int) groupId];
-    List<Entry> entries = new ArrayList<>();
-    if (lastIndexes[(int) groupId] > appliedIndex) {
-      writes.stream().filter(w -> w.groupId() == groupId).forEach(w -> entries.add(w.entry()));
-    }
-    return new GroupState(1, null, appliedIndex, new byte[300], entries, appliedIndex);
+    List<Entry> entries = List.copyOf(unappliedEntries.get((int) groupId));
+    return new GroupState(1, null, appliedIndex, new byte[SNAPSHOT_BYTES], entries, appliedIndex);
   }
 
   @Override

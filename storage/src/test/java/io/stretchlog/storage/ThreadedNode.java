@@ -17,6 +17,11 @@ final class ThreadedNode implements AutoCloseable {
   final Storage storage;
   private final StorageThreads threads = new StorageThreads();
 
+  /** Uses the sizes that a node with this process's heap has. */
+  ThreadedNode(Path directory) throws IOException {
+    this(directory, StorageConfig.createForHeap(Runtime.getRuntime().maxMemory()));
+  }
+
   ThreadedNode(Path directory, StorageConfig config) throws IOException {
     Disk disk = new FileSystemDisk(directory);
     Random random = new Random();
