@@ -1,5 +1,7 @@
 package io.stretchlog.storage.segment;
 
+import io.stretchlog.storage.disk.LayoutPrototype;
+
 /** An append-only file of the {@link Extent}s of many logs. Loop-owned. */
 final class ExtentFile {
   static final String DIRECTORY = "extents";
@@ -13,6 +15,6 @@ final class ExtentFile {
 
   ExtentFile(long id) {
     this.id = id;
-    path = DIRECTORY + "/" + id + ".extents";
+    path = LayoutPrototype.IS_WAL ? "wal/" + id + ".wal" : DIRECTORY + "/" + id + ".extents";
   }
 }
