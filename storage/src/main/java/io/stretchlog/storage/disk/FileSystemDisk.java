@@ -125,10 +125,6 @@ public final class FileSystemDisk implements Disk {
 
   @Override
   public void syncFiles(Collection<String> paths) throws IOException {
-    if (LayoutPrototype.IS_SYNCFS && !paths.isEmpty()) {
-      LayoutPrototype.syncFileSystem(root);
-      return;
-    }
     CompletableFuture<?>[] syncs =
         paths.stream()
             .map(path -> CompletableFuture.runAsync(() -> syncIfPresent(path), SYNC_EXECUTOR))

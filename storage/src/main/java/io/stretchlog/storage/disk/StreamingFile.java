@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamingFile implements DiskFile {
   private static final int MIN_DIRECT_BYTES = 256 << 10;
-  private static final int MIN_DIRECT_WRITE_BYTES = (LayoutPrototype.IS_SYNCFS ? 256 : 32) << 10;
+  private static final int MIN_DIRECT_WRITE_BYTES = 32 << 10;
 
   static {
     // The first confined arena loads a class that invalidates all compiled code that uses a

@@ -8,7 +8,7 @@ import java.util.zip.CRC32C;
  * The layout of a segment file: each Kafka batch is preceded by a CRC32C of its header, because the
  * batch's own CRC leaves out the base offset and the length.
  */
-public final class BatchFormat {
+final class BatchFormat {
   static final int CHECKSUM_BYTES = 4;
   static final int LENGTH_POSITION = 8;
   static final int LAST_OFFSET_DELTA_POSITION = 23;
@@ -26,7 +26,7 @@ public final class BatchFormat {
   }
 
   /** Appends {@code batch} to the heap buffer {@code target}. */
-  public static void encode(StoredBatch batch, ByteBuffer target) {
+  static void encode(StoredBatch batch, ByteBuffer target) {
     int start = target.position();
     batch.copyTo(target.putInt(0));
     target.putInt(start, computeHeaderChecksum(target.array(), start + CHECKSUM_BYTES));

@@ -1,7 +1,5 @@
 package io.stretchlog.storage.segment;
 
-import io.stretchlog.storage.disk.LayoutPrototype;
-
 /** An append-only file of the {@link Extent}s of many logs. Loop-owned. */
 final class ExtentFile {
   static final String DIRECTORY = "extents";
@@ -15,6 +13,6 @@ final class ExtentFile {
 
   ExtentFile(long id) {
     this.id = id;
-    path = LayoutPrototype.IS_WAL ? "wal/" + id + ".wal" : DIRECTORY + "/" + id + ".extents";
+    path = DIRECTORY + "/" + id + ".extents";
   }
 }

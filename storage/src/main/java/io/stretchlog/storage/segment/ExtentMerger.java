@@ -1,7 +1,6 @@
 package io.stretchlog.storage.segment;
 
 import io.stretchlog.storage.disk.IoContext;
-import io.stretchlog.storage.disk.LayoutPrototype;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -108,10 +107,7 @@ final class ExtentMerger {
 
   /** A merge takes space before it frees any, so it leaves half of the reserve untouched. */
   private boolean hasSpace() {
-    return !LayoutPrototype.IS_EXTENTS
-        && !LayoutPrototype.IS_WAL
-        && !isDiskFull
-        && io.freeSpace().getFreeBytes() >= context.config.minFreeBytes() / 2;
+    return !isDiskFull && io.freeSpace().getFreeBytes() >= context.config.minFreeBytes() / 2;
   }
 
   /** Returns twice the size that the extents have under a steady load, plus slack. */

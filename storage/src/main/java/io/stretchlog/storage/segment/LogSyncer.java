@@ -2,7 +2,6 @@ package io.stretchlog.storage.segment;
 
 import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.disk.IoContext;
-import io.stretchlog.storage.disk.LayoutPrototype;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,7 +13,7 @@ import java.util.Map;
  */
 final class LogSyncer {
   private static final int MAX_SLICE_LOG_COUNT = 512;
-  private static final int MAX_SLICE_FILE_COUNT = LayoutPrototype.IS_SYNCFS ? 256 : 64;
+  private static final int MAX_SLICE_FILE_COUNT = 64;
   private static final int MAX_SLICE_BYTES = 16 << 20;
 
   private final SegmentContext context;

@@ -5,7 +5,6 @@ import io.stretchlog.storage.OffsetRange;
 import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.disk.Disk;
-import io.stretchlog.storage.disk.LayoutPrototype;
 import io.stretchlog.storage.proto.ExtentsRecord;
 import io.stretchlog.storage.proto.LogRecord;
 import io.stretchlog.storage.proto.Mutation;
@@ -145,7 +144,7 @@ final class SegmentRecovery {
     SegmentReader.Source source = segment.getFile().getSource();
     for (SegmentReader.Range range :
         source.listRanges(segment.getStartPosition(), segment.getEndPosition())) {
-      if (!LayoutPrototype.IS_WAL && !isUsedByPath.containsKey(range.path())) {
+      if (!isUsedByPath.containsKey(range.path())) {
         LOG.error("File {} is missing; its offsets are now a gap", range.path());
         context.damagedRangeCount++;
         int blockCount = segment.findBlockByPosition(range.position());

@@ -4,7 +4,6 @@ import io.stretchlog.storage.OffsetRange;
 import io.stretchlog.storage.PartitionLog;
 import io.stretchlog.storage.ReadResult;
 import io.stretchlog.storage.StoredBatch;
-import io.stretchlog.storage.disk.LayoutPrototype;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -123,7 +122,6 @@ final class SegmentedLog implements PartitionLog {
     if (segment != null
         && segment.getToOffset() == offset
         && !segment.isSealed()
-        && (!LayoutPrototype.IS_WAL || segment.getFile().extents.size() < 256)
         && segment.getEndPosition() < state.getSegmentBytes()) {
       state.markDirty(segment);
       return segment;

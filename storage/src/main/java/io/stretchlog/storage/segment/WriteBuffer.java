@@ -4,13 +4,10 @@ import io.stretchlog.storage.StoredBatch;
 import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.DiskFile;
 import io.stretchlog.storage.disk.IoContext;
-import io.stretchlog.storage.disk.LayoutPrototype;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Collects batches per file, so that every write is large. A file with enough of them is written
@@ -39,7 +36,6 @@ final class WriteBuffer {
   /** Those of {@code bufferedFiles} that gain nothing by collecting more. */
   private final LinkedHashSet<SegmentFile> fullFiles = new LinkedHashSet<>();
 
-  private final Map<Long, ExtentFile> walFiles = new HashMap<>();
   private List<Write> sharedWrites = new ArrayList<>();
   private long sharedBytes;
   private long bufferedBytes;
@@ -58,17 +54,6 @@ final class WriteBuffer {
   }
 
   void append(SegmentFile file, StoredBatch batch) {
-    long[] location =
-        LayoutPrototype.IS_WAL ? LayoutPrototype.WAL_LOCATIONS.remove(batch.bytes()) : null;
-    if (location != null) {
-      int length = BatchFormat.getStoredBytes(batch);
-      ExtentFile walFile = walFiles.computeIfAbsent(location[0], ExtentFile::new);
-      context.merger.addExtent(
-          file,
-          new Extent(walFile, (int) location[1], length, file.writtenBytes, batch.baseOffset()));
-      file.setWrittenBytes(file.writtenBytes + length);
-      return;
-    }
     if (file.getBufferedBytes() == 0) {
       bufferedFiles.add(file);
     }
@@ -109,7 +94,7 @@ final class WriteBuffer {
     file.submittedBytes = file.appendedBytes;
     submittedBytes += byteCount;
     boolean isSmall = byteCount < context.config.getMergeBytes() / 2;
-    if (file.isMerging || (isSmall && !LayoutPrototype.IS_FILES && context.isFormatRaised())) {
+    if (file.isMerging || (isSmall && context.isFormatRaised())) {
       sharedWrites.add(write);
       sharedBytes += byteCount;
       if (sharedBytes >= sharedWriteBytes) {

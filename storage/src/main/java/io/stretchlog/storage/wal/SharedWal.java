@@ -5,12 +5,10 @@ import io.stretchlog.raft.Entry;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.storage.CheckpointSource;
 import io.stretchlog.storage.StorageConfig;
-import io.stretchlog.storage.StoredBatch;
 import io.stretchlog.storage.WalListener;
 import io.stretchlog.storage.WriteAheadLog;
 import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.disk.IoContext;
-import io.stretchlog.storage.disk.LayoutPrototype;
 import io.stretchlog.storage.disk.SerialQueue;
 import io.stretchlog.storage.proto.NodeValueRecord;
 import io.stretchlog.storage.proto.WalFrame;
@@ -95,9 +93,6 @@ public final class SharedWal implements WriteAheadLog {
 
   @Override
   public long appendEntry(long groupId, Entry entry) {
-    if (LayoutPrototype.IS_WAL) {
-      WalWriter.QUEUED_BATCHES.add(new StoredBatch(entry.index() - 1, entry.payload()));
-    }
     return enqueueForGroup(
         groupId, WalRecord.newBuilder().setEntry(RecordCodec.encodeEntry(entry)));
   }

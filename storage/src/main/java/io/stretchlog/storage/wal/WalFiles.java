@@ -4,7 +4,6 @@ import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.DiskFile;
 import io.stretchlog.storage.disk.DiskFullException;
 import io.stretchlog.storage.disk.FrameScanner;
-import io.stretchlog.storage.disk.LayoutPrototype;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -48,7 +47,7 @@ final class WalFiles {
       long stamp = FrameScanner.readStamp(disk, path);
       if (stamp > 0 && stamp >= replayStamp) {
         usedByStamp.put(stamp, path);
-      } else if (!LayoutPrototype.IS_WAL) {
+      } else {
         freePaths.add(path);
       }
     }
@@ -86,9 +85,6 @@ final class WalFiles {
    * commit would still have to journal the conversion of an unwritten extent.
    */
   void preallocate() throws IOException {
-    if (LayoutPrototype.IS_WAL) {
-      return;
-    }
     String path = allocatePath();
     ByteBuffer zeros = ByteBuffer.allocate(Math.min(FILL_CHUNK_BYTES, fileBytes));
     try (DiskFile file = disk.open(path, Disk.Mode.SYNCHRONOUS)) {
@@ -110,9 +106,7 @@ final class WalFiles {
     List<String> surplusPaths = new ArrayList<>();
     synchronized (this) {
       SortedMap<Long, String> released = usedByStamp.headMap(replayStamp);
-      if (!LayoutPrototype.IS_WAL) {
-        freePaths.addAll(released.values());
-      }
+      freePaths.addAll(released.values());
       released.clear();
       while (freePaths.size() > maxFreeCount) {
         surplusPaths.add(freePaths.removeLast());
@@ -125,10 +119,6 @@ final class WalFiles {
 
   synchronized int getFreeCount() {
     return freePaths.size();
-  }
-
-  synchronized long getLastFileNumber() {
-    return nextFileNumber - 1;
   }
 
   int getFileBytes() {
