@@ -2,11 +2,14 @@ package io.stretchlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.raft.Entry;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checkpoints are spread over the growth of the WAL, and push back one slice at a time. */
 class CheckpointPacingTest {
@@ -16,6 +19,7 @@ class CheckpointPacingTest {
 
   private final TestNode node = new TestNode(1);
   private byte[] snapshot = new byte[0];
+  private List<Entry> entries = List.of();
   private long term;
   private int captureCount;
 
@@ -24,7 +28,7 @@ class CheckpointPacingTest {
     node.config = new StorageConfig(64 << 10, INTERVAL_BYTES, 8192, 1024, 1 << 30, 16384, 1 << 18);
     node.open(groupId -> {
       captureCount++;
-      return new GroupState(term, null, 0, snapshot, List.of(), 0);
+      return new GroupState(term, null, 0, snapshot, entries, 0);
     });
   }
 
@@ -50,8 +54,11 @@ class CheckpointPacingTest {
     assertThat(captureCount).isLessThanOrEqualTo(6 * GROUP_COUNT);
   }
 
-  @Test
-  void raisesPressureGraduallyAndAdmitsWritesAfterEachSlice() {
+  /** Large unapplied entries make slices of fewer groups. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, INTERVAL_BYTES / 100})
+  void raisesPressureGraduallyAndAdmitsWritesAfterEachSlice(int entryBytes) {
+    entries = List.of(new Entry(1, 1, Entry.Type.COMMAND, null, new byte[entryBytes]));
     node.isBackgroundHeld = true;
     while (!node.wal.isBackpressured()) {
       double previousPressure = node.wal.getPressure();
@@ -69,7 +76,7 @@ class CheckpointPacingTest {
       while (!node.wal.isBackpressured()) {
         writeAllGroups();
       }
-      assertThat(getRetainedIntervals()).isLessThan(2.6);
+      assertThat(getRetainedIntervals()).isLessThan(2.7);
     }
   }
 

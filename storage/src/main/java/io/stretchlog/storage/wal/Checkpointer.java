@@ -31,7 +31,10 @@ public final class Checkpointer {
   private static final int TARGET_SLICE_COUNT = 24;
   private static final int MIN_SLICE_GROUP_COUNT = 20;
   private static final int MAX_SLICE_GROUP_COUNT = 256;
-  private static final int MAX_SLICE_BYTES = 2 << 20;
+  private static final int MAX_SLICE_SNAPSHOT_BYTES = 2 << 20;
+
+  /** A slice ends once its unapplied entries take this fraction of {@code checkpointWalBytes}. */
+  private static final int SLICE_ENTRY_BYTES_DIVISOR = 32;
 
   /** Large snapshots lengthen the interval to this multiple of their size. */
   private static final int WAL_BYTES_PER_SNAPSHOT_BYTE = 8;
@@ -54,11 +57,16 @@ public final class Checkpointer {
   private boolean isSliceRunning;
   private long startedSliceCount;
 
-  /** The WAL's size at the replay start, and when the last slice started and completed. */
+  /** The WAL's size at the replay start, and when the last slice started. */
   private long releasedWalBytes;
 
   private long sliceStartWalBytes;
-  private long sliceEndWalBytes;
+
+  /** The size to which the WAL may grow at the limit, until the next slice completes. */
+  private long admittedWalBytes;
+
+  /** The most dirty groups since the slices fell behind, so that their shares sum to at most 1. */
+  private int peakGroupCount = 1;
 
   /** The count rises when the replay start passes the end that the WAL had at the last rise. */
   private long checkpointCount;
@@ -119,7 +127,7 @@ public final class Checkpointer {
    * writes continue at the pace of the slices, and exceed the limit by at most half an interval.
    */
   boolean isLagging() {
-    return getPressure() >= 1 && wal.getTotalBytes() - sliceEndWalBytes > getSliceWalBytes() / 2;
+    return getPressure() >= 1 && wal.getTotalBytes() > admittedWalBytes;
   }
 
   private long getIntervalBytes() {
@@ -134,12 +142,12 @@ public final class Checkpointer {
         dirty.getGroupCount() / TARGET_SLICE_COUNT, MIN_SLICE_GROUP_COUNT, MAX_SLICE_GROUP_COUNT);
   }
 
-  /** Returns one slice's share of the interval. */
+  /** Returns the expected share of the interval that the next slice's groups have. */
   private long getSliceWalBytes() {
     double sliceCount =
         Math.max(
             (double) dirty.getGroupCount() / getSliceGroupCount(),
-            (double) dirty.getSnapshotBytes() / MAX_SLICE_BYTES);
+            (double) dirty.getSnapshotBytes() / MAX_SLICE_SNAPSHOT_BYTES);
     return (long) (getIntervalBytes() / Math.max(1, sliceCount));
   }
 
@@ -159,6 +167,8 @@ public final class Checkpointer {
   private void runSlice() {
     startedSliceCount++;
     sliceStartWalBytes = wal.getTotalBytes();
+    peakGroupCount = Math.max(getPressure() > 0 ? peakGroupCount : 1, dirty.getGroupCount());
+    long groupWalBytes = getIntervalBytes() / peakGroupCount;
     List<Capture> captures;
     try {
       captures = captureGroups();
@@ -171,21 +181,28 @@ public final class Checkpointer {
         new Slice(captures, dirty.captureNodeValues(), wal.getLastPosition(), replayStart);
     List<Long> groupIds = captures.stream().map(Capture::groupId).toList();
     Runnable commit =
-        () -> io.background().execute(() -> commitSlice(slice), () -> finishSlice(replayStart));
+        () ->
+            io.background()
+                .execute(
+                    () -> commitSlice(slice),
+                    () -> finishSlice(replayStart, captures.size() * groupWalBytes));
     wal.flushThen(() -> segments.sync(groupIds, commit));
   }
 
   private List<Capture> captureGroups() {
     List<Capture> captures = new ArrayList<>();
     int groupCount = Math.min(dirty.getGroupCount(), getSliceGroupCount());
-    long sliceBytes = 0;
-    while (captures.size() < groupCount && sliceBytes < MAX_SLICE_BYTES) {
+    long snapshotBytes = 0;
+    long entryBytes = 0;
+    while (captures.size() < groupCount
+        && snapshotBytes < MAX_SLICE_SNAPSHOT_BYTES
+        && entryBytes <= config.checkpointWalBytes() / SLICE_ENTRY_BYTES_DIVISOR) {
       captures.add(dirty.captureOldest(Objects.requireNonNull(source)));
       GroupState state = captures.getLast().state();
       if (state != null) {
-        sliceBytes += state.snapshot().length;
+        snapshotBytes += state.snapshot().length;
         for (Entry entry : state.entries()) {
-          sliceBytes += entry.payload().length;
+          entryBytes += entry.payload().length;
         }
       }
     }
@@ -210,10 +227,10 @@ public final class Checkpointer {
         1 + MAX_FREE_INTERVALS * config.checkpointWalBytes() / config.walFileBytes());
   }
 
-  private void finishSlice(WalMark replayStart) {
+  private void finishSlice(WalMark replayStart, long shareBytes) {
     isSliceRunning = false;
     releasedWalBytes = replayStart.walBytes();
-    sliceEndWalBytes = wal.getTotalBytes();
+    admittedWalBytes = wal.getTotalBytes() + shareBytes / 2;
     if (replayStart.position() >= nextCountedPosition) {
       checkpointCount++;
       nextCountedPosition = wal.getLastPosition();

@@ -261,7 +261,7 @@ public final class SharedWal implements WriteAheadLog {
 
   /** Returns the point after the last queued record. */
   WalMark getEndMark() {
-    return new WalMark(lastPosition, activeStamp, getTotalBytes());
+    return new WalMark(lastPosition, activeStamp, getTotalBytes() + pendingBytes);
   }
 
   /** Returns the bytes that this boot has replayed and written. */
