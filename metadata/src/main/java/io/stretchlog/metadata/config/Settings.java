@@ -90,7 +90,7 @@ public final class Settings {
               4L << 20,
               0,
               Long.MAX_VALUE,
-              "Rate at which a broker verifies its stored records; 0 turns the scrub off."));
+              "Least rate at which a broker verifies stored records; 0 turns the scrub off."));
 
   public static final Setting<Long> SCRUB_INTERVAL_MS =
       register(

@@ -11,7 +11,7 @@ import io.stretchlog.metadata.config.Tuning;
  *     only with a {@code maxBytesPerSecond} below a known spare capacity; see
  *     journal/backfill-pacing.md.
  * @param maxBytesPerSecond the operator's cap on what this broker receives, or 0 for none
- * @param scrubBytesPerSecond the rate at which stored records are verified, or 0 to turn that off
+ * @param scrubBytesPerSecond the least rate at which stored records are verified, or 0 for never
  * @param scrubIntervalMillis the least time between the starts of two passes over all records
  */
 public record BackfillConfig(

@@ -19,6 +19,9 @@ final class Scrubber {
   /** The cost charged for a small log, which bounds the number of steps per second. */
   private static final int MIN_STEP_BYTES = 32 << 10;
 
+  /** Leaves two days of the default retention for pauses. */
+  private static final long MAX_PASS_SECONDS = TimeUnit.DAYS.toSeconds(5);
+
   private static final long MAX_FIRST_DELAY_MILLIS = 60_000;
   private static final long CONGESTION_PAUSE_MILLIS = 1_000;
 
@@ -28,6 +31,8 @@ final class Scrubber {
   private final BooleanSupplier isDiskCongested;
   private final ArrayDeque<BackfillReplica> remainingReplicas = new ArrayDeque<>();
   private long passStartNanos;
+  private long bytesPerSecond;
+  private long stepBytes;
   private long passCount;
 
   Scrubber(
@@ -58,6 +63,8 @@ final class Scrubber {
     List<BackfillReplica> order = new ArrayList<>(replicas);
     Collections.shuffle(order, loop.getRandom());
     remainingReplicas.addAll(order);
+    long storedBytes = order.stream().mapToLong(replica -> replica.getLog().getSizeBytes()).sum();
+    bytesPerSecond = Math.max(config.scrubBytesPerSecond(), storedBytes / MAX_PASS_SECONDS);
     verifyNextStep(0);
   }
 
@@ -72,17 +79,20 @@ final class Scrubber {
     } else if (isDiskCongested.getAsBoolean()) {
       loop.scheduleMillis(CONGESTION_PAUSE_MILLIS, () -> verifyNextStep(offset));
     } else {
-      long stepBytes = Math.clamp(replica.getLog().getSizeBytes(), MIN_STEP_BYTES, STEP_BYTES);
-      replica.getLog().verify(offset, STEP_BYTES, nextOffset -> finishStep(nextOffset, stepBytes));
+      if (offset == 0) {
+        stepBytes = Math.clamp(replica.getLog().getSizeBytes(), MIN_STEP_BYTES, STEP_BYTES);
+      }
+      long nextStepNanos = loop.nanoTime() + TimeUnit.SECONDS.toNanos(stepBytes) / bytesPerSecond;
+      replica.getLog().verify(offset, STEP_BYTES, next -> finishStep(next, nextStepNanos));
     }
   }
 
-  private void finishStep(long nextOffset, long stepBytes) {
+  private void finishStep(long nextOffset, long nextStepNanos) {
     if (nextOffset < 0) {
       remainingReplicas.removeFirst();
     }
     loop.scheduleNanos(
-        TimeUnit.SECONDS.toNanos(stepBytes) / config.scrubBytesPerSecond(),
+        Math.max(0, nextStepNanos - loop.nanoTime()),
         () -> verifyNextStep(Math.max(0, nextOffset)));
   }
 }

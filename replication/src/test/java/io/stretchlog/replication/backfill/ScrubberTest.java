@@ -1,0 +1,59 @@
+package io.stretchlog.replication.backfill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.storage.PartitionLog;
+import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.SimulatedScheduler;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.Collections;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The duration of a pass, over logs whose offsets are bytes and whose reads take 10 ms. */
+final class ScrubberTest {
+  private static final int LOG_COUNT = 500;
+
+  private final SimulatedScheduler scheduler = new SimulatedScheduler(1);
+  private final EventLoop loop = scheduler.createLoop();
+  private long verifiedBytes;
+
+  @ParameterizedTest
+  @CsvSource({"100, 6, 7", "8000, 96, 121"})
+  void verifiesEveryByteWithinFiveDays(long gigabytes, long minHours, long maxHours) {
+    long totalBytes = gigabytes * 1_000_000_000;
+    PartitionLog log = createLog(totalBytes / LOG_COUNT);
+    BackfillReplica replica = createFake(BackfillReplica.class, (proxy, method, arguments) -> log);
+    Scrubber scrubber =
+        new Scrubber(
+            loop, BackfillConfig.DEFAULT, Collections.nCopies(LOG_COUNT, replica), () -> false);
+
+    scrubber.start();
+    scheduler.runUntil(() -> scrubber.getPassCount() == 1, TimeUnit.HOURS.toMillis(maxHours));
+
+    assertThat(verifiedBytes).isEqualTo(totalBytes);
+    assertThat(scheduler.getNowMillis()).isGreaterThan(TimeUnit.HOURS.toMillis(minHours));
+  }
+
+  private PartitionLog createLog(long sizeBytes) {
+    return createFake(
+        PartitionLog.class,
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("verify")) {
+            long fromOffset = (long) arguments[0];
+            long toOffset = Math.min(sizeBytes, fromOffset + (int) arguments[1]);
+            verifiedBytes += toOffset - fromOffset;
+            LongConsumer callback = (LongConsumer) arguments[2];
+            loop.scheduleMillis(10, () -> callback.accept(toOffset < sizeBytes ? toOffset : -1));
+          }
+          return sizeBytes;
+        });
+  }
+
+  private static <T> T createFake(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+}
