@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * Generates a data directory with seven days of full segments as sparse files, and measures how it
+ * Generates a data directory with seven days of segments as sparse files, and measures how it
  * opens.
  *
  * <p>Arguments: directory, partition count and gigabytes to generate it; only the directory to
@@ -44,7 +44,7 @@ public final class LargeDirectory {
   /** Records each segment with its full index, and lets storage move the indexes to files. */
   static void generate(Path directory, int logCount, long totalBytes) throws IOException {
     new ThreadedNode(directory).close();
-    long segmentsPerLog = Math.ceilDiv(totalBytes / logCount, CONFIG.segmentBytes());
+    long segmentsPerLog = 1 + Math.ceilDiv(totalBytes / logCount, CONFIG.segmentBytes());
     createSegments(directory, logCount, segmentsPerLog);
     try (ThreadedNode node = new ThreadedNode(directory)) {
       while (countFiles(directory.resolve("indexes")) < logCount * (segmentsPerLog - 1)) {
@@ -69,13 +69,16 @@ public final class LargeDirectory {
     for (long id = 0; id < segmentsPerLog * logCount; id++) {
       long logId = id % logCount;
       long firstBlock = id / logCount * BLOCKS_PER_SEGMENT;
+      // The logs' last segments are filled to all degrees.
+      long blockCount =
+          id / logCount == segmentsPerLog - 1 ? 1 + logId % BLOCKS_PER_SEGMENT : BLOCKS_PER_SEGMENT;
       SegmentRecord.Builder record =
           SegmentRecord.newBuilder()
               .setLogId(logId)
               .setFileId(id)
-              .setToOffset((firstBlock + BLOCKS_PER_SEGMENT) * RECORDS_PER_BLOCK)
-              .setEndPosition(CONFIG.segmentBytes());
-      for (long block = 0; block < BLOCKS_PER_SEGMENT; block++) {
+              .setToOffset((firstBlock + blockCount) * RECORDS_PER_BLOCK)
+              .setEndPosition(blockCount * CONFIG.indexIntervalBytes());
+      for (long block = 0; block < blockCount; block++) {
         record
             .addBlockOffsets((firstBlock + block) * RECORDS_PER_BLOCK)
             .addBlockPositions(block * CONFIG.indexIntervalBytes())
@@ -84,7 +87,7 @@ public final class LargeDirectory {
       mutations.add(CheckpointKey.SEGMENT.put(id, record.build().toByteString()));
       Path path = directory.resolve("segments/" + logId + "-" + id + ".log");
       try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-        file.setLength(CONFIG.segmentBytes());
+        file.setLength(record.getEndPosition());
       }
     }
     CheckpointFile checkpointFile = new CheckpointFile(new FileSystemDisk(directory), 0);

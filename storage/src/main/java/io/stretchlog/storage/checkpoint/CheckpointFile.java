@@ -1,6 +1,7 @@
 package io.stretchlog.storage.checkpoint;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.stretchlog.storage.disk.AtomicFiles;
 import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.DiskFile;
@@ -33,10 +34,15 @@ public final class CheckpointFile {
   /** Bounds what one damaged sector of a compacted file destroys. */
   private static final int COMPACTED_FRAME_BYTES = 32 << 10;
 
+  private static final int MUTATION_OVERHEAD_BYTES = 8;
+
   private final Disk disk;
   private final long compactionSlackBytes;
   private final FrameEncoder encoder = new FrameEncoder();
-  private final TreeMap<String, Mutation> liveValues = new TreeMap<>();
+
+  /** Arrays rather than messages, which would take 80 bytes more per key. */
+  private final TreeMap<String, byte[]> liveValues = new TreeMap<>();
+
   private long liveBytes;
   private long endPosition;
   private boolean isDamaged;
@@ -78,12 +84,10 @@ public final class CheckpointFile {
   public Map<String, ByteString> getValues(CheckpointKey kind) {
     String prefix = kind.getPrefix();
     Map<String, ByteString> values = new LinkedHashMap<>();
-    for (Mutation mutation : liveValues.tailMap(prefix).values()) {
-      if (!mutation.getKey().startsWith(prefix)) {
-        break;
-      }
-      values.put(mutation.getKey().substring(prefix.length()), mutation.getValue());
-    }
+    liveValues
+        .subMap(prefix, prefix + Character.MAX_VALUE)
+        .forEach((key, value) ->
+            values.put(key.substring(prefix.length()), UnsafeByteOperations.unsafeWrap(value)));
     return values;
   }
 
@@ -110,7 +114,9 @@ public final class CheckpointFile {
     apply(mutations);
     List<Transaction.Builder> transactions = new ArrayList<>();
     long frameBytes = COMPACTED_FRAME_BYTES;
-    for (Mutation mutation : liveValues.values()) {
+    for (Map.Entry<String, byte[]> live : liveValues.entrySet()) {
+      ByteString value = UnsafeByteOperations.unsafeWrap(live.getValue());
+      Mutation mutation = Mutation.newBuilder().setKey(live.getKey()).setValue(value).build();
       if (frameBytes >= COMPACTED_FRAME_BYTES) {
         transactions.add(Transaction.newBuilder());
         frameBytes = 0;
@@ -125,15 +131,16 @@ public final class CheckpointFile {
 
   private void apply(List<Mutation> mutations) {
     for (Mutation mutation : mutations) {
-      Mutation previous;
+      String key = mutation.getKey();
+      byte[] previous;
       if (mutation.hasValue()) {
-        previous = liveValues.put(mutation.getKey(), mutation);
-        liveBytes += mutation.getSerializedSize();
+        previous = liveValues.put(key, mutation.getValue().toByteArray());
+        liveBytes += MUTATION_OVERHEAD_BYTES + key.length() + mutation.getValue().size();
       } else {
-        previous = liveValues.remove(mutation.getKey());
+        previous = liveValues.remove(key);
       }
       if (previous != null) {
-        liveBytes -= previous.getSerializedSize();
+        liveBytes -= MUTATION_OVERHEAD_BYTES + key.length() + previous.length;
       }
     }
   }

@@ -12,6 +12,9 @@ public final class AtomicFiles {
   /** The stamp of every frame file except the WAL's. */
   public static final long STAMP = 1;
 
+  /** The page cache joins small frames, and no single flush occupies the device for long. */
+  private static final int MAX_UNSYNCED_BYTES = 2 << 20;
+
   private AtomicFiles() {}
 
   /** Durably replaces {@code path} by one frame per payload. Returns the new size. */
@@ -19,13 +22,18 @@ public final class AtomicFiles {
     String temporaryPath = path + ".tmp";
     FrameEncoder encoder = new FrameEncoder();
     long position = 0;
+    long syncedPosition = 0;
     disk.delete(temporaryPath);
-    try (DiskFile file = disk.open(temporaryPath, Disk.Mode.WRITE)) {
+    try (DiskFile file = disk.open(temporaryPath, Disk.Mode.CACHED_WRITE)) {
       while (payloads.hasNext()) {
         byte[] payload = payloads.next();
         ByteBuffer frame = encoder.encode(STAMP, position, payload, payload.length);
         file.write(position, frame);
         position += frame.limit();
+        if (position - syncedPosition >= MAX_UNSYNCED_BYTES) {
+          file.sync();
+          syncedPosition = position;
+        }
       }
       file.sync();
     } catch (DiskFullException e) {

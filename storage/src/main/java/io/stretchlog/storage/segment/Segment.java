@@ -24,8 +24,10 @@ final class Segment {
   /** Bounds the size of the index when timestamps are erratic. */
   private static final int MIN_BLOCK_BYTES = 4096;
 
-  /** A summary has about this many blocks, and more if they would span over an hour. */
+  /** A summary has about this many blocks, and more if they would span too much time. */
   private static final int SUMMARY_BLOCK_COUNT = 8;
+
+  private static final long MAX_SUMMARY_SPAN_MILLIS = 2 * MAX_BLOCK_SPAN_MILLIS;
 
   private final long id;
   private final SegmentFile file;
@@ -135,7 +137,7 @@ final class Segment {
     int first = 0;
     for (int block = 1; block < blockCount; block++) {
       if (blockPositions[block] - blockPositions[first] >= summaryBlockBytes
-          || getBlockMaxTimestamp(block) - getBlockMaxTimestamp(first) > MAX_BLOCK_SPAN_MILLIS) {
+          || getBlockMaxTimestamp(block) - getBlockMaxTimestamp(first) > MAX_SUMMARY_SPAN_MILLIS) {
         first = block;
         firstBlocks.add(block);
       }
