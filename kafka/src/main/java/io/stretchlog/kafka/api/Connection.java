@@ -1,6 +1,8 @@
 package io.stretchlog.kafka.api;
 
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /** A client connection as request handlers see it. Confined to the node's event loop. */
@@ -32,6 +34,13 @@ public interface Connection {
 
   /** Starts no further request, and closes quietly when those that have started are answered. */
   void closeWhenIdle();
+
+  /**
+  /**
+   * Passes the API of the next request that has not started to {@code listener}, once: now if one
+   * is waiting, otherwise when it arrives. Replaces the previous listener.
+   */
+  default void setNextRequestListener(Consumer<ApiKeys> listener) {}
 
   /** Starts no further request for {@code millis}. */
   void pause(int millis);

@@ -27,13 +27,13 @@ import org.slf4j.LoggerFactory;
 final class CoordinatorHost implements Leadership.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorHost.class);
   private static final long RELOAD_DELAY_MILLIS = 100;
-  private static final int SWEEP_INTERVAL_TICKS = 60_000 / RegionMonitor.TICK_MILLIS;
+  private static final int SWEEP_INTERVAL_TICKS = 60_000 / ImpairedRegions.TICK_MILLIS;
 
   private final EventLoop loop;
   private final Groups groups;
   private final MetadataSource metadata;
   private final CoordinatorLibrary library;
-  private final RegionMonitor regions;
+  private final ImpairedRegions regions;
   private final Map<Long, Leadership> leaderships = new HashMap<>();
 
   /** A shard that this node leads has no runtime only while it recovers from a failed write. */
@@ -50,13 +50,13 @@ final class CoordinatorHost implements Leadership.Listener {
       Groups groups,
       MetadataSource metadata,
       CoordinatorLibrary library,
-      RegionMonitor regions) {
+      ImpairedRegions regions) {
     this.loop = loop;
     this.groups = groups;
     this.metadata = metadata;
     this.library = library;
     this.regions = regions;
-    tickTimer = loop.scheduleMillis(RegionMonitor.TICK_MILLIS, this::tick);
+    tickTimer = loop.scheduleMillis(ImpairedRegions.TICK_MILLIS, this::tick);
   }
 
   @Override
@@ -75,7 +75,7 @@ final class CoordinatorHost implements Leadership.Listener {
 
   /** Executes a request. {@code responder} may run inside the library and must not call back. */
   void execute(ShardRequest request, String gatewayRegion, Consumer<ShardResponse> responder) {
-    regions.recordContact(gatewayRegion);
+
     ShardRuntime runtime = runtimes.get(request.getRaftGroupId());
     if (runtime == null || runtime.isOverloaded()) {
       ShardResponse.Builder response =
@@ -142,7 +142,12 @@ final class CoordinatorHost implements Leadership.Listener {
   private void load(Leadership leadership) {
     ShardRuntime runtime =
         new ShardRuntime(
-            loop, groups, library, leadership, reason -> discardRuntime(leadership, reason));
+            loop,
+            groups,
+            library,
+            regions,
+            leadership,
+            reason -> discardRuntime(leadership, reason));
     runtimes.put(leadership.raftGroupId(), runtime);
     loadCount++;
     try {
@@ -211,11 +216,11 @@ final class CoordinatorHost implements Leadership.Listener {
   }
 
   private void tick() {
-    tickTimer = loop.scheduleMillis(RegionMonitor.TICK_MILLIS, this::tick);
-    regions.tick();
+    tickTimer = loop.scheduleMillis(ImpairedRegions.TICK_MILLIS, this::tick);
+    regions.sampleStatuses();
     boolean isSweepDue = ++tickCount % SWEEP_INTERVAL_TICKS == 0;
     forEachRuntime(runtime -> {
-      evictedMemberCount += runtime.getMemberRegions().evictMembers(regions::isUnreachable);
+      evictedMemberCount += runtime.getMemberRegions().evictMembers();
       if (isSweepDue) {
         runtime.sweep();
       }

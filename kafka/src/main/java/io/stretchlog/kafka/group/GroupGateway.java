@@ -130,14 +130,16 @@ final class GroupGateway {
 
   /** Answers the client with the result of {@code future}, also if it ends in an exception. */
   static void respondWhenDone(KafkaRequest client, CompletableFuture<? extends ApiMessage> future) {
-    future.whenComplete((response, failure) -> {
-      if (failure == null) {
-        client.respond(response);
-      } else {
-        LOG.error("{} failed", client.getHeader().apiKey(), failure);
-        client.respondWithError(Errors.UNKNOWN_SERVER_ERROR);
-      }
-    });
+    future.whenComplete((response, failure) -> respond(client, response, failure));
+  }
+
+  static void respond(KafkaRequest client, ApiMessage response, @Nullable Throwable failure) {
+    if (failure == null) {
+      client.respond(response);
+    } else {
+      LOG.error("{} failed", client.getHeader().apiKey(), failure);
+      client.respondWithError(Errors.UNKNOWN_SERVER_ERROR);
+    }
   }
 
   /** Returns a future of the concatenated results of {@code parts}. */

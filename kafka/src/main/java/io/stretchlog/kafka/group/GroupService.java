@@ -68,8 +68,9 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     nodeId = transport.getLocalNode().nodeId();
     library =
         new CoordinatorLibrary(loop, new ClusterClock(loop, transport), tuning, regexAuthorizer);
-    RegionMonitor regions =
-        new RegionMonitor(transport, tuning.get(Settings.GROUPS_REGION_EVICTION_TIMEOUT_MS));
+    ImpairedRegions regions =
+        new ImpairedRegions(
+            groups.getHealth(), transport, tuning.get(Settings.GROUPS_REGION_EVICTION_TIMEOUT_MS));
     host = new CoordinatorHost(loop, groups, metadata, library, regions);
     router = new ShardRouter(loop, transport, groups, metadata, host);
     gateway = new GroupGateway(metadata, routing, router);
@@ -82,7 +83,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
         ApiKeys.FIND_COORDINATOR,
         ApiRegistry.Ordering.DEFERRED,
         new FindCoordinatorHandler(gateway));
-    MembershipHandlers membership = new MembershipHandlers(gateway, library);
+    MembershipHandlers membership = new MembershipHandlers(loop, router, gateway, library);
     registry.register(ApiKeys.JOIN_GROUP, membership::joinGroup);
     registry.register(ApiKeys.SYNC_GROUP, membership::syncGroup);
     registry.register(ApiKeys.HEARTBEAT, membership::handleClassicHeartbeat);

@@ -23,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tracks the region through which each member of a shard connects, and evicts the members of
- * unreachable regions.
+ * Tracks the region through which each member of a shard connects, and keeps the members of
+ * impaired regions out of every group that has another member.
  *
  * <p>A classic group is persisted only when a rebalance ends, so a successor coordinator can load
  * members that have already left, and would wait a session timeout for them. Departures are
@@ -35,6 +35,8 @@ final class MemberRegions {
 
   private final GroupCoordinatorShard shard;
   private final ShardWriter writer;
+  private final ImpairedRegions regions;
+  private final RebalanceWatches watches;
   private final Consumer<CoordinatorResult<?, CoordinatorRecord>> resultWriter;
   private final Map<MemberKey, MemberRecord> members = new LinkedHashMap<>();
 
@@ -44,7 +46,11 @@ final class MemberRegions {
   MemberRegions(
       GroupCoordinatorShard shard,
       ShardWriter writer,
-      Consumer<CoordinatorResult<?, CoordinatorRecord>> resultWriter) {
+      Consumer<CoordinatorResult<?, CoordinatorRecord>> resultWriter,
+      ImpairedRegions regions,
+      RebalanceWatches watches) {
+    this.regions = regions;
+    this.watches = watches;
     this.shard = shard;
     this.writer = writer;
     this.resultWriter = resultWriter;
@@ -52,6 +58,10 @@ final class MemberRegions {
 
   void load(Collection<MemberRecord> records) {
     records.forEach(record -> members.put(MemberKey.of(record), record));
+    records.stream()
+        .filter(MemberRegions::isPresent)
+        .map(MemberRecord::getRegion)
+        .forEach(regions::addRegion);
     findMembers(member -> !isPresent(member))
         .forEach((groupId, memberIds) ->
             removeFromGroup(groupId, memberIds, "departed under an earlier coordinator"));
@@ -88,20 +98,44 @@ final class MemberRegions {
     recordDeparture(key.groupId(), key.memberId());
   }
 
-  /** Evicts the members whose region matches, and returns their number. */
-  int evictMembers(Predicate<String> isUnreachable) {
+  boolean isEvictionPending() {
+    return regions.isEvictionPending();
+  }
+
+  /** Throws a retriable error if a member that joins through {@code region} would be evicted. */
+  void checkJoin(String groupId, String region) {
+    if (regions.isExcluded(region) && hasMemberInHealthyRegion(groupId)) {
+      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
+          "region " + region + " is degraded; its members can join when it has recovered");
+    }
+  }
+
+  /** Evicts the members of excluded regions, and returns their number. */
+  int evictMembers() {
+    if (!regions.hasExcludedRegion()) {
+      return 0;
+    }
     int evictedCount = 0;
     for (var group :
-        findMembers(member -> isPresent(member) && isUnreachable.test(member.getRegion()))
+        findMembers(member -> isPresent(member) && regions.isExcluded(member.getRegion()))
             .entrySet()) {
-      LOG.info(
-          "Evicting {} members of group {}: their region is unreachable",
-          group.getValue().size(),
-          group.getKey());
-      evictedCount += removeFromGroup(group.getKey(), group.getValue(), "region is unreachable");
-      group.getValue().forEach(memberId -> recordDeparture(group.getKey(), memberId));
+      if (hasMemberInHealthyRegion(group.getKey())) {
+        LOG.info(
+            "Evicting {} members of group {}: their region is unreachable or degraded",
+            group.getValue().size(),
+            group.getKey());
+        evictedCount += removeFromGroup(group.getKey(), group.getValue(), "region is impaired");
+        group.getValue().forEach(memberId -> recordDeparture(group.getKey(), memberId));
+      }
     }
     return evictedCount;
+  }
+
+  private boolean hasMemberInHealthyRegion(String groupId) {
+    return listMemberIds(groupId).stream()
+        .map(memberId -> members.get(new MemberKey(groupId, memberId)))
+        .anyMatch(member ->
+            member != null && isPresent(member) && !regions.isExcluded(member.getRegion()));
   }
 
   /** Marks the members that the library has dropped as departed; the next sweep forgets them. */
@@ -182,6 +216,7 @@ final class MemberRegions {
       return 0;
     }
     resultWriter.accept(result);
+    watches.notifyGroupChanged(groupId);
     return (int)
         result.response().members().stream()
             .filter(member -> member.errorCode() == Errors.NONE.code())

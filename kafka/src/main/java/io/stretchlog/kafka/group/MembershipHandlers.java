@@ -1,12 +1,15 @@
 package io.stretchlog.kafka.group;
 
 import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.transport.EventLoop;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -21,10 +24,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates and authorizes the membership requests of both group protocols, and forwards them. */
 final class MembershipHandlers {
+  private final EventLoop loop;
+  private final ShardRouter router;
   private final GroupGateway gateway;
   private final CoordinatorLibrary library;
 
-  MembershipHandlers(GroupGateway gateway, CoordinatorLibrary library) {
+  MembershipHandlers(
+      EventLoop loop, ShardRouter router, GroupGateway gateway, CoordinatorLibrary library) {
+    this.loop = loop;
+    this.router = router;
     this.gateway = gateway;
     this.library = library;
   }
@@ -50,7 +58,18 @@ final class MembershipHandlers {
   void handleClassicHeartbeat(KafkaRequest client) {
     String groupId = ((HeartbeatRequest) client.getBody()).data().groupId();
     requireClassicAccess(client, groupId);
-    forward(client, groupId);
+    long startNanos = loop.nanoTime();
+    var _ =
+        forwardRequest(client, groupId)
+            .whenComplete((response, failure) -> {
+              if (response instanceof HeartbeatResponseData heartbeat
+                  && heartbeat.errorCode() == Errors.NONE.code()) {
+                HeartbeatLongPoll.respondToHeartbeat(
+                    loop, router, client, gateway.getShard(groupId), startNanos);
+              } else {
+                GroupGateway.respond(client, response, failure);
+              }
+            });
   }
 
   void leaveGroup(KafkaRequest client) {
@@ -133,15 +152,16 @@ final class MembershipHandlers {
   }
 
   private void forward(KafkaRequest client, String groupId) {
-    ApiMessage emptyResponse = client.getHeader().apiKey().messageType.newResponse();
-    GroupGateway.respondWhenDone(
+    GroupGateway.respondWhenDone(client, forwardRequest(client, groupId));
+  }
+
+  private CompletableFuture<ApiMessage> forwardRequest(KafkaRequest client, String groupId) {
+    return gateway.forward(
         client,
-        gateway.forward(
-            client,
-            gateway.getShard(groupId),
-            client.getBody().data(),
-            emptyResponse,
-            error -> createErrorResponse(client, error)));
+        gateway.getShard(groupId),
+        client.getBody().data(),
+        client.getHeader().apiKey().messageType.newResponse(),
+        error -> createErrorResponse(client, error));
   }
 
   private static ApiMessage createErrorResponse(KafkaRequest client, ApiError error) {

@@ -23,10 +23,13 @@ final class MembershipOperations {
   /** Up to this JoinGroup version, a new member joins without first receiving its id. */
   private static final int LAST_DIRECT_JOIN_VERSION = 3;
 
+  private static final int EVICTION_HEARTBEAT_INTERVAL_MILLIS = 200;
+
   private MembershipOperations() {}
 
   static void joinGroup(ShardRuntime runtime, ShardCall call) {
     JoinGroupRequestData request = call.decodeBody(new JoinGroupRequestData());
+    runtime.getMemberRegions().checkJoin(request.groupId(), call.getGatewayRegion());
     int requestBytes = call.getRequest().getSerializedSize();
     runtime.getMemberQuota().checkGrowth(requestBytes);
     if (call.getClientVersion() == 0) {
@@ -45,6 +48,7 @@ final class MembershipOperations {
     CompletableFuture<JoinGroupResponseData> future = new CompletableFuture<>();
     runtime.write(runtime.getShard().classicGroupJoin(context, request, future, true));
 
+    runtime.getRebalanceWatches().notifyGroupChanged(request.groupId());
     JoinGroupResponseData early = future.getNow(null);
     Errors error = early == null ? Errors.NONE : Errors.forCode(early.errorCode());
     String memberId = early == null ? request.memberId() : early.memberId();
@@ -78,18 +82,28 @@ final class MembershipOperations {
 
   static void handleClassicHeartbeat(ShardRuntime runtime, ShardCall call) {
     HeartbeatRequestData request = call.decodeBody(new HeartbeatRequestData());
-    var result = runtime.getShard().classicGroupHeartbeat(call.getContext(), request);
-    runtime.write(result);
-    if (result.response().errorCode() != Errors.UNKNOWN_MEMBER_ID.code()) {
-      recordRegion(runtime, call, request.groupId(), request.memberId());
-    }
-    // The response grants nothing, so it need not wait for other members' writes.
-    call.respond(result.response());
+    runtime
+        .getRebalanceWatches()
+        .executeHeartbeat(
+            request.groupId(),
+            call,
+            () -> {
+              var result = runtime.getShard().classicGroupHeartbeat(call.getContext(), request);
+              runtime.write(result);
+              if (result.response().errorCode() != Errors.UNKNOWN_MEMBER_ID.code()
+                  && call.getRequest().getMaxWaitMillis() == 0) {
+                recordRegion(runtime, call, request.groupId(), request.memberId());
+              }
+              return result.response();
+            });
   }
 
   static void handleConsumerHeartbeat(ShardRuntime runtime, ShardCall call) {
     ConsumerGroupHeartbeatRequestData request =
         call.decodeBody(new ConsumerGroupHeartbeatRequestData());
+    if (request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH) {
+      runtime.getMemberRegions().checkJoin(request.groupId(), call.getGatewayRegion());
+    }
     if (isRepeatedStaticJoin(runtime, request)) {
       // The library would refuse the member's own instance id as unreleased. Without the field, it
       // finds the member by its id and keeps the stored instance id.
@@ -104,6 +118,14 @@ final class MembershipOperations {
     runtime.write(result);
     if (request.memberEpoch() >= 0) {
       recordRegion(runtime, call, request.groupId(), result.response().memberId());
+    }
+    if (runtime.getMemberRegions().isEvictionPending()) {
+      // A withheld response would block this protocol's acknowledgements, so the member polls.
+      result
+          .response()
+          .setHeartbeatIntervalMs(
+              Math.min(
+                  result.response().heartbeatIntervalMs(), EVICTION_HEARTBEAT_INTERVAL_MILLIS));
     }
     runtime.respondAfterCommit(call, result.response());
   }
@@ -146,6 +168,7 @@ final class MembershipOperations {
                     .setErrorCode(Errors.UNKNOWN_MEMBER_ID.code()));
       }
     }
+    runtime.getRebalanceWatches().notifyGroupChanged(request.groupId());
     for (MemberResponse member : response.members()) {
       if (member.errorCode() == Errors.NONE.code()) {
         runtime.getMemberRegions().recordDeparture(request.groupId(), member.memberId());

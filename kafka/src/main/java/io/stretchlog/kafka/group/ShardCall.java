@@ -49,6 +49,10 @@ final class ShardCall {
     return gatewayRegion;
   }
 
+  boolean isComplete() {
+    return isComplete;
+  }
+
   int incrementSweepCount() {
     return ++sweepCount;
   }

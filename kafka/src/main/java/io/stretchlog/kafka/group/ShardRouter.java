@@ -16,8 +16,10 @@ import io.stretchlog.transport.RpcFailure;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -30,6 +32,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 final class ShardRouter {
   static final long HOLD_MILLIS = 2_000;
   private static final long RETRY_DELAY_MILLIS = 50;
+  private static final long LEADER_CHECK_INTERVAL_MILLIS = 100;
   private static final long CALL_TIMEOUT_MILLIS = 5_000;
 
   /** Longer than {@link ShardRuntime} keeps a call open. */
@@ -49,7 +52,9 @@ final class ShardRouter {
   /** The last known leaders, for shards whose leader the local replica cannot name. */
   private final Map<Long, Integer> leaderHints = new HashMap<>();
 
+  private final Set<RemoteCall> remoteCalls = new LinkedHashSet<>();
   private final OnDemandSessions sessions;
+  private boolean isLeaderCheckScheduled;
 
   private long resentRequestCount;
   private long abandonedRequestCount;
@@ -117,28 +122,94 @@ final class ShardRouter {
     if (shard == null) {
       return Groups.NO_NODE;
     }
-    if (shard.hasMemberOn(localNode.nodeId())) {
-      int leaderNodeId = groups.getLeaderNodeId(raftGroupId);
-      if (isReachable(leaderNodeId)) {
-        return leaderNodeId;
-      }
+    int leaderNodeId = findKnownLeader(raftGroupId);
+    if (leaderNodeId != Groups.NO_NODE) {
+      return leaderNodeId;
     }
     List<Integer> replicaNodeIds = shard.getReplicaNodeIds();
     replicaNodeIds.forEach(sessions::keepSession);
     int hintedNodeId = leaderHints.getOrDefault(raftGroupId, shard.preferredLeaderNodeId());
-    if (isReachable(hintedNodeId)) {
+    // A later attempt follows a fresh hint even to an impaired node.
+    if (isReachable(hintedNodeId) && (attemptCount > 0 || !isImpaired(hintedNodeId))) {
       return hintedNodeId;
     }
     List<Integer> candidates = replicaNodeIds.stream().filter(this::isReachable).toList();
+    if (!candidates.stream().allMatch(this::isImpaired)) {
+      candidates = candidates.stream().filter(nodeId -> !isImpaired(nodeId)).toList();
+    }
     return candidates.isEmpty() ? Groups.NO_NODE : candidates.get(attemptCount % candidates.size());
+  }
+
+  /** Returns the reachable leader that the local replica follows, or {@link Groups#NO_NODE}. */
+  private int findKnownLeader(long raftGroupId) {
+    Partition shard = metadata.getImage().findPartition(raftGroupId);
+    int leaderNodeId =
+        shard != null && shard.hasMemberOn(localNode.nodeId())
+            ? groups.getLeaderNodeId(raftGroupId)
+            : Groups.NO_NODE;
+    return isReachable(leaderNodeId) ? leaderNodeId : Groups.NO_NODE;
+  }
+
+  private boolean isImpaired(int nodeId) {
+    return groups.getHealth().getStatus(nodeId).isImpaired();
+  }
+
+  private void scheduleLeaderCheck() {
+    if (!isLeaderCheckScheduled && !remoteCalls.isEmpty()) {
+      isLeaderCheckScheduled = true;
+      loop.scheduleMillis(
+          LEADER_CHECK_INTERVAL_MILLIS,
+          () -> {
+            isLeaderCheckScheduled = false;
+            List.copyOf(remoteCalls).forEach(RemoteCall::checkLeader);
+            scheduleLeaderCheck();
+          });
+    }
   }
 
   private boolean isReachable(int nodeId) {
     return nodeId != Groups.NO_NODE && (nodeId == localNode.nodeId() || transport.isUp(nodeId));
   }
 
+  /**
+   * An attempt at another node. It fails when that node is deposed, which a slow one notices late.
+   */
+  private final class RemoteCall implements RpcCallback<ShardResponse> {
+    private final Delivery delivery;
+    private boolean wasTargetDeposed;
+
+    RemoteCall(Delivery delivery) {
+      this.delivery = delivery;
+    }
+
+    /** The interval between two checks lets a healthy former leader answer first. */
+    void checkLeader() {
+      int leaderNodeId = findKnownLeader(delivery.request.getRaftGroupId());
+      boolean isTargetDeposed =
+          leaderNodeId != Groups.NO_NODE && leaderNodeId != delivery.targetNodeId;
+      if (isTargetDeposed && wasTargetDeposed) {
+        onFailure(RpcFailure.TIMEOUT);
+      }
+      wasTargetDeposed = isTargetDeposed;
+    }
+
+    @Override
+    public void onResponse(ShardResponse response) {
+      if (remoteCalls.remove(this)) {
+        delivery.onResponse(response);
+      }
+    }
+
+    @Override
+    public void onFailure(RpcFailure failure) {
+      if (remoteCalls.remove(this)) {
+        delivery.onFailure(failure);
+      }
+    }
+  }
+
   /** One request through all its attempts, of which at most one is in flight. */
-  private final class Delivery implements RpcCallback<ShardResponse> {
+  private final class Delivery {
     private final ShardRequest request;
     private final ApiKeys api;
     private final BooleanSupplier isAwaited;
@@ -165,17 +236,19 @@ final class ShardRouter {
             request, localNode.region(), response -> loop.execute(() -> onResponse(response)));
       } else {
         boolean awaitsRebalance = api == ApiKeys.JOIN_GROUP || api == ApiKeys.SYNC_GROUP;
+        RemoteCall call = new RemoteCall(this);
+        remoteCalls.add(call);
+        scheduleLeaderCheck();
         rpc.call(
             targetNodeId,
             Channel.LIVE,
             request,
             awaitsRebalance ? REBALANCE_CALL_TIMEOUT_MILLIS : CALL_TIMEOUT_MILLIS,
-            this);
+            call);
       }
     }
 
-    @Override
-    public void onResponse(ShardResponse response) {
+    void onResponse(ShardResponse response) {
       switch (response.getStatus()) {
         case SHARD_STATUS_NOT_LEADER -> {
           leaderHints.put(
@@ -199,8 +272,7 @@ final class ShardRouter {
       }
     }
 
-    @Override
-    public void onFailure(RpcFailure failure) {
+    void onFailure(RpcFailure failure) {
       leaderHints.put(request.getRaftGroupId(), Groups.NO_NODE);
       mayHaveExecuted |= failure != RpcFailure.NO_SESSION;
       scheduleRetry();

@@ -49,6 +49,7 @@ final class ShardRuntime {
   private final MemberRegions memberRegions;
   private final UnusedMemberIds unusedMemberIds;
   private final JoinSizes joinSizes;
+  private final RebalanceWatches rebalanceWatches;
   private final Set<ShardCall> openCalls = new LinkedHashSet<>();
   private long replayedRecordCount;
   private boolean isClosed;
@@ -58,15 +59,17 @@ final class ShardRuntime {
       EventLoop loop,
       Groups groups,
       CoordinatorLibrary library,
+      ImpairedRegions regions,
       Leadership leadership,
       Consumer<String> failureHandler) {
     this.groups = groups;
     this.leadership = leadership;
     this.failureHandler = failureHandler;
     writer = new ShardWriter(loop, groups, leadership, failureHandler);
-    timers = new ShardTimers(loop, library.getClock(), this::write);
+    rebalanceWatches = new RebalanceWatches(loop);
+    timers = new ShardTimers(loop, library.getClock(), this::writeTimerResult);
     shard = library.createShard(leadership.raftGroupId(), timers);
-    memberRegions = new MemberRegions(shard, writer, this::write);
+    memberRegions = new MemberRegions(shard, writer, this::write, regions, rebalanceWatches);
     joinSizes = new JoinSizes(getMemberQuota());
     unusedMemberIds = new UnusedMemberIds(loop, memberRegions::removeUnusedId);
   }
@@ -92,6 +95,10 @@ final class ShardRuntime {
 
   UnusedMemberIds getUnusedMemberIds() {
     return unusedMemberIds;
+  }
+
+  RebalanceWatches getRebalanceWatches() {
+    return rebalanceWatches;
   }
 
   JoinSizes getJoinSizes() {
@@ -207,6 +214,11 @@ final class ShardRuntime {
     }
   }
 
+  private void writeTimerResult(CoordinatorResult<?, CoordinatorRecord> result) {
+    write(result);
+    rebalanceWatches.notifyAllGroupsChanged();
+  }
+
   private void appendRecords(CoordinatorResult<?, CoordinatorRecord> result) {
     List<OffsetsRecord> records = result.records().stream().map(ShardRuntime::serialize).toList();
     LongStream sizes = records.stream().mapToLong(OffsetsRecord::getSerializedSize);
@@ -218,6 +230,8 @@ final class ShardRuntime {
         .checkGrowth(records.stream().mapToLong(state::getOffsetGrowthBytes).sum());
     if (result.replayRecords()) {
       result.records().forEach(this::replay);
+    } else {
+      result.records().forEach(rebalanceWatches::observeRecord);
     }
     if (!result.isAtomic()) {
       records.forEach(record -> writer.appendRecords(List.of(record)));
@@ -227,6 +241,7 @@ final class ShardRuntime {
   }
 
   private void replay(CoordinatorRecord record) {
+    rebalanceWatches.observeRecord(record);
     shard.replay(replayedRecordCount++, NO_PRODUCER_ID, NO_PRODUCER_EPOCH, record);
   }
 

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
@@ -60,6 +61,7 @@ final class ClientConnection implements Connection {
   private @Nullable RequestHeader lastHeader;
   private @Nullable WriteOrderBarrier writeOrderBarrier;
   private boolean hasProduced;
+  private @Nullable Consumer<ApiKeys> nextRequestListener;
   private boolean isOpen = true;
   private boolean isInputEnded;
   private boolean isOutputShutDown;
@@ -158,6 +160,7 @@ final class ClientConnection implements Connection {
         lastHeader = request.header();
       }
       waitingFrames.add(frame);
+      notifyNextRequestListener();
       advance();
     }
   }
@@ -381,6 +384,20 @@ final class ClientConnection implements Connection {
   @Override
   public boolean hasBacklog() {
     return isOpen && (!waitingFrames.isEmpty() || hasUnreadBytes());
+  }
+
+  @Override
+  public void setNextRequestListener(Consumer<ApiKeys> newListener) {
+    nextRequestListener = newListener;
+    notifyNextRequestListener();
+  }
+
+  private void notifyNextRequestListener() {
+    Consumer<ApiKeys> current = nextRequestListener;
+    if (current != null && waitingFrames.peek() instanceof Frame.Request request) {
+      nextRequestListener = null;
+      current.accept(request.header().apiKey());
+    }
   }
 
   private boolean hasUnreadBytes() {

@@ -125,17 +125,24 @@ final class ClassicTestMember extends TestMember {
     schedule(HEARTBEAT_INTERVAL_MILLIS, this::sendHeartbeat);
   }
 
+  HeartbeatRequestData createHeartbeat() {
+    return new HeartbeatRequestData()
+        .setGroupId(groupId)
+        .setMemberId(memberId)
+        .setGroupInstanceId(instanceId)
+        .setGenerationId(epoch);
+  }
+
   private void sendHeartbeat() {
+    long dueMillis = cluster.scheduler.getNowMillis() + HEARTBEAT_INTERVAL_MILLIS;
     this.<HeartbeatResponseData>send(
-        new HeartbeatRequestData()
-            .setGroupId(groupId)
-            .setMemberId(memberId)
-            .setGroupInstanceId(instanceId)
-            .setGenerationId(epoch),
+        createHeartbeat(),
         getVersion(ApiKeys.HEARTBEAT),
         response -> {
           switch (Errors.forCode(response.errorCode())) {
-            case NONE -> schedule(HEARTBEAT_INTERVAL_MILLIS, this::sendHeartbeat);
+            case NONE ->
+                schedule(
+                    Math.max(0, dueMillis - cluster.scheduler.getNowMillis()), this::sendHeartbeat);
             case NOT_COORDINATOR -> schedule(RETRY_BACKOFF_MILLIS, this::sendHeartbeat);
             default -> rejoinAfter(Errors.forCode(response.errorCode()));
           }
@@ -143,6 +150,10 @@ final class ClassicTestMember extends TestMember {
   }
 
   private void rejoinAfter(Errors error) {
+    if (error == Errors.COORDINATOR_LOAD_IN_PROGRESS) {
+      schedule(RETRY_BACKOFF_MILLIS, this::join);
+      return;
+    }
     assertThat(error)
         .isIn(
             Errors.MEMBER_ID_REQUIRED,

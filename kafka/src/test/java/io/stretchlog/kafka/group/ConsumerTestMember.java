@@ -45,7 +45,11 @@ final class ConsumerTestMember extends TestMember {
     Errors error = Errors.forCode(response.errorCode());
     if (error != Errors.NONE) {
       assertThat(error)
-          .isIn(Errors.NOT_COORDINATOR, Errors.UNKNOWN_MEMBER_ID, Errors.FENCED_MEMBER_EPOCH);
+          .isIn(
+              Errors.NOT_COORDINATOR,
+              Errors.COORDINATOR_LOAD_IN_PROGRESS,
+              Errors.UNKNOWN_MEMBER_ID,
+              Errors.FENCED_MEMBER_EPOCH);
       schedule(
           RETRY_BACKOFF_MILLIS, error == Errors.NOT_COORDINATOR ? this::sendHeartbeat : this::join);
       return;

@@ -117,6 +117,22 @@ final class GroupCluster {
     return new TopicCatalog(image).getTopicId(name);
   }
 
+  /** Starts one member on each of the brokers, and waits until they share all partitions. */
+  List<TestMember> startMembers(
+      TestMember.Protocol protocol, String groupId, int... brokerIndexes) {
+    List<TestMember> members =
+        IntStream.of(brokerIndexes)
+            .mapToObj(brokerIndex -> TestMember.start(this, protocol, brokerIndex, groupId))
+            .toList();
+    awaitBalance(members, 15_000);
+    return members;
+  }
+
+  /** Fails unless the members share all partitions within {@code timeoutMillis}. */
+  void awaitBalance(List<TestMember> members, long timeoutMillis) {
+    scheduler.runUntil(() -> TestMember.isBalanced(members, PARTITION_COUNT), timeoutMillis);
+  }
+
   TestConnection connect(int brokerIndex) {
     return new TestConnection(this, brokerIndex);
   }
@@ -186,6 +202,7 @@ final class GroupCluster {
     SimulatedNode node = process.process();
     SimulatedLoop loop = process.loop();
     ReplicationHost groups = process.host();
+    groups.getHealth().setServingClients(true);
     for (int peerIndex = 0; peerIndex < BROKER_COUNT; peerIndex++) {
       if (brokerIndex >= 3 || peerIndex >= 3) {
         process.transport().setInterest(Service.REPLICATION, peerIndex + 1, PeerInterest.NONE);

@@ -1,5 +1,6 @@
 package io.stretchlog.kafka.group;
 
+import static io.stretchlog.kafka.group.TestMember.describeMembers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.kafka.group.TestMember.Protocol;
@@ -46,10 +47,10 @@ class MembershipTest {
             .mapToObj(members::get)
             .toList();
     cluster.network.isolateRegion(GroupCluster.REGIONS.get(darkRegion));
-    awaitBalance(survivors, TAKEOVER_LIMIT_MILLIS);
+    cluster.awaitBalance(survivors, TAKEOVER_LIMIT_MILLIS);
     cluster.scheduler.runForMillis(5_000);
     cluster.network.heal();
-    awaitBalance(members, TAKEOVER_LIMIT_MILLIS);
+    cluster.awaitBalance(members, TAKEOVER_LIMIT_MILLIS);
   }
 
   @ParameterizedTest
@@ -59,7 +60,7 @@ class MembershipTest {
     TestMember.start(cluster, protocol, 4, GROUP_ID);
     cluster.scheduler.runForMillis(150);
     cluster.network.isolateRegion("b");
-    awaitBalance(List.of(members.get(1)), TAKEOVER_LIMIT_MILLIS);
+    cluster.awaitBalance(List.of(members.get(1)), TAKEOVER_LIMIT_MILLIS);
   }
 
   @Test
@@ -69,7 +70,7 @@ class MembershipTest {
     cluster.scheduler.runUntil(() -> !pending.memberId.isEmpty(), 1_000);
     pending.stop();
     cluster.network.isolateRegion("b");
-    awaitBalance(List.of(members.getFirst()), TAKEOVER_LIMIT_MILLIS);
+    cluster.awaitBalance(List.of(members.getFirst()), TAKEOVER_LIMIT_MILLIS);
   }
 
   @Test
@@ -78,7 +79,7 @@ class MembershipTest {
     members.add(TestMember.start(cluster, Protocol.CLASSIC, 1, GROUP_ID));
     cluster.scheduler.runForMillis(15);
     cluster.resetConnections(0, 1);
-    awaitBalance(members, TAKEOVER_LIMIT_MILLIS);
+    cluster.awaitBalance(members, TAKEOVER_LIMIT_MILLIS);
   }
 
   @Test
@@ -101,7 +102,7 @@ class MembershipTest {
                         .<ConsumerGroupHeartbeatResponseData>call(join.setMemberId(memberId), 1))
                 .map(response -> Errors.forCode(response.errorCode())))
         .containsExactly(Errors.NONE, Errors.NONE, Errors.UNRELEASED_INSTANCE_ID);
-    awaitBalance(members, TAKEOVER_LIMIT_MILLIS);
+    cluster.awaitBalance(members, TAKEOVER_LIMIT_MILLIS);
   }
 
   @Test
@@ -128,7 +129,7 @@ class MembershipTest {
             .call(new LeaveGroupRequestData().setGroupId(GROUP_ID).setMemberId(leaver.memberId), 1);
     assertThat(response.errorCode()).isZero();
     cluster.kill(0);
-    awaitBalance(List.of(members.getLast()), TAKEOVER_LIMIT_MILLIS);
+    cluster.awaitBalance(List.of(members.getLast()), TAKEOVER_LIMIT_MILLIS);
   }
 
   @ParameterizedTest
@@ -148,7 +149,7 @@ class MembershipTest {
     cluster.setClockOffset(0, 3_600_000);
     List<TestMember> members = startMembers(protocol, 0, 1, 2);
     cluster.network.isolateRegion("a");
-    awaitBalance(members.subList(1, 3), TAKEOVER_LIMIT_MILLIS);
+    cluster.awaitBalance(members.subList(1, 3), TAKEOVER_LIMIT_MILLIS);
   }
 
   @Test
@@ -188,7 +189,7 @@ class MembershipTest {
     members.add(TestMember.start(cluster, Protocol.CLASSIC, 3, GROUP_ID));
     cluster.scheduler.runForMillis(300);
     cluster.moveCoordinator(0, 0, 1);
-    awaitBalance(members, TAKEOVER_LIMIT_MILLIS);
+    cluster.awaitBalance(members, TAKEOVER_LIMIT_MILLIS);
   }
 
   @Test
@@ -208,7 +209,7 @@ class MembershipTest {
     ConsumerTestMember member =
         (ConsumerTestMember) TestMember.start(cluster, Protocol.CONSUMER, 4, GROUP_ID);
     member.topicRegex = ".*s";
-    awaitBalance(List.of(member), 5_000);
+    cluster.awaitBalance(List.of(member), 5_000);
     cluster.putTopic(GroupCluster.TOPIC, 8);
     cluster.scheduler.runUntil(() -> member.partitions.size() == 8, 5_000);
     cluster.putTopic("orders", 2);
@@ -219,23 +220,6 @@ class MembershipTest {
   }
 
   private List<TestMember> startMembers(Protocol protocol, int... brokerIndexes) {
-    List<TestMember> members =
-        IntStream.of(brokerIndexes)
-            .mapToObj(brokerIndex -> TestMember.start(cluster, protocol, brokerIndex, GROUP_ID))
-            .toList();
-    awaitBalance(members, 15_000);
-    return members;
-  }
-
-  /** Fails unless the members share all partitions within {@code timeoutMillis}. */
-  private void awaitBalance(List<TestMember> members, long timeoutMillis) {
-    cluster.scheduler.runUntil(
-        () -> TestMember.isBalanced(members, GroupCluster.PARTITION_COUNT), timeoutMillis);
-  }
-
-  private static List<String> describeMembers(List<TestMember> members) {
-    return members.stream()
-        .map(member -> member.memberId + " " + member.epoch + " " + member.partitions)
-        .toList();
+    return cluster.startMembers(protocol, GROUP_ID, brokerIndexes);
   }
 }

@@ -2,13 +2,18 @@ package io.stretchlog.kafka.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import java.net.InetAddress;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -33,10 +38,12 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 
 /** A client connection to a simulated broker. Requests and responses pass through serialization. */
-final class TestConnection {
+final class TestConnection implements Connection {
   private final GroupCluster cluster;
   private final int brokerIndex;
   private final Set<String> deniedResources = new HashSet<>();
+  private final Map<Class<?>, Attachment> attachments = new HashMap<>();
+  private Consumer<ApiKeys> nextRequestListener = _ -> {};
   private boolean isOpen = true;
 
   TestConnection(GroupCluster cluster, int brokerIndex) {
@@ -46,6 +53,36 @@ final class TestConnection {
 
   void close() {
     isOpen = false;
+  }
+
+  @Override
+  public void close(String reason) {
+    close();
+  }
+
+  @Override
+  public void closeQuietly() {
+    close();
+  }
+
+  @Override
+  public void pause(int millis) {
+    throw new UnsupportedOperationException("group handlers do not pause connections");
+  }
+
+  @Override
+  public <T extends Attachment> T getAttachment(Class<T> type, Supplier<T> factory) {
+    return type.cast(attachments.computeIfAbsent(type, _ -> factory.get()));
+  }
+
+  @Override
+  public void setNextRequestListener(Consumer<ApiKeys> listener) {
+    nextRequestListener = listener;
+  }
+
+  TestConnection identifyAs(String softwareName) {
+    ClientSoftware.of(this).setIdentity(softwareName, "4.4.0");
+    return this;
   }
 
   /** Denies every operation on the group, topic or cluster with this name. */
@@ -68,6 +105,7 @@ final class TestConnection {
         .getLoop()
         .execute(() -> {
           try {
+            nextRequestListener.accept(api);
             broker.apis().findApi(api).handler().handle(request);
           } catch (ApiException e) {
             request.respondWithError(Errors.forException(e));
@@ -218,7 +256,7 @@ final class TestConnection {
 
     @Override
     public Connection getConnection() {
-      throw new UnsupportedOperationException("group handlers do not use getConnection");
+      return TestConnection.this;
     }
   }
 }

@@ -33,7 +33,7 @@ abstract class TestMember {
     this.cluster = cluster;
     this.groupId = groupId;
     this.instanceId = instanceId;
-    connection = cluster.connect(brokerIndex);
+    connection = cluster.connect(brokerIndex).identifyAs("apache-kafka-java");
   }
 
   static TestMember start(
@@ -59,6 +59,12 @@ abstract class TestMember {
             .sorted()
             .toList()
             .equals(IntStream.range(0, partitionCount).boxed().toList());
+  }
+
+  static List<String> describeMembers(List<TestMember> members) {
+    return members.stream()
+        .map(member -> member.memberId + " " + member.epoch + " " + member.partitions)
+        .toList();
   }
 
   abstract void join();

@@ -282,10 +282,11 @@ public final class Settings {
       register(
           Setting.ofInt(
               "groups.region_eviction_timeout_ms",
-              3_000,
+              1_500,
               1_500,
               3_600_000,
-              "Time for which a region must be silent before its group members are evicted."));
+              "Time for which a region must be unreachable or degraded before its group members are"
+                  + " evicted."));
 
   public static final Setting<Integer> GROUPS_CONSUMER_HEARTBEAT_INTERVAL_MS =
       register(
@@ -446,7 +447,8 @@ public final class Settings {
               30_000,
               100,
               3_600_000,
-              "Time between SIGTERM and SIGKILL when the supervisor stops a node. Under a permit, SIGKILL also waits for the gate."));
+              "Time between SIGTERM and SIGKILL when the supervisor stops a node. Under a permit,"
+                  + " SIGKILL also waits for the gate."));
 
   private Settings() {}
 

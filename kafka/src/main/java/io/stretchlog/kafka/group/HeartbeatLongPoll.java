@@ -1,0 +1,125 @@
+package io.stretchlog.kafka.group;
+
+import io.stretchlog.kafka.api.ClientSoftware;
+import io.stretchlog.kafka.api.ClientSoftware.Library;
+import io.stretchlog.kafka.api.Connection;
+import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.kafka.group.proto.ShardResponse;
+import io.stretchlog.kafka.group.proto.ShardStatus;
+import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.Timer;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gateway's side of a classic heartbeat that waits for a rebalance. A member learns of one only
+ * from a heartbeat response, so a success is withheld until just before the next heartbeat is due,
+ * while a second copy of the request waits in the coordinator's {@link RebalanceWatches}. One per
+ * connection. See {@code journal/consumer-takeover.md}.
+ */
+final class HeartbeatLongPoll implements Connection.Attachment {
+  /**
+   * Below the default {@code heartbeat.interval.ms}: librdkafka skips a heartbeat that overlaps.
+   */
+  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_900);
+
+  /** Covers a client's default {@code retry.backoff.ms} and the round trip to the coordinator. */
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final EventLoop loop;
+  private final ShardRouter router;
+  private @Nullable KafkaRequest waitingHeartbeat;
+  private @Nullable Timer timer;
+  private long deadlineNanos;
+
+  /** Whether the previous heartbeat was failed to make the client repeat it. */
+  private boolean isRetry;
+
+  private HeartbeatLongPoll(EventLoop loop, ShardRouter router) {
+    this.loop = loop;
+    this.router = router;
+  }
+
+  /**
+   * Answers a heartbeat that arrived at {@code startNanos} and that the coordinator has accepted.
+   */
+  static void respondToHeartbeat(
+      EventLoop loop,
+      ShardRouter router,
+      KafkaRequest heartbeat,
+      long raftGroupId,
+      long startNanos) {
+    Connection connection = heartbeat.getConnection();
+    // Other libraries may stop consuming until the response arrives, as KafkaJS does.
+    Library library = ClientSoftware.of(connection).getLibrary();
+    if (library == Library.JAVA || library == Library.LIBRDKAFKA) {
+      connection
+          .getAttachment(HeartbeatLongPoll.class, () -> new HeartbeatLongPoll(loop, router))
+          .startWaiting(heartbeat, library, raftGroupId, startNanos);
+    } else {
+      heartbeat.respond(new HeartbeatResponseData());
+    }
+  }
+
+  private void startWaiting(
+      KafkaRequest heartbeat, Library library, long raftGroupId, long startNanos) {
+    // A retry restarts the Java client's interval, but not librdkafka's.
+    if (!isRetry || library == Library.JAVA) {
+      deadlineNanos = startNanos + MAX_WAIT_NANOS;
+    }
+    waitingHeartbeat = heartbeat;
+    long waitNanos = Math.max(0, deadlineNanos - loop.nanoTime());
+    timer = loop.scheduleNanos(waitNanos, () -> respond(heartbeat, Errors.NONE));
+    heartbeat.getConnection().setNextRequestListener(api -> yieldToRequest(heartbeat, api));
+    if (isWaiting(heartbeat)) {
+      router.send(
+          GroupGateway.createRequest(
+                  heartbeat, raftGroupId, heartbeat.getBody().data(), heartbeat.getVersion())
+              .setMaxWaitMillis((int) TimeUnit.NANOSECONDS.toMillis(waitNanos))
+              .build(),
+          () -> isWaiting(heartbeat) && heartbeat.isConnected(),
+          response -> handleWatchResponse(heartbeat, response));
+    }
+  }
+
+  /**
+   * Responses leave in order, so the next request ends the wait. After a periodic commit, a
+   * retriable error brings the heartbeat back at once. Only a success renews the client's own
+   * session timer, so two errors never follow each other.
+   */
+  private void yieldToRequest(KafkaRequest heartbeat, ApiKeys nextApi) {
+    boolean needsRetry =
+        nextApi == ApiKeys.OFFSET_COMMIT
+            && !isRetry
+            && deadlineNanos - loop.nanoTime() > RETRY_DELAY_NANOS;
+    respond(heartbeat, needsRetry ? Errors.REQUEST_TIMED_OUT : Errors.NONE);
+  }
+
+  private void handleWatchResponse(KafkaRequest heartbeat, ShardResponse response) {
+    if (response.getStatus() == ShardStatus.SHARD_STATUS_OK) {
+      HeartbeatResponseData body =
+          MessageCodec.decode(
+              new HeartbeatResponseData(), response.getBody(), heartbeat.getVersion());
+      respond(heartbeat, Errors.forCode(body.errorCode()));
+    } else if (response.getStatus() == ShardStatus.SHARD_STATUS_ERROR) {
+      respond(heartbeat, GroupGateway.getError(response).error());
+    }
+  }
+
+  private boolean isWaiting(KafkaRequest heartbeat) {
+    return heartbeat.equals(waitingHeartbeat);
+  }
+
+  private void respond(KafkaRequest heartbeat, Errors error) {
+    if (isWaiting(heartbeat)) {
+      waitingHeartbeat = null;
+      isRetry = error == Errors.REQUEST_TIMED_OUT;
+      Objects.requireNonNull(timer).cancel();
+      heartbeat.respond(new HeartbeatResponseData().setErrorCode(error.code()));
+    }
+  }
+}

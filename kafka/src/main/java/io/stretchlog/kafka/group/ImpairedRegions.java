@@ -1,0 +1,54 @@
+package io.stretchlog.kafka.group;
+
+import io.stretchlog.replication.health.HealthView;
+import io.stretchlog.replication.health.RegionStatus;
+import io.stretchlog.transport.Transport;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Times how long each region's {@link RegionStatus} has not been healthy. It counts ticks and not
+ * time, so that a pause of this process does not lengthen an outage elsewhere.
+ */
+final class ImpairedRegions {
+  static final int TICK_MILLIS = 100;
+
+  private final HealthView health;
+  private final Transport transport;
+  private final int evictionTickCount;
+  private final Map<String, Long> tickCountsByRegion = new HashMap<>();
+
+  ImpairedRegions(HealthView health, Transport transport, int evictionTimeoutMillis) {
+    this.health = health;
+    this.transport = transport;
+    evictionTickCount = Math.ceilDiv(evictionTimeoutMillis, TICK_MILLIS);
+  }
+
+  void sampleStatuses() {
+    transport.getPeers().forEach(peer -> addRegion(peer.region()));
+    tickCountsByRegion.replaceAll(
+        (region, count) -> health.getRegionStatus(region) == RegionStatus.HEALTHY ? 0 : count + 1);
+  }
+
+  /** Also samples a region that may have been unreachable since this process started. */
+  void addRegion(String region) {
+    tickCountsByRegion.putIfAbsent(region, 0L);
+  }
+
+  boolean hasExcludedRegion() {
+    return tickCountsByRegion.keySet().stream().anyMatch(this::isExcluded);
+  }
+
+  /**
+   * Returns whether a region may soon be excluded, or its members' partitions are being reassigned.
+   */
+  boolean isEvictionPending() {
+    return tickCountsByRegion.values().stream()
+        .anyMatch(count -> count > 0 && count < 2L * evictionTickCount);
+  }
+
+  /** Returns whether the region has been impaired for the eviction timeout. */
+  boolean isExcluded(String region) {
+    return tickCountsByRegion.getOrDefault(region, 0L) >= evictionTickCount;
+  }
+}
