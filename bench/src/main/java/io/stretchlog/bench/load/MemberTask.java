@@ -25,10 +25,15 @@ abstract class MemberTask implements Runnable {
     topic = context.topology().getTopicName(context.topology().getGroupTopic(group));
     boolean isReplay = group >= context.workload().getInt(Key.GROUPS);
     recorder = new DeliveryRecorder(context, group, isReplay);
-    startMicros =
-        isReplay
-            ? context.clock().getWindowStartMicros() + context.workload().getMicros(Key.REPLAY_AT_S)
-            : Long.MIN_VALUE;
+    long windowStartMicros = context.clock().getWindowStartMicros();
+    long delayMicros = 1_000L * group * context.workload().getInt(Key.GROUP_START_INTERVAL_MS);
+    if (isReplay) {
+      startMicros = windowStartMicros + context.workload().getMicros(Key.REPLAY_AT_S);
+    } else if (delayMicros > 0) {
+      startMicros = windowStartMicros - context.workload().getMicros(Key.WARMUP_S) + delayMicros;
+    } else {
+      startMicros = Long.MIN_VALUE;
+    }
   }
 
   abstract void requestStop();

@@ -35,6 +35,7 @@ public enum Key {
   COMMIT("auto", ValueType.ofChoices("auto", "sync")),
   REPLAY_GROUPS("0", ValueType.ofInteger(0, 100_000)),
   REPLAY_AT_S("0", ValueType.ofInteger(0, 86_400)),
+  GROUP_START_INTERVAL_MS("0", ValueType.ofInteger(0, 86_400)),
   WARMUP_S("20", ValueType.ofInteger(0, 86_400)),
   DURATION_S("60", ValueType.ofInteger(1, 86_400)),
   RTT_MS("20,30,40", ValueType.ofTriple(10_000)),

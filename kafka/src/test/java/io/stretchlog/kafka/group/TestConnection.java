@@ -80,6 +80,21 @@ final class TestConnection implements Connection {
     nextRequestListener = listener;
   }
 
+  @Override
+  public void closeWhenIdle() {
+    close();
+  }
+
+  @Override
+  public long getOpenNanos() {
+    return 0;
+  }
+
+  @Override
+  public void setSuspended(boolean suspended) {
+    throw new UnsupportedOperationException("group handlers do not suspend connections");
+  }
+
   TestConnection identifyAs(String softwareName) {
     ClientSoftware.of(this).setIdentity(softwareName, "4.4.0");
     return this;
