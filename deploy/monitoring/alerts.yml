@@ -68,6 +68,16 @@ groups:
           summary: 'The controller of region {{ $labels.target_region }} is down'
           description: 'The loss of another controller would stop topic changes and permits.'
 
+      - alert: StretchlogNodeImpaired
+        # The range bridges the times at which a flapping node has no session.
+        expr: max by (target_node_id, reason) (max_over_time(stretchlog_cluster_node_impaired[1m]))
+        for: 3m
+        labels:
+          severity: warning
+        annotations:
+          summary: 'Node {{ $labels.target_node_id }} is impaired: {{ $labels.reason }}'
+          description: 'Other nodes have taken over its work. If another region fails, writes wait for it. See docs/health.md.'
+
       - alert: StretchlogLinkRelayed
         expr: max by (from_region, to_region) (stretchlog_cluster_link_relayed_peers) > 0
         for: 2m

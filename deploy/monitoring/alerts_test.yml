@@ -111,6 +111,21 @@ tests:
               summary: 'The controller of region c is down'
               description: 'The loss of another controller would stop topic changes and permits.'
 
+  - name: StretchlogNodeImpaired
+    interval: 10s
+    input_series:
+      - series: stretchlog_cluster_node_impaired{role="controller",region="a",node_id="1001",target_region="c",target_node_id="7",state="slow",reason="slow_disk"}
+        values: _x30 1x300
+    alert_rule_test:
+      - { alertname: StretchlogNodeImpaired, eval_time: 450s, exp_alerts: [] }
+      - alertname: StretchlogNodeImpaired
+        eval_time: 630s
+        exp_alerts:
+          - exp_labels: { severity: "warning", target_node_id: "7", reason: "slow_disk" }
+            exp_annotations:
+              summary: 'Node 7 is impaired: slow_disk'
+              description: 'Other nodes have taken over its work. If another region fails, writes wait for it. See docs/health.md.'
+
   - name: StretchlogLinkRelayed
     interval: 10s
     input_series:

@@ -61,6 +61,7 @@ final class StatusCommand extends AdminCommand {
                 region.upBrokerCount() + "/" + region.brokerCount(),
                 region.leaderCount(),
                 status.isStale() ? "unknown" : region.canBeLost()));
+    printImpairments(status);
     if (!status.partitionsAtRisk().isEmpty()) {
       output.printLine("");
       output.printTable(
@@ -79,6 +80,22 @@ final class StatusCommand extends AdminCommand {
     } else if (!status.permits().isEmpty()) {
       output.printLine("");
       PermitCommand.printPermits(output, status.permits());
+    }
+  }
+
+  private void printImpairments(ClusterStatus status) {
+    var impairments = List.copyOf(status.collectImpairments().entrySet());
+    if (!impairments.isEmpty()) {
+      output.printLine("");
+      output.printTable(
+          "IMPAIRED-NODE REGION STATE REASON",
+          impairments,
+          entry ->
+              List.of(
+                  entry.getKey().id(),
+                  entry.getKey().region(),
+                  entry.getValue().state(),
+                  entry.getValue().description()));
     }
   }
 

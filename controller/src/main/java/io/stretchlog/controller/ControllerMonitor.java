@@ -1,6 +1,7 @@
 package io.stretchlog.controller;
 
 import io.stretchlog.controller.api.ClusterStatus;
+import io.stretchlog.controller.api.ClusterStatus.Impairment;
 import io.stretchlog.controller.api.ClusterStatus.LinkStatus;
 import io.stretchlog.controller.api.ClusterStatus.NodeStatus;
 import io.stretchlog.controller.api.ClusterStatus.RegionStatus;
@@ -47,6 +48,9 @@ final class ControllerMonitor implements MonitoringEndpoints.Source {
       writePartitions(writer, status);
       status.regions().forEach(region -> writeRegion(writer, region, status.controllers()));
       status.links().forEach(link -> writeLink(writer, link));
+      status
+          .collectImpairments()
+          .forEach((impairedNode, impairment) -> writeImpairment(writer, impairedNode, impairment));
       writePermits(writer, status.permits());
     }
   }
@@ -91,6 +95,21 @@ final class ControllerMonitor implements MonitoringEndpoints.Source {
         "Groups that have no in-sync majority without the region; 0 means that it can be lost.",
         region.dependentGroupCount(),
         labels);
+  }
+
+  private static void writeImpairment(MetricWriter writer, NodeStatus node, Impairment impairment) {
+    String[] labels = {
+      "target_region",
+      node.region(),
+      "target_node_id",
+      Integer.toString(node.id()),
+      "state",
+      impairment.state(),
+      "reason",
+      impairment.reason()
+    };
+    writer.addFlag(
+        "cluster_node_impaired", "1 for each slow, degraded or silent node.", true, labels);
   }
 
   private static void writeLink(MetricWriter writer, LinkStatus link) {

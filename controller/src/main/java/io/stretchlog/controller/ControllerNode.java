@@ -101,7 +101,7 @@ public final class ControllerNode {
     FeatureLevelTracker featureLevel = new FeatureLevelTracker(transport, storage);
     featureLevel.subscribeTo(state);
     publisher = new MetadataPublisher(loop, state);
-    reports = new NodeReports(loop, transport);
+    reports = new NodeReports(loop, transport, groups.getHealth());
     status = new StatusBuilder(options.clusterId(), local.nodeId(), state, reports);
     staleStatusRead =
         new CoalescedRead(loop, () -> status.buildStatus(Groups.NO_NODE, true, _ -> List.of()));

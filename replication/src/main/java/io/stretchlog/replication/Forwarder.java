@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.stretchlog.raft.ProposalId;
 import io.stretchlog.replication.ProposalQueue.Proposal;
-import io.stretchlog.replication.health.NodeStatus;
 import io.stretchlog.replication.health.RoutingPolicy;
 import io.stretchlog.replication.proto.ForwardRefusal;
 import io.stretchlog.replication.proto.GroupMessage;
@@ -14,6 +13,7 @@ import io.stretchlog.transport.Service;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +98,14 @@ final class Forwarder {
   /** Sends all unanswered proposals again, because {@link #needsResult} has changed. */
   void rerouteAll() {
     List.copyOf(watchedQueues).forEach(queue -> reroute(queue.groupId));
+  }
+
+  /** Returns the replicas for which proposals are waiting, or have been just now. */
+  List<Replica> listWaitingReplicas() {
+    return watchedQueues.stream()
+        .map(queue -> replicas.get(queue.groupId))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   void onGroupDeleted(long groupId) {
@@ -352,7 +360,7 @@ final class Forwarder {
       sendAll(queue);
     } else if (queue.isRemote
         && getNanoTime() - queue.retryNanos >= 0
-        && context.health().getStatus(queue.targetNodeId).state() == NodeStatus.State.DEGRADED) {
+        && context.health().getStatus(queue.targetNodeId).isDegraded()) {
       // The target may not know yet that the other replicas have replaced it.
       queue.leaderHintNodeId = NO_NODE;
       sendAll(queue);

@@ -9,6 +9,7 @@ import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.replication.health.NodeStatus;
 import io.stretchlog.replication.health.RoutingPolicy;
 import io.stretchlog.replication.health.RoutingPolicy.Voter;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -65,9 +66,13 @@ final class LeaderBalancer {
       return false;
     }
     RaftNode raft = replica.getRaft();
+    // A large snapshot slows whichever link it takes, and at level 0 it is not known to be in
+    // flight.
     boolean hasLinkFault =
-        raft.getConfiguration().voters().stream()
-            .anyMatch(voter -> health.hasLinkFault(voter.nodeId()));
+        !replica.isSendingSnapshot()
+            && context.transport().getFeatureLevel() >= FeatureLevel.LEVEL_1
+            && raft.getConfiguration().voters().stream()
+                .anyMatch(voter -> health.hasLinkFault(voter.nodeId()));
     List<Voter> followers = listFollowers(raft);
     int targetNodeId =
         RoutingPolicy.selectLeader(
@@ -93,7 +98,7 @@ final class LeaderBalancer {
       if (nodeId != context.nodeId()
           && member.isConnected()
           && voters.contains(member.replica())
-          && member.matchIndex() + 1 >= raft.getFirstRetainedIndex()) {
+          && !needsSnapshot(member, raft)) {
         followers.add(
             new Voter(
                 nodeId,
@@ -103,6 +108,10 @@ final class LeaderBalancer {
       }
     }
     return followers;
+  }
+
+  private static boolean needsSnapshot(MemberStatus member, RaftNode raft) {
+    return member.matchIndex() + 1 < raft.getFirstRetainedIndex();
   }
 
   /** Returns whether a follower suspects a voter that is known to serve other nodes well. */

@@ -25,6 +25,8 @@ final class LeaderReplacer {
   /** In election timeouts: the pause after an attempt that has elected nobody. */
   private static final int BACKOFF_PERIOD_COUNT = 75;
 
+  private static final int MAX_REQUEST_COUNT = 1000;
+
   private final HostContext context;
   private final NodeHealth health;
 
@@ -41,20 +43,33 @@ final class LeaderReplacer {
     if (!health.hasImpairedNode() || context.transport().getFeatureLevel() < FeatureLevel.LEVEL_1) {
       return;
     }
-    for (Replica replica : replicas) {
-      if (shouldReplaceLeader(replica)) {
-        GroupMessage request =
-            createEnvelope(replica).setReplacementRequestTerm(replica.getRaft().getTerm()).build();
-        listFollowers(replica).forEach(voter -> context.links().send(voter.nodeId(), request));
-      }
-    }
+    replicas.stream()
+        .filter(this::shouldReplaceLeader)
+        .limit(MAX_REQUEST_COUNT)
+        .forEach(this::sendRequest);
+  }
+
+  private void sendRequest(Replica replica) {
+    GroupMessage request =
+        createEnvelope(replica).setReplacementRequestTerm(replica.getRaft().getTerm()).build();
+    listFollowers(replica).forEach(voter -> context.links().send(voter.nodeId(), request));
   }
 
   void handleRequest(int senderNodeId, Replica replica, long term) {
-    if (isFromOtherFollower(senderNodeId, replica, term) && shouldReplaceLeader(replica)) {
+    RaftNode raft = replica.getRaft();
+    boolean hasLostLeader =
+        raft.getLeader() == null
+            && raft.getTerm() == term
+            && replica.hasCaughtUp()
+            && raft.getConfiguration().isVoter(raft.getSelf());
+    boolean agrees =
+        isFromOtherFollower(senderNodeId, replica, term) && shouldReplaceLeader(replica);
+    if (hasLostLeader || agrees) {
       context
           .links()
           .send(senderNodeId, createEnvelope(replica).setReplacementStartTerm(term).build());
+    }
+    if (agrees) {
       startElection(replica);
     }
   }

@@ -417,6 +417,11 @@ final class Replica implements RaftHost {
     }
   }
 
+  /** See {@link SnapshotSender#isSending}. */
+  boolean isSendingSnapshot() {
+    return snapshotSender.isSending();
+  }
+
   void compactTo(long index) {
     if (!isClosed) {
       snapshotSender.compactTo(index);

@@ -30,6 +30,7 @@ import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -357,17 +358,19 @@ public final class ReplicationHost implements Groups {
     }
     hasSlowDisk = health.hasSlowDisk();
     if (health.hasImpairedNode() || health.hasAnyLinkFault()) {
-      List<Replica> activeReplicas = context.activeReplicas().listOpenReplicas();
-      balancer.handOverLeaderships(activeReplicas);
-      replacer.requestReplacements(activeReplicas);
+      // The next ticks reach the idle groups.
+      balancer.handOverLeaderships(context.activeReplicas().listOpenReplicas());
+      replacer.requestReplacements(forwarder.listWaitingReplicas());
     }
   }
 
-  private void updateActivePeers(List<Replica> activeReplicas) {
+  private void updateActivePeers() {
     IntHashSet nodeIds = new IntHashSet();
-    for (Replica replica : activeReplicas) {
-      replica.getRaft().getConfiguration().voters().forEach(voter -> nodeIds.add(voter.nodeId()));
-    }
+    Stream.concat(
+            context.activeReplicas().listOpenReplicas().stream(),
+            forwarder.listWaitingReplicas().stream())
+        .flatMap(replica -> replica.getRaft().getConfiguration().voters().stream())
+        .forEach(voter -> nodeIds.add(voter.nodeId()));
     context.health().setActivePeers(nodeIds);
   }
 
@@ -383,14 +386,14 @@ public final class ReplicationHost implements Groups {
       context.retainedEntries().expectRestart(context.loop().nanoTime());
     }
     balancer.handOverLeaderships(replicas.values());
+    replacer.requestReplacements(replicas.values());
     if (!context.health().hasActivePeers()) {
-      updateActivePeers(context.activeReplicas().listOpenReplicas());
+      updateActivePeers();
     }
     if (++tickCount % TICKS_PER_MAINTENANCE == 0) {
       List<Replica> activeReplicas = context.activeReplicas().listOpenReplicas();
-      updateActivePeers(activeReplicas);
+      updateActivePeers();
       balancer.returnLeaderships(activeReplicas);
-      replacer.requestReplacements(replicas.values());
       context.uncommittedLimit().sampleReplicas(activeReplicas, replicas.size());
       for (Replica replica : activeReplicas) {
         replica.saveCommitHint();

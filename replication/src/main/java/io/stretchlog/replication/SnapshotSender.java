@@ -110,6 +110,11 @@ final class SnapshotSender {
     }
   }
 
+  /** Returns whether a follower is receiving a snapshot, or the entries that it has pinned. */
+  boolean isSending() {
+    return !transfers.isEmpty();
+  }
+
   void close() {
     transfers.clear();
   }

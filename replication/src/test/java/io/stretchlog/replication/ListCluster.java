@@ -57,6 +57,10 @@ final class ListCluster {
   final TestCluster cluster;
   final SimulatedScheduler scheduler;
   final List<Write> writes = new ArrayList<>();
+
+  /** The period of {@link #runLoad}. */
+  long loadIntervalMillis = 10;
+
   private final int groupCount;
   private final Map<List<Long>, ListStateMachine> machines = new HashMap<>();
 
@@ -107,17 +111,19 @@ final class ListCluster {
     return write;
   }
 
-  /** Proposes from each given running node to a random group every 10 ms; returns those writes. */
+  /** Proposes from each given running node to a random group periodically; returns those writes. */
   List<Write> runLoad(long durationMillis, int... nodeIds) {
     int firstIndex = writes.size();
-    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
+    for (long elapsedMillis = 0;
+        elapsedMillis < durationMillis;
+        elapsedMillis += loadIntervalMillis) {
       for (int nodeId : nodeIds) {
         TestNode node = cluster.getNode(nodeId);
         if (node.process().isAlive() && !node.loop().isPaused()) {
           propose(nodeId, 1 + scheduler.getRandom().nextInt(groupCount));
         }
       }
-      scheduler.runForMillis(10);
+      scheduler.runForMillis(loadIntervalMillis);
     }
     return List.copyOf(writes.subList(firstIndex, writes.size()));
   }

@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
  * was acknowledged.
  */
 final class SimulatedLoad {
-  private static final long SEND_INTERVAL_MILLIS = 50;
+  long sendIntervalMillis = 50;
 
   private final SimulatedCluster cluster;
   private final List<Long> groupIds;
@@ -125,7 +125,7 @@ final class SimulatedLoad {
   private void sendPeriodically() {
     if (isRunning) {
       SimulatedCluster.REGIONS.forEach(this::sendMessage);
-      cluster.scheduler.scheduleMillis(SEND_INTERVAL_MILLIS, this::sendPeriodically);
+      cluster.scheduler.scheduleMillis(sendIntervalMillis, this::sendPeriodically);
     }
   }
 

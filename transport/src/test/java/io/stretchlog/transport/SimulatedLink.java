@@ -20,7 +20,7 @@ final class SimulatedLink {
   }
 
   /** Queues a segment now and returns how long it takes to arrive. */
-  long transmit(long nowNanos, long byteCount, RandomGenerator random) {
+  long transmit(long nowNanos, long byteCount, double endLossProbability, RandomGenerator random) {
     carriedBytes += byteCount;
     long delayNanos = latencyNanos + (jitterNanos > 0 ? random.nextLong(jitterNanos) : 0);
     if (bytesPerSecond > 0) {
@@ -30,7 +30,8 @@ final class SimulatedLink {
     }
     // Every loss costs a retransmission timeout, doubled each time: TCP without fast retransmit.
     long timeoutNanos = MIN_RETRANSMIT_NANOS + 2 * latencyNanos;
-    while (lossProbability > 0 && random.nextDouble() < lossProbability) {
+    double probability = Math.max(lossProbability, endLossProbability);
+    while (probability > 0 && random.nextDouble() < probability) {
       delayNanos += timeoutNanos;
       timeoutNanos = Math.min(2 * timeoutNanos, 120_000_000_000L);
     }

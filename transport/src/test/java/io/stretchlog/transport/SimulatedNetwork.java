@@ -33,6 +33,7 @@ public final class SimulatedNetwork {
   private final Map<String, SimulatedNode> nodesByHost = new TreeMap<>();
   private final Set<String> isolatedRegions = new LinkedHashSet<>();
   private final Set<Integer> isolatedNodeIds = new LinkedHashSet<>();
+  private final Map<Integer, Double> lossProbabilitiesByNode = new HashMap<>();
   private SessionOptions options = SessionOptions.DEFAULT;
   private String clusterId = "simulated";
   private Release release = Release.CURRENT;
@@ -120,6 +121,11 @@ public final class SimulatedNetwork {
         .forEach(link -> link.lossProbability = percent / 100);
   }
 
+  /** Like {@link #setLossPercent}, for everything that one node sends or receives. */
+  public void setNodeLossPercent(int nodeId, double percent) {
+    lossProbabilitiesByNode.put(nodeId, percent / 100);
+  }
+
   /** Cuts the link between two regions. Sessions return through a third region if they can. */
   public void cut(String firstRegion, String secondRegion) {
     getBothDirections(firstRegion, secondRegion).forEach(link -> link.cut = true);
@@ -189,6 +195,12 @@ public final class SimulatedNetwork {
         key ->
             new SimulatedLink(
                 fromRegion.equals(toRegion) ? LOCAL_LATENCY_NANOS : WAN_LATENCY_NANOS));
+  }
+
+  double getLossProbability(PeerAddress from, PeerAddress to) {
+    return Math.max(
+        lossProbabilitiesByNode.getOrDefault(from.nodeId(), 0.0),
+        lossProbabilitiesByNode.getOrDefault(to.nodeId(), 0.0));
   }
 
   boolean isIsolated(PeerAddress from, PeerAddress to) {

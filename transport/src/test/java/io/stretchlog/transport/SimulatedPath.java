@@ -32,7 +32,13 @@ final class SimulatedPath {
     long nowNanos = network.getScheduler().getNowNanos();
     long delayNanos = 0;
     for (Hop hop : hops) {
-      delayNanos += hop.link().transmit(nowNanos, byteCount, network.getRandom());
+      delayNanos +=
+          hop.link()
+              .transmit(
+                  nowNanos,
+                  byteCount,
+                  network.getLossProbability(hop.from(), hop.to()),
+                  network.getRandom());
     }
     return delayNanos;
   }

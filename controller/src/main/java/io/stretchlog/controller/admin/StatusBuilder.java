@@ -2,6 +2,7 @@ package io.stretchlog.controller.admin;
 
 import io.stretchlog.controller.api.Blocker;
 import io.stretchlog.controller.api.ClusterStatus;
+import io.stretchlog.controller.api.ClusterStatus.Impairment;
 import io.stretchlog.controller.api.ClusterStatus.LinkStatus;
 import io.stretchlog.controller.api.ClusterStatus.NodeStatus;
 import io.stretchlog.controller.api.ClusterStatus.PartitionRisk;
@@ -22,9 +23,11 @@ import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.Groups;
 import io.stretchlog.replication.agent.BrokerAgent;
+import io.stretchlog.replication.health.NodeStatus.Reason;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -33,6 +36,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the admin API's views from the committed image and the nodes' reports, in one pass over
@@ -177,6 +181,7 @@ public final class StatusBuilder {
               node.state(),
               report.getIsServing(),
               report.getIsDraining(),
+              describeImpairment(node.nodeId()),
               node.peerAddress().host() + ":" + node.peerAddress().port(),
               node.isBroker() ? node.clientHost() + ":" + node.clientPort() : "",
               node.diskId(),
@@ -189,6 +194,16 @@ public final class StatusBuilder {
               report.getCountersMap());
         })
         .toList();
+  }
+
+  private @Nullable Impairment describeImpairment(int nodeId) {
+    var status = reports.getStatus(nodeId);
+    return status.isImpaired() && status.reason() != Reason.NO_SESSION
+        ? new Impairment(
+            status.state().name().toLowerCase(Locale.ROOT),
+            status.reason().name().toLowerCase(Locale.ROOT),
+            status.reason().getDescription())
+        : null;
   }
 
   private static RegionStatus describeRegion(

@@ -1,8 +1,12 @@
 package io.stretchlog.controller.api;
 
 import io.stretchlog.metadata.Node;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +47,18 @@ public record ClusterStatus(
     List<PermitInfo> permits,
     @Nullable UpgradeStatus upgrade) {
 
+  /** Returns the impairment of each broker and controller that has one, ordered by node id. */
+  public SortedMap<NodeStatus, Impairment> collectImpairments() {
+    SortedMap<NodeStatus, Impairment> impairments =
+        new TreeMap<>(Comparator.comparingInt(NodeStatus::id));
+    for (NodeStatus node : Stream.concat(brokers.stream(), controllers.stream()).toList()) {
+      if (node.impairment() != null) {
+        impairments.put(node, node.impairment());
+      }
+    }
+    return impairments;
+  }
+
   /**
    * One region.
    *
@@ -76,6 +92,7 @@ public record ClusterStatus(
   /**
    * One broker or controller.
    *
+   * @param impairment null unless the node is slow, degraded or silent
    * @param outOfSyncReplicaCount its replicas that their leaders report as behind, absent or having
    *     a gap
    * @param gapReplicaCount its replicas that follow the live tail while backfill fills a gap
@@ -87,6 +104,7 @@ public record ClusterStatus(
       Node.State state,
       boolean isUp,
       boolean isDraining,
+      @Nullable Impairment impairment,
       String peerAddress,
       String clientAddress,
       long diskId,
@@ -97,6 +115,14 @@ public record ClusterStatus(
       int outOfSyncReplicaCount,
       int gapReplicaCount,
       Map<String, Long> counters) {}
+
+  /**
+   * Why other nodes avoid a node: see docs/health.md.
+   *
+   * @param state {@code slow}, {@code degraded}, or {@code unreachable} for a silent node
+   * @param reason an identifier such as {@code slow_disk}
+   */
+  public record Impairment(String state, String reason, String description) {}
 
   /** An under-replicated partition; {@code leaderId} is -1 if it has no leader. */
   public record PartitionRisk(String partition, int leaderId, List<Integer> outOfSyncBrokerIds) {}

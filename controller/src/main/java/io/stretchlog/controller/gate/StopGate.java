@@ -9,6 +9,7 @@ import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.Groups;
+import io.stretchlog.replication.health.NodeStatus;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -88,7 +89,10 @@ final class StopGate {
           null);
     } else if (!others.isEmpty()
         && others.stream()
-            .noneMatch(other -> reports.isUp(other.nodeId()) && !stoppedNodes.contains(other))) {
+            .noneMatch(other ->
+                reports.isUp(other.nodeId())
+                    && !isMoreDegraded(other.nodeId(), permit)
+                    && !stoppedNodes.contains(other))) {
       blockers.add(
           "no other broker could serve the clients of region " + permit.region(),
           Groups.NO_NODE,
@@ -152,8 +156,18 @@ final class StopGate {
         .forEach((peerId, groups) -> {
           if (!reports.isReachable(peerId)) {
             blockers.addNodeForAll(peerId, "is unreachable", groups);
+          } else if (permit.state() == Permit.State.WAITING && isMoreDegraded(peerId, permit)) {
+            // Every write would then wait for that peer.
+            String reason = reports.getStatus(peerId).reason().getDescription();
+            blockers.addNodeForAll(peerId, "is degraded (" + reason + ")", groups);
           }
         });
+  }
+
+  /** A degraded node may always restart, so that two of them cannot block each other's repair. */
+  private boolean isMoreDegraded(int nodeId, Permit permit) {
+    return reports.getStatus(nodeId).isDegraded()
+        && !reports.getStatus(permit.nodeId()).state().isWorseThan(NodeStatus.State.SLOW);
   }
 
   /** Checks that each of the node's groups is in sync in both other regions, in every voter set. */

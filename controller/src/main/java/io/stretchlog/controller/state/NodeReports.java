@@ -5,6 +5,8 @@ import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.replication.agent.BrokerAgent;
 import io.stretchlog.replication.agent.NodeAgent;
+import io.stretchlog.replication.health.HealthView;
+import io.stretchlog.replication.health.NodeStatus;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.Transport;
@@ -29,6 +31,7 @@ public final class NodeReports {
 
   private final EventLoop loop;
   private final Transport transport;
+  private final HealthView health;
   private final long startNanos;
   private final SortedMap<Integer, Received> reports = new TreeMap<>();
 
@@ -38,9 +41,10 @@ public final class NodeReports {
   private Wire.@Nullable ReplicaSyncState syncState;
   private long syncStateNanos;
 
-  public NodeReports(EventLoop loop, Transport transport) {
+  public NodeReports(EventLoop loop, Transport transport, HealthView health) {
     this.loop = loop;
     this.transport = transport;
+    this.health = health;
     startNanos = loop.nanoTime();
   }
 
@@ -97,6 +101,10 @@ public final class NodeReports {
   /** Returns whether the node is this controller or has a session with it. */
   public boolean isReachable(int nodeId) {
     return findProcess(nodeId) != null;
+  }
+
+  public NodeStatus getStatus(int nodeId) {
+    return health.getStatus(nodeId);
   }
 
   /** Returns whether the node is reachable and has finished starting. */

@@ -16,7 +16,7 @@ import java.util.Set;
 final class PeerDirectory {
   /**
    * A broker keeps sessions with this many brokers of each other region. It may share partitions
-   * with only one of them, whose failure must not look like that of the region. Three fast sessions
+   * with only one of them, whose failure must not look like that of the region. Two fast sessions
    * also let the transport detect a silent region in half the time.
    */
   private static final int MONITORED_BROKER_COUNT = 3;
@@ -79,6 +79,12 @@ final class PeerDirectory {
     for (Node node : image.getNodes()) {
       if (node.isBroker()) {
         transport.setInterest(Service.METADATA, node.nodeId(), chooseInterest(node, monitoredIds));
+      } else if (self.isBroker() && !node.region().equals(self.region())) {
+        boolean isSecondFastSession = image.getActiveBrokers(node.region()).size() == 1;
+        transport.setInterest(
+            Service.METADATA,
+            node.nodeId(),
+            isSecondFastSession ? PeerInterest.FAST : PeerInterest.SLOW);
       }
     }
   }

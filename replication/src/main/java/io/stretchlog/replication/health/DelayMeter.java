@@ -56,22 +56,25 @@ final class DelayMeter {
     degraded = new Accumulator();
   }
 
-  /**
-   * Records a sample, and returns whether it is much longer than the peers' delays. An overload
-   * slows all nodes, and moving work between them would only add to it.
-   */
-  boolean recordSample(long delayNanos, int peerLevel, long nowNanos) {
-    double ratio = delayNanos / BASE_NANOS;
-    int level = Math.max(0, Math.getExponent(ratio * ratio));
+  /** Includes a sample in {@link #getPeakLevel}. */
+  void recordSample(long delayNanos, long nowNanos) {
     if (nowNanos - peakStartNanos >= peakDurationNanos) {
       peakStartNanos = nowNanos;
       previousPeakLevel = currentPeakLevel;
       currentPeakLevel = 0;
     }
-    currentPeakLevel = Math.max(currentPeakLevel, level);
+    currentPeakLevel = Math.max(currentPeakLevel, computeLevel(delayNanos));
+  }
+
+  /**
+   * Returns whether a delay is much longer than the peers'. An overload slows all nodes, and moving
+   * work between them would only add to it.
+   */
+  boolean isOutlier(long delayNanos, int peerLevel, long nowNanos) {
     // Level 0 includes delays far below its upper limit, so a smaller difference suffices there.
     int requiredDifference = Math.min(peerLevel + MIN_OUTLIER_LEVEL, OUTLIER_LEVEL_DIFFERENCE);
-    return level - peerLevel >= requiredDifference - (slow.hysteresis.isActive(nowNanos) ? 1 : 0);
+    return computeLevel(delayNanos) - peerLevel
+        >= requiredDifference - (slow.hysteresis.isActive(nowNanos) ? 1 : 0);
   }
 
   /**
@@ -92,5 +95,10 @@ final class DelayMeter {
   Condition getCondition(long nowNanos) {
     return Condition.of(State.DEGRADED, degraded.hysteresis.getReason(nowNanos))
         .selectWorse(Condition.of(State.SLOW, slow.hysteresis.getReason(nowNanos)));
+  }
+
+  private static int computeLevel(long delayNanos) {
+    double ratio = delayNanos / BASE_NANOS;
+    return Math.max(0, Math.getExponent(ratio * ratio));
   }
 }

@@ -12,12 +12,13 @@ import io.stretchlog.transport.SessionOptions;
  * @param activeTickNanos 50 ms: the period of sampling, and of probes to peers with active groups
  * @param idleTickNanos 250 ms: the period without active groups, and of probes inside a region
  * @param lateResponseNanos 30 ms: the least lag that makes a response late
+ * @param interruptionNanos 125 ms: the lag that counts as an interruption of the path
  * @param impairmentNanos 450 ms: the delay that a node must have caused before it is impaired; less
  *     than the heartbeat timeout, so that a slow node is replaced as early as a dead one
  * @param unresponsiveNanos 650 ms: the lag at which one missing response suffices; longer than a
  *     retransmission timeout in each direction
  * @param silenceNanos 1.25 s: how long a session counts as heard; two slow heartbeats and a tick
- * @param flappingNanos 10 s: a peer that disconnects twice within this time is flapping
+ * @param flappingNanos 10 s: repeated disconnections or interruptions within this time are flapping
  * @param holdNanos 5 s: how long a judgement outlasts its evidence
  * @param regionFailureSkewNanos 500 ms: the time within which all brokers of a region learn of a
  *     fault of its links
@@ -28,6 +29,7 @@ record HealthTimeouts(
     long activeTickNanos,
     long idleTickNanos,
     long lateResponseNanos,
+    long interruptionNanos,
     long impairmentNanos,
     long unresponsiveNanos,
     long silenceNanos,
@@ -45,6 +47,7 @@ record HealthTimeouts(
         /* activeTickNanos= */ timeoutNanos / 10,
         /* idleTickNanos= */ timeoutNanos / 2,
         /* lateResponseNanos= */ timeoutNanos * 6 / 100,
+        /* interruptionNanos= */ timeoutNanos / 4,
         /* impairmentNanos= */ timeoutNanos * 9 / 10,
         /* unresponsiveNanos= */ timeoutNanos + intervalNanos * 3 / 2,
         /* silenceNanos= */ 2 * slowIntervalNanos + timeoutNanos / 2,

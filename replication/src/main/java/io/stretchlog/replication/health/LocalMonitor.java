@@ -15,6 +15,7 @@ final class LocalMonitor {
   private final DelayMeter disk;
   private final DelayMeter process;
   private DiskSample lastSample = DiskSample.UNUSED;
+  private long previousLatenessNanos;
   private long lastWriteNanos;
   private long blockedNanos;
 
@@ -29,12 +30,16 @@ final class LocalMonitor {
   void sampleLoop(long latenessNanos, int peerLevel, long elapsedNanos, long nowNanos) {
     long leaderDelayNanos = 0;
     long clientDelayNanos = 0;
-    if (process.recordSample(latenessNanos, peerLevel, nowNanos)
-        && latenessNanos >= timeouts.lateResponseNanos()) {
+    // The peers' levels of the same time have been read only since.
+    long pauseNanos = previousLatenessNanos;
+    previousLatenessNanos = latenessNanos;
+    process.recordSample(latenessNanos, nowNanos);
+    if (pauseNanos >= timeouts.lateResponseNanos()
+        && process.isOutlier(pauseNanos, peerLevel, nowNanos)) {
       // One pause is over when it is measured, so only a repetition fills an accumulator.
       long limitNanos = timeouts.impairmentNanos() * 2 / 3;
-      leaderDelayNanos = Math.min(limitNanos, latenessNanos + 2 * timeouts.activeTickNanos());
-      clientDelayNanos = Math.min(limitNanos, latenessNanos);
+      leaderDelayNanos = Math.min(limitNanos, pauseNanos + 2 * timeouts.activeTickNanos());
+      clientDelayNanos = Math.min(limitNanos, pauseNanos);
     }
     process.addDelay(leaderDelayNanos, clientDelayNanos, elapsedNanos - latenessNanos, nowNanos);
   }
@@ -57,7 +62,8 @@ final class LocalMonitor {
     long latencyNanos = Math.max(0, Math.max(lastWriteNanos, stallNanos));
     long leaderDelayNanos = 0;
     long clientDelayNanos = 0;
-    if (disk.recordSample(latencyNanos, peerLevel, nowNanos)
+    disk.recordSample(latencyNanos, nowNanos);
+    if (disk.isOutlier(latencyNanos, peerLevel, nowNanos)
         && (peerLevel < STALL_LEVEL || lastWriteNanos >= stallNanos)) {
       leaderDelayNanos = Math.min(runningNanos * 4 / 5, latencyNanos * 2 / 3);
       // Writes bypass a gateway's slow disk, but its consumers read only what it has stored.

@@ -112,7 +112,7 @@ public final class NodeHealth implements HealthView {
         continue;
       }
       boolean isServing = peer.isHeard(nowNanos) && peer.hasFlag(PeerFlags.SERVING_CLIENTS);
-      if (isServing && getStatus(peer.nodeId).state() != State.DEGRADED) {
+      if (isServing && !getStatus(peer.nodeId).isDegraded()) {
         return RegionStatus.HEALTHY;
       }
       status = isServing ? RegionStatus.DEGRADED : status;
@@ -179,7 +179,7 @@ public final class NodeHealth implements HealthView {
   /** Returns whether a peer suspects a node, or the link to it. */
   public boolean isSuspectedBy(int observerNodeId, int suspectNodeId) {
     PeerMonitor observer = peers.find(observerNodeId);
-    return observer != null && observer.report.containsSuspicions(suspectNodeId);
+    return observer != null && observer.getReportedSuspicion(suspectNodeId) != Reason.NONE;
   }
 
   /** Returns whether a peer has just begun to serve, with no broker of its region before it. */
@@ -273,6 +273,7 @@ public final class NodeHealth implements HealthView {
     clockOffsetNanos += latenessNanos;
     scheduleTick();
     long nowNanos = readClock();
+    peers.judgePeers(nowNanos);
     local.sampleLoop(
         latenessNanos, peers.getPeerLevel(PeerFlags.LOOP_LATENCY), elapsedNanos, nowNanos);
     local.sampleDisk(
@@ -281,7 +282,6 @@ public final class NodeHealth implements HealthView {
         peers.getPeerLevel(PeerFlags.WRITE_LATENCY),
         elapsedNanos,
         nowNanos);
-    peers.judgePeers(nowNanos);
     if (transport.getFeatureLevel() >= FeatureLevel.LEVEL_1) {
       sendProbes(nowNanos);
     }
@@ -290,7 +290,7 @@ public final class NodeHealth implements HealthView {
 
   private void sendProbes(long nowNanos) {
     for (PeerMonitor peer : peers.getAll()) {
-      if (peer.isActive) {
+      if (peer.isActive || (peer.isAccused() && !peers.isLocal(peer))) {
         sendProbe(peer, nowNanos);
       }
     }
@@ -344,13 +344,10 @@ public final class NodeHealth implements HealthView {
         setStatus(peer.nodeId, createStatus(judgePeer(peer, nowNanos), peer.flags));
       }
     }
-    regionAgreement.update(regionConditions.values(), nowNanos);
+    regionAgreement.adjustConditions(regionConditions, nowNanos);
     regionConditions.forEach((nodeId, nodeCondition) -> {
       PeerMonitor peer = peers.find(nodeId);
-      setStatus(
-          nodeId,
-          createStatus(
-              regionAgreement.adjustCondition(nodeCondition), peer == null ? flags : peer.flags));
+      setStatus(nodeId, createStatus(nodeCondition, peer == null ? flags : peer.flags));
     });
     hasUnreportedChange |= hasLostAllSessions != (!hasSession && isIsolated(nowNanos));
     hasLostAllSessions = !hasSession && isIsolated(nowNanos);
@@ -425,8 +422,9 @@ public final class NodeHealth implements HealthView {
     }
     statuses.put(nodeId, status);
     hasUnreportedChange = true;
-    boolean isLogged = status.isImpaired() || (previous.isImpaired() && previous.isReachable());
-    if (status.state() != previous.state() && status.isReachable() && isLogged) {
+    if (previous.isImpaired() && previous.isReachable() && !status.isImpaired()) {
+      LOG.info("Node {} judges node {} no longer impaired", self.nodeId(), nodeId);
+    } else if (status.state() != previous.state() && status.isImpaired() && status.isReachable()) {
       LOG.info(
           "Node {} judges node {} {}: {}",
           self.nodeId(),

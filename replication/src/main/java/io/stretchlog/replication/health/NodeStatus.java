@@ -49,9 +49,9 @@ public record NodeStatus(
     SLOW_LINK("the round-trip time to it is much longer than usual"),
     LATE_RESPONSES("many of its responses are late, as under packet loss"),
     UNRESPONSIVE("it has stopped responding"),
-    FLAPPING("its sessions end repeatedly"),
+    FLAPPING("its sessions stall or end repeatedly"),
     ISOLATED("it hears from no other region"),
-    NO_SESSION("there is no direct session with it");
+    NO_SESSION("there is no working direct session with it");
 
     private final String description;
 
@@ -70,6 +70,10 @@ public record NodeStatus(
     return state.isWorseThan(State.RECOVERING);
   }
 
+  public boolean isDegraded() {
+    return state == State.DEGRADED;
+  }
+
   public boolean isReachable() {
     return state != State.UNREACHABLE;
   }
@@ -81,7 +85,7 @@ public record NodeStatus(
 
   /** Returns whether the node serves the clients of all its groups, and needs no substitute. */
   public boolean servesAllClients() {
-    return acceptsClients() && withheldShareCount == 0 && state != State.DEGRADED;
+    return acceptsClients() && withheldShareCount == 0 && !isDegraded();
   }
 
   /** Returns whether the node does not take the clients of {@code groupId} yet. */

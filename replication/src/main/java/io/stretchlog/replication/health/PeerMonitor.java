@@ -8,7 +8,6 @@ import io.stretchlog.replication.proto.HealthReport;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.RoundTripTime;
 import io.stretchlog.transport.Transport;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What this node has observed of one peer. A peer is suspected only by comparison with a reference:
@@ -57,6 +56,7 @@ final class PeerMonitor {
   private long receivedMessageCount;
   private long newMessageCount;
   private long referenceMessageCount;
+  private long interruptionReferenceCount;
   private long lastSampleNanos;
   private long lastHeardNanos;
 
@@ -118,11 +118,17 @@ final class PeerMonitor {
     probes.recordResponse(getPathNanos(), nowNanos);
   }
 
-  /** Updates the suspicion. {@code reference} is null if no third region is connected. */
-  void compareWith(@Nullable PeerMonitor reference, long nowNanos) {
-    if (reference == null) {
-      return;
+  /** Updates the suspicion of a peer in this region, whose other faults the other regions judge. */
+  void checkResponsiveness(PeerMonitor reference, long nowNanos) {
+    long lagNanos = getPendingLagNanos(nowNanos);
+    if (lagNanos > Math.max(timeouts.unresponsiveNanos(), 4 * reference.getPeakLagNanos(nowNanos))
+        && reference.lastHeardNanos > nowNanos - lagNanos) {
+      suspicion.trigger(Reason.UNRESPONSIVE, nowNanos);
     }
+  }
+
+  /** Updates the suspicion of a peer in another region, and of the link to it. */
+  void compareWith(PeerMonitor reference, long nowNanos) {
     long noiseNanos = 2 * reference.getPeakLagNanos(nowNanos);
     long lateNanos = timeouts.lateResponseNanos() + noiseNanos;
     long lateDurationNanos =
@@ -132,21 +138,30 @@ final class PeerMonitor {
             : 0;
     referenceMessageCount =
         lateDurationNanos == 0 ? 0 : referenceMessageCount + reference.newMessageCount;
+    interruptionReferenceCount =
+        probes.getInterruptionCount() == 0 || noiseNanos > timeouts.interruptionNanos()
+            ? 0
+            : interruptionReferenceCount + reference.newMessageCount;
+    boolean isLinkSlow = hasSlowRoundTrips(reference, 1);
     if (isFlapping(nowNanos) && reference.connectionNanos < previousDisconnectionNanos) {
       suspicion.trigger(Reason.FLAPPING, nowNanos);
-    } else if (hasSlowRoundTrips(reference, 1)) {
+    } else if (isLinkSlow) {
       suspicion.trigger(Reason.SLOW_LINK, nowNanos);
-    } else if (getPendingLagNanos(nowNanos) > Math.max(timeouts.unresponsiveNanos(), 2 * noiseNanos)
-        && reference.lastHeardNanos > nowNanos - getPendingLagNanos(nowNanos)) {
-      suspicion.trigger(Reason.UNRESPONSIVE, nowNanos);
     } else if (lateDurationNanos >= timeouts.impairmentNanos()
         && referenceMessageCount >= MIN_REFERENCE_MESSAGE_COUNT) {
       suspicion.trigger(Reason.LATE_RESPONSES, nowNanos);
+    } else if (probes.getInterruptionCount()
+            >= (lateDurationNanos > timeouts.impairmentNanos() / 2 ? 2 : 3)
+        && interruptionReferenceCount >= 2 * MIN_REFERENCE_MESSAGE_COUNT) {
+      suspicion.trigger(Reason.FLAPPING, nowNanos);
     } else if (lateDurationNanos >= timeouts.impairmentNanos() / 3
         || hasSlowRoundTrips(reference, 2)) {
       suspicion.extend(nowNanos);
     }
-    if ((!hasDirectSession() || hasSlowRoundTrips(reference, 1))
+    if (!isLinkSlow) {
+      checkResponsiveness(reference, nowNanos);
+    }
+    if ((!hasDirectSession() || isLinkSlow)
         && reference.report.getResponsiveNodeIdsList().contains(nodeId)) {
       linkFault.trigger(Reason.SLOW_LINK, nowNanos);
     }
@@ -162,14 +177,23 @@ final class PeerMonitor {
         : Reason.NONE;
   }
 
+  /** Returns whether to ask the third region now, so that its answer precedes a suspicion. */
+  boolean isResponseOverdue(long nowNanos) {
+    return getPendingLagNanos(nowNanos) > timeouts.impairmentNanos() / 2;
+  }
+
   /** Returns whether the link is cut or slow, although the third region reaches the peer. */
   boolean hasLinkFault(long nowNanos) {
     return linkFault.isActive(nowNanos);
   }
 
+  boolean isAccused() {
+    return accusationNanos != NEVER;
+  }
+
   /** Records whether any other peer suspects this one. */
   void setAccused(boolean isAccused, long nowNanos) {
-    if (isAccused == (accusationNanos == NEVER)) {
+    if (isAccused != isAccused()) {
       accusationNanos = isAccused ? nowNanos : NEVER;
     }
   }
@@ -180,7 +204,7 @@ final class PeerMonitor {
    */
   boolean contradictsAccusation(long nowNanos) {
     long lateNanos = timeouts.lateResponseNanos();
-    return accusationNanos != NEVER
+    return isAccused()
         && hasDirectSession()
         && nowNanos - connectionNanos > timeouts.regionRecoverySkewNanos()
         && lastHeardNanos > accusationNanos + lateNanos

@@ -80,7 +80,12 @@ final class PeerMonitors {
     }
     references.sort(Comparator.comparingLong(peer -> peer.getPeakLagNanos(nowNanos)));
     for (PeerMonitor peer : peers.values()) {
-      peer.compareWith(findOutsideRegion(references, peer.region), nowNanos);
+      PeerMonitor reference = findOutsideRegion(references, peer.region);
+      if (reference != null && isLocal(peer)) {
+        peer.checkResponsiveness(reference, nowNanos);
+      } else if (reference != null) {
+        peer.compareWith(reference, nowNanos);
+      }
     }
   }
 
@@ -138,7 +143,7 @@ final class PeerMonitors {
         report.addResponsiveNodeIds(peer.nodeId);
       }
       Reason reason = peer.getSuspicion(nowNanos);
-      if (reason != Reason.NONE) {
+      if (reason != Reason.NONE || peer.isResponseOverdue(nowNanos)) {
         report.putSuspicions(peer.nodeId, reason.ordinal());
         addSuspicion(peer.nodeId, self.region(), reason);
       }
@@ -173,11 +178,10 @@ final class PeerMonitors {
   }
 
   private void addSuspicion(int nodeId, String observerRegion, Reason reason) {
+    Map<String, Reason> reasons = suspicions.computeIfAbsent(nodeId, _ -> new TreeMap<>());
     if (reason != Reason.NONE) {
-      suspicions
-          .computeIfAbsent(nodeId, _ -> new TreeMap<>())
-          .merge(
-              observerRegion, reason, (first, next) -> first == Reason.NO_SESSION ? next : first);
+      reasons.merge(
+          observerRegion, reason, (first, next) -> first == Reason.NO_SESSION ? next : first);
     }
   }
 

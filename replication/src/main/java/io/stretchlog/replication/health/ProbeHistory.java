@@ -16,6 +16,8 @@ final class ProbeHistory {
   private final LongArrayQueue unansweredSendNanos = new LongArrayQueue();
 
   private final long[] lagNanos = new long[WINDOW_PROBE_COUNT];
+  private final LongArrayQueue interruptionNanos = new LongArrayQueue();
+  private boolean isInterrupted;
   private int nextIndex;
   private long currentPeakNanos;
   private long previousPeakNanos;
@@ -34,13 +36,22 @@ final class ProbeHistory {
     if (!unansweredSendNanos.isEmpty()) {
       lagNanos[nextIndex] = getPendingLagNanos(baselineNanos, nowNanos);
       currentPeakNanos = Math.max(currentPeakNanos, lagNanos[nextIndex]);
+      boolean wasInterrupted = isInterrupted;
+      isInterrupted = lagNanos[nextIndex] > timeouts.interruptionNanos();
+      if (isInterrupted && !wasInterrupted) {
+        interruptionNanos.addLong(nowNanos);
+      }
       nextIndex = (nextIndex + 1) % lagNanos.length;
       unansweredSendNanos.removeLong();
     }
   }
 
-  /** Ages the peak by {@code messageCount} further messages from the peer. */
+  /** Ages the history by {@code messageCount} further messages from the peer. */
   void recordMessages(long messageCount, long nowNanos) {
+    while (!interruptionNanos.isEmpty()
+        && nowNanos - interruptionNanos.peekLong() > timeouts.flappingNanos()) {
+      interruptionNanos.removeLong();
+    }
     peakMessageCount += messageCount;
     if (peakMessageCount >= PEAK_MESSAGE_COUNT
         && nowNanos - peakStartNanos >= timeouts.holdNanos()) {
@@ -54,6 +65,7 @@ final class ProbeHistory {
   /** Forgets the answered probes, but not their peak. */
   void clearResponses() {
     Arrays.fill(lagNanos, 0);
+    interruptionNanos.clear();
   }
 
   void clearUnansweredProbes() {
@@ -71,6 +83,11 @@ final class ProbeHistory {
   long getPeakLagNanos(long baselineNanos, long nowNanos) {
     return Math.max(
         Math.max(currentPeakNanos, previousPeakNanos), getPendingLagNanos(baselineNanos, nowNanos));
+  }
+
+  /** Returns the number of recent series of very late responses. */
+  int getInterruptionCount() {
+    return interruptionNanos.size();
   }
 
   /** Counts the recent probes, answered or not, whose lag exceeds {@code limitNanos}. */

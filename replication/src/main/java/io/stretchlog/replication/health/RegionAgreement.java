@@ -1,13 +1,12 @@
 package io.stretchlog.replication.health;
 
 import io.stretchlog.replication.health.NodeStatus.Reason;
-import io.stretchlog.replication.health.NodeStatus.State;
-import java.util.Collection;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * The brokers of a region learn of a fault of its links, and of the recovery, at different times.
- * Meanwhile they all count as equal, so that no client moves to a broker that is no better: see
+ * Meanwhile none changes its status, so that no client moves to a broker that is no better: see
  * journal/retries-without-idempotence.md.
  */
 final class RegionAgreement {
@@ -15,35 +14,29 @@ final class RegionAgreement {
       Set.of(Reason.ISOLATED, Reason.SLOW_LINK, Reason.LATE_RESPONSES, Reason.FLAPPING);
 
   private final HealthTimeouts timeouts;
-  private Condition agreedCondition = Condition.HEALTHY;
+  private Map<Integer, Condition> previousConditions = Map.of();
+  private boolean wasFaultAgreed;
   private long agreementNanos;
-  private boolean isAwaitingAgreement;
 
   RegionAgreement(HealthTimeouts timeouts) {
     this.timeouts = timeouts;
   }
 
-  /** Takes the present conditions of the region's brokers. */
-  void update(Collection<Condition> conditions, long nowNanos) {
-    long faultCount = conditions.stream().filter(RegionAgreement::hasLinkReason).count();
+  /** Takes the conditions of the region's brokers, and reverts the changes that must wait. */
+  void adjustConditions(Map<Integer, Condition> conditions, long nowNanos) {
+    long faultCount = conditions.values().stream().filter(RegionAgreement::hasLinkReason).count();
+    long skewNanos =
+        wasFaultAgreed ? timeouts.regionRecoverySkewNanos() : timeouts.regionFailureSkewNanos();
     if (faultCount == 0 || faultCount == conditions.size()) {
-      agreedCondition = faultCount == 0 ? Condition.HEALTHY : conditions.iterator().next();
+      wasFaultAgreed = faultCount > 0;
       agreementNanos = nowNanos;
-      isAwaitingAgreement = false;
-    } else {
-      isAwaitingAgreement =
-          nowNanos - agreementNanos
-              < (agreedCondition.state() == State.HEALTHY
-                  ? timeouts.regionFailureSkewNanos()
-                  : timeouts.regionRecoverySkewNanos());
+    } else if (nowNanos - agreementNanos < skewNanos) {
+      conditions.replaceAll((nodeId, condition) ->
+          hasLinkReason(condition) == wasFaultAgreed
+              ? condition
+              : previousConditions.getOrDefault(nodeId, condition));
     }
-  }
-
-  /** Returns the condition to act on, for a broker of the region that has {@code condition}. */
-  Condition adjustCondition(Condition condition) {
-    return isAwaitingAgreement && hasLinkReason(condition) != hasLinkReason(agreedCondition)
-        ? agreedCondition
-        : condition;
+    previousConditions = conditions;
   }
 
   private static boolean hasLinkReason(Condition condition) {

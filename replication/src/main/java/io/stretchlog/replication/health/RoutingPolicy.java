@@ -42,7 +42,7 @@ public final class RoutingPolicy {
   public static List<Integer> selectGatewayCandidates(
       List<Integer> brokerIds, IntFunction<NodeStatus> statuses) {
     List<Integer> healthyIds =
-        brokerIds.stream().filter(id -> statuses.apply(id).state() != State.DEGRADED).toList();
+        brokerIds.stream().filter(id -> !statuses.apply(id).isDegraded()).toList();
     if (healthyIds.size() * 2 >= brokerIds.size()) {
       return healthyIds;
     }
@@ -126,8 +126,7 @@ public final class RoutingPolicy {
     return replicaNodeIds.stream()
         .filter(id -> statuses.apply(id).isReachable())
         .sorted(
-            Comparator.<Integer, Boolean>comparing(
-                    id -> statuses.apply(id).state() == State.DEGRADED)
+            Comparator.<Integer, Boolean>comparing(id -> statuses.apply(id).isDegraded())
                 .thenComparingLong(distances::applyAsLong))
         .toList();
   }

@@ -5,7 +5,6 @@ import io.stretchlog.replication.backfill.Backfill;
 import io.stretchlog.replication.backfill.BatchCodec;
 import io.stretchlog.replication.backfill.NullOnFailure;
 import io.stretchlog.replication.health.HealthView;
-import io.stretchlog.replication.health.NodeStatus;
 import io.stretchlog.replication.partition.PartitionProto.ReplicaRequest;
 import io.stretchlog.replication.partition.PartitionProto.ReplicaResponse;
 import io.stretchlog.storage.OffsetRange;
@@ -141,8 +140,7 @@ final class ReplicaClient {
       Consumer<@Nullable ReplicaResponse> callback) {
     List<Integer> connectedNodeIds = NodeOrder.sortConnectedNodes(transport, health, nodeIds);
     boolean awaitsBetterNode =
-        connectedNodeIds.stream()
-                .allMatch(nodeId -> health.getStatus(nodeId).state() == NodeStatus.State.DEGRADED)
+        connectedNodeIds.stream().allMatch(nodeId -> health.getStatus(nodeId).isDegraded())
             && connectedNodeIds.size() * 2 <= nodeIds.size();
     if (awaitsBetterNode && remainingPollCount > 0) {
       loop.scheduleMillis(

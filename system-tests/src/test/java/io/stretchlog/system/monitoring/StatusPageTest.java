@@ -8,6 +8,7 @@ import io.stretchlog.controller.admin.StatusPage;
 import io.stretchlog.controller.api.AdminTokens;
 import io.stretchlog.controller.api.Blocker;
 import io.stretchlog.controller.api.ClusterStatus;
+import io.stretchlog.controller.api.ClusterStatus.Impairment;
 import io.stretchlog.controller.api.ClusterStatus.LinkStatus;
 import io.stretchlog.controller.api.ClusterStatus.NodeStatus;
 import io.stretchlog.controller.api.ClusterStatus.PartitionRisk;
@@ -89,6 +90,7 @@ class StatusPageTest {
   void rendersAFullSizeClusterWithBoundedLists() throws IOException {
     openPage();
     browser.waitForText("#explanation", "Region us-west has 15,000 replicas backfilling.");
+    browser.waitForText("#brokers", "Degraded: its disk is full");
     browser.waitForText("#backfill", "25%");
     browser.waitForText("#risks", "and 14,900 more");
     browser.waitForText("#moves", "and 900 more");
@@ -247,6 +249,7 @@ class StatusPageTest {
         Node.State.ACTIVE,
         true,
         false,
+        id == 7 ? new Impairment("degraded", "disk_full", "its disk is full") : null,
         "node-" + id + ":9093",
         "node-" + id + ":9092",
         1,

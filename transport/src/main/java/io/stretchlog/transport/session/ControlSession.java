@@ -27,6 +27,9 @@ final class ControlSession implements Link.Listener {
   /** A session ends when neither node has had an interest in it or sent bulk data for this long. */
   private static final long IDLE_TIMEOUT_MILLIS = 3_000;
 
+  /** From this rate on, the time between two messages is negligible. */
+  private static final int BUSY_MESSAGES_PER_TICK = 8;
+
   private static final List<Channel> CHANNELS = List.of(Channel.values());
 
   final SessionState state;
@@ -47,6 +50,8 @@ final class ControlSession implements Link.Listener {
   private long lastHeardNanos;
   private long lastTickNanos;
   private long lastNeededNanos;
+  private long lastMessageCount;
+  private long messagesPerTick;
   private long heartbeatCount;
   private int nextLinkIndex;
   private int ticksSinceHeartbeat;
@@ -128,6 +133,12 @@ final class ControlSession implements Link.Listener {
     long now = clock.readNanos();
     for (Channel channel : CHANNELS) {
       checkProgress(channel, now);
+    }
+    if (lastHeardNanos > lastTickNanos) {
+      long messageCount = state.receivedCounts.get(Channel.LIVE.ordinal());
+      // The tick in which a fault begins has few messages, so the estimate falls slowly.
+      messagesPerTick = Math.max(messagesPerTick * 9 / 10, messageCount - lastMessageCount);
+      lastMessageCount = messageCount;
     }
     lastTickNanos = now;
     endIfIdle(now);
@@ -231,8 +242,17 @@ final class ControlSession implements Link.Listener {
     return dataArrived ? 0 : clock.readNanos() - lastHeardNanos;
   }
 
+  /** Returns the longest silence that was normal at the traffic when the peer was last heard. */
+  long getUsualSilenceNanos() {
+    long intervalNanos = toNanos(context.options().heartbeatIntervalMillis());
+    return messagesPerTick >= BUSY_MESSAGES_PER_TICK
+        ? 0
+        : intervalNanos / Math.max(1, messagesPerTick / 2);
+  }
+
   private long getTimeoutMillis() {
-    int factor = isReceivingFast() ? 1 : SLOW_TIMEOUT_FACTOR;
+    // The first heartbeat takes a whole round trip, which may exceed the short timeout.
+    int factor = isConfirmed() && isReceivingFast() ? 1 : SLOW_TIMEOUT_FACTOR;
     return context.options().heartbeatTimeoutMillis() * factor;
   }
 
@@ -265,8 +285,9 @@ final class ControlSession implements Link.Listener {
       lastNeededNanos = now;
     }
     if (dataArrived && channel == Channel.LIVE) {
-      // Live data proves liveness too. It arrived no earlier than the previous tick.
-      lastHeardNanos = Math.max(lastHeardNanos, lastTickNanos);
+      // Live data proves liveness too. Part of a message arrived no earlier than the last tick.
+      long ageNanos = context.controlLoop().nanoTime() - state.liveArrivalNanos.get();
+      lastHeardNanos = Math.max(lastHeardNanos, now - Math.clamp(ageNanos, 0, now - lastTickNanos));
     }
     long timeoutMillis = context.options().getStallTimeoutMillis(channel);
     if (dataArrived || peerSentCounts[index] <= state.receivedCounts.get(index)) {

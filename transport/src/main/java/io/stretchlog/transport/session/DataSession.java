@@ -180,6 +180,9 @@ final class DataSession {
     @Override
     public void onMessage(int serviceId, ByteBuffer payload) throws IOException {
       state.receivedCounts.setRelease(channel.ordinal(), ++receivedCount);
+      if (channel == Channel.LIVE) {
+        state.liveArrivalNanos.setRelease(context.controlLoop().nanoTime());
+      }
       if (phase == Phase.UP) {
         plane.deliverMessage(state.peer, channel, serviceId, payload);
       }

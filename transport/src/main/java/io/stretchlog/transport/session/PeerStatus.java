@@ -14,10 +14,11 @@ record PeerStatus(int flags, ByteString healthReport) {
   boolean differsUrgentlyFrom(PeerStatus other) {
     return ((flags ^ other.flags) & ~PeerFlags.LEVELS) != 0
         || !healthReport.equals(other.healthReport)
-        || getWriteLevel() - other.getWriteLevel() >= URGENT_LEVEL_INCREASE;
+        || computeIncrease(PeerFlags.WRITE_LATENCY, other) >= URGENT_LEVEL_INCREASE
+        || computeIncrease(PeerFlags.LOOP_LATENCY, other) >= URGENT_LEVEL_INCREASE;
   }
 
-  private int getWriteLevel() {
-    return PeerFlags.decodeLevel(PeerFlags.WRITE_LATENCY, flags);
+  private int computeIncrease(int mask, PeerStatus other) {
+    return PeerFlags.decodeLevel(mask, flags) - PeerFlags.decodeLevel(mask, other.flags);
   }
 }

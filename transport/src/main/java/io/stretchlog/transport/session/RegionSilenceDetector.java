@@ -13,16 +13,19 @@ import org.jspecify.annotations.Nullable;
  * its peer; several rarely have those at once. See journal/failover-time.md.
  */
 final class RegionSilenceDetector {
-  /** With two heartbeats each in the timeout, a false detection needs six lost packets. */
-  private static final int MIN_FAST_SESSION_COUNT = 3;
+  /** With two heartbeats each in the timeout, a false detection needs four lost packets. */
+  private static final int MIN_FAST_SESSION_COUNT = 2;
 
   /** TLS handshakes in cold code would take CPU time from the elections. */
   private static final long REDIAL_DELAY_MILLIS = 700;
 
-  private record RegionSilence(long silenceNanos, int fastSessionCount) {
+  /** {@code usualNanos} of the silence may have passed before the fault began. */
+  private record RegionSilence(long silenceNanos, long usualNanos, int fastSessionCount) {
     RegionSilence merge(RegionSilence other) {
       return new RegionSilence(
-          Math.min(silenceNanos, other.silenceNanos), fastSessionCount + other.fastSessionCount);
+          Math.min(silenceNanos, other.silenceNanos),
+          Math.min(usualNanos, other.usualNanos),
+          fastSessionCount + other.fastSessionCount);
     }
   }
 
@@ -50,7 +53,7 @@ final class RegionSilenceDetector {
     Collection<RegionSilence> regions = measureRemoteRegions().values();
     isMissingRegion = regions.stream().filter(this::isResponsive).count() < 2;
     for (RegionSilence region : regions) {
-      long remainingNanos = timeoutNanos - region.silenceNanos();
+      long remainingNanos = getRemainingNanos(region);
       if (region.fastSessionCount() >= MIN_FAST_SESSION_COUNT && remainingNanos < tickNanos) {
         context.controlLoop().scheduleNanos(Math.max(0, remainingNanos), this::checkTimeouts);
       }
@@ -64,11 +67,14 @@ final class RegionSilenceDetector {
       return;
     }
     regions.forEach((name, region) -> {
-      if (region.fastSessionCount() >= MIN_FAST_SESSION_COUNT
-          && region.silenceNanos() >= timeoutNanos) {
+      if (region.fastSessionCount() >= MIN_FAST_SESSION_COUNT && getRemainingNanos(region) <= 0) {
         endSessions(name);
       }
     });
+  }
+
+  private long getRemainingNanos(RegionSilence region) {
+    return region.usualNanos() + timeoutNanos - region.silenceNanos();
   }
 
   private boolean isResponsive(RegionSilence region) {
@@ -105,7 +111,10 @@ final class RegionSilenceDetector {
       if (session != null) {
         regions.merge(
             session.state.peer.region(),
-            new RegionSilence(session.getSilenceNanos(), session.isReceivingFast() ? 1 : 0),
+            new RegionSilence(
+                session.getSilenceNanos(),
+                session.getUsualSilenceNanos(),
+                session.isReceivingFast() ? 1 : 0),
             RegionSilence::merge);
       }
     }

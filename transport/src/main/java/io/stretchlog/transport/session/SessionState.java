@@ -5,6 +5,7 @@ import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.RoundTripTime;
 import io.stretchlog.transport.proto.Join;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,10 @@ final class SessionState {
   final AtomicLongArray sentCounts = new AtomicLongArray(2);
 
   final AtomicLongArray receivedCounts = new AtomicLongArray(2);
+
+  /** The control loop's time of the last live message. */
+  final AtomicLong liveArrivalNanos = new AtomicLong();
+
   volatile @Nullable Link liveLink;
   volatile @Nullable Link bulkLink;
 

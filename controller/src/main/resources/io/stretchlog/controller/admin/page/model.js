@@ -43,6 +43,9 @@ export function describeNode(node, status) {
   if (node.state === "DECOMMISSIONED") {
     return { tone: "unknown", label: "Decommissioned" };
   }
+  if (node.impairment && !status.isStale) {
+    return { tone: node.isUp ? "warning" : "bad", label: `${formatState(node.impairment.state.toUpperCase())}: ${node.impairment.description}` };
+  }
   if (!node.isUp) {
     return status.isStale ? { tone: "unknown", label: "Unreachable" } : { tone: "bad", label: "Down" };
   }
