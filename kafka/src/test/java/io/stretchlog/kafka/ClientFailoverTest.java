@@ -12,10 +12,13 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +31,7 @@ class ClientFailoverTest {
       new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21), List.of(11, 2, 21)), Map.of());
 
   /** Longer than the delay between a failure and the first refusal. */
-  private static final Duration TRIGGER_DELAY = Duration.ofMillis(250);
+  private static final Duration TRIGGER_DELAY = Duration.ofMillis(1_050);
 
   @AutoClose private final TestBroker broker = new TestBroker();
   @AutoClose private final RawClient client = broker.connect();
@@ -101,18 +104,32 @@ class ClientFailoverTest {
     assertThat(requestMetadata().brokers())
         .hasSize(expectedBrokerCount)
         .allMatch(listed -> listed.port() == broker.address.getPort());
-    Thread.sleep(TRIGGER_DELAY.multipliedBy(2));
-    broker.runOnLoop(() -> {});
+    Thread.sleep(400);
     assertThat(produceBatch()).isEqualTo(Errors.NONE);
   }
 
   @ParameterizedTest
-  @CsvSource({"kgo, UNRESPONSIVE", "librdkafka, SLOW_PROCESS", "librdkafka, NO_SESSION"})
-  void producerIsNotRefusedIfARefreshCannotHelpOrWouldDuplicate(String name, Reason reason)
-      throws Exception {
+  @CsvSource({"kgo, UNRESPONSIVE", "librdkafka, NO_SESSION"})
+  void producerIsNotRefusedIfARefreshCannotHelp(String name, Reason reason) throws Exception {
     client.identifyAs(name, "2.13.2");
     failSecondBroker(reason);
     assertThat(produceBatch()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void successorOfARefusedBatchWithoutIdempotenceCannotOvertakeItsRetry() throws Exception {
+    client.identifyAs("librdkafka", "2.13.2");
+    failSecondBroker(Reason.SLOW_PROCESS);
+    MemoryRecords successor =
+        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(2, new byte[1]));
+    client.sendBatch("t", 0, createBatch(1));
+    client.sendBatch("t", 0, successor);
+    assertThat(client.receiveProduceResult().errorCode()).isNotZero();
+    assertThat(client.receiveProduceResult().errorCode()).isNotZero();
+    requestMetadata();
+    Thread.sleep(100);
+    assertThat(produceBatch()).isEqualTo(Errors.NONE);
+    assertThat(client.produceBatch("t", 0, successor).baseOffset()).isOne();
   }
 
   private void resumeAfterAbsence() {
@@ -128,7 +145,7 @@ class ClientFailoverTest {
         RawClient.PRODUCE_VERSION);
     client.sendBatch("t", 0, createBatch(1));
     assertThat(client.isClosedByBroker()).isTrue();
-    Thread.sleep(TRIGGER_DELAY);
+    Thread.sleep(150);
     try (RawClient newClient = broker.connect()) {
       assertThat(newClient.produceBatch("t", 0, createBatch(1)).baseOffset()).isOne();
     }

@@ -133,6 +133,22 @@ class ProducerRedirectionTest {
   }
 
   @Test
+  void librdkafkaWithoutIdempotenceGetsItsAcknowledgementsAndThenADisconnection() throws Exception {
+    startBroker(Tuning.DEFAULTS, 1);
+    client.identifyAs("librdkafka", "2.13.2");
+    broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
+    client.sendBatch("t", 0, createBatch(1));
+    broker.waitUntil(() -> broker.partitions.heldAppends.size() == 1);
+    broker.runOnLoop(() -> broker.service.getView().setDraining(true));
+    client.sendBatch("t", 0, createBatch(2));
+    broker.waitUntil(() -> broker.service.getStats().produce().requestCount() == 2);
+    broker.runOnLoop(() -> broker.partitions.heldAppends.forEach(broker.partitions::commitAppend));
+    assertThat(client.receiveProduceResult().errorCode()).isZero();
+    assertThat(client.isClosedByBroker()).isTrue();
+    waitUntilStored(1);
+  }
+
+  @Test
   void unhealthyBrokerRefusesWithoutAGracePeriod() {
     startBroker(LONG_GRACE, 1);
     broker.runOnLoop(() -> broker.health.setDegraded(Reason.SLOW_DISK, 1));

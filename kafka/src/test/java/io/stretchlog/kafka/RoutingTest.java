@@ -29,21 +29,17 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The region-local view: which brokers and gateways clients see, and when they are moved. */
 class RoutingTest {
-  @AutoClose private final TestBroker broker = new TestBroker();
-  @AutoClose private final RawClient client = broker.connect();
+  /** ProducerRedirectionTest covers the grace period. */
+  private static final Tuning TUNING = Tuning.DEFAULTS.with(Settings.KAFKA_FORWARDING_GRACE_MS, 0);
 
-  /** ProducerRedirectionTest covers the clients that are not refused at once. */
-  @BeforeEach
-  void identifyClient() {
-    client.identifyAs("librdkafka", "2.13.2");
-  }
+  @AutoClose private final TestBroker broker = new TestBroker(TUNING);
+  @AutoClose private final RawClient client = broker.connect();
 
   private static MetadataResponseData requestMetadata(RawClient client) {
     return client.exchange(new MetadataRequestData().setTopics(null), 12);
@@ -253,18 +249,19 @@ class RoutingTest {
   void clientCidrsSendAClientToItsRegionWhileThatRegionServes() throws Exception {
     UnaryOperator<ClusterConfig> addCidr =
         config ->
-            config.withRegion(
-                "b",
-                new RegionConfig(
-                    List.of(Cidr.parse("127.0.0.0/8")),
-                    null,
-                    config.getRegion("b").controller(),
-                    null,
-                    List.of(),
-                    Tuning.DEFAULTS));
+            config
+                .withTuning(TUNING)
+                .withRegion(
+                    "b",
+                    new RegionConfig(
+                        List.of(Cidr.parse("127.0.0.0/8")),
+                        null,
+                        config.getRegion("b").controller(),
+                        null,
+                        List.of(),
+                        Tuning.DEFAULTS));
     try (var foreign = new TestBroker(addCidr);
         var foreignClient = foreign.connect()) {
-      foreignClient.identifyAs("librdkafka", "2.13.2");
       foreign.createTopic("t", 1);
       foreign.runOnLoop(() -> foreign.health.setServing(11));
       assertThat(requestMetadata(foreignClient).brokers())

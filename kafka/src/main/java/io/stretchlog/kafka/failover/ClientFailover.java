@@ -39,7 +39,7 @@ public final class ClientFailover {
     this.view = view;
     failedBrokers = new FailedBrokers(loop, view, health);
     rebootstrap = new ProducerRebootstrap(loop, failedBrokers, view.getSelf().id());
-    refreshTrigger = new MetadataRefreshTrigger(loop, failedBrokers, rebootstrap);
+    refreshTrigger = new MetadataRefreshTrigger(loop, failedBrokers);
   }
 
   /** Call it after Fetch has been registered. */
@@ -71,15 +71,14 @@ public final class ClientFailover {
 
   /** Adapts a complete Metadata response to the client that gets it. */
   public void rewriteMetadata(KafkaRequest request, MetadataResponseData response) {
-    refreshTrigger.recordMetadataRequest(request.getConnection());
+    refreshTrigger.recordRefresh(request.getConnection());
     rebootstrap.rewriteMetadata(request, response);
     ClientSoftware software = ClientSoftware.of(request.getConnection());
     // Since 2.10 it disconnects from a broker that is not listed; before, only from one that moves.
     if (software.getLibrary() == ClientSoftware.Library.LIBRDKAFKA && software.isOlderThan(2, 10)) {
       var substitute = List.copyOf(response.brokers()).getFirst();
       failedBrokers.getNodeIds().stream()
-          .filter(
-              nodeId -> failedBrokers.isSilent(nodeId) && response.brokers().find(nodeId) == null)
+          .filter(nodeId -> response.brokers().find(nodeId) == null)
           .forEach(nodeId -> response.brokers().add(substitute.duplicate().setNodeId(nodeId)));
     }
   }

@@ -66,13 +66,6 @@ final class FailedBrokers {
     return failureNanosByNodeId.keySet();
   }
 
-  /** Returns whether a failed broker cannot be expected to answer the requests that it has. */
-  boolean isSilent(int nodeId) {
-    NodeStatus status = health.getStatus(nodeId);
-    return failureNanosByNodeId.containsKey(nodeId)
-        && (!status.isReachable() || status.reason() == NodeStatus.Reason.UNRESPONSIVE);
-  }
-
   boolean hasFailedSince(long startNanos) {
     return !isEmpty() && lastFailureNanos - startNanos > 0;
   }

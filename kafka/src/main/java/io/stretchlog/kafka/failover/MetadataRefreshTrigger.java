@@ -5,6 +5,7 @@ import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
 import io.stretchlog.kafka.routing.TopicRoute;
+import io.stretchlog.replication.partition.BatchHeader;
 import io.stretchlog.transport.EventLoop;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -13,6 +14,7 @@ import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the clients of this broker refresh their metadata after another broker has failed, by
@@ -29,54 +31,76 @@ public final class MetadataRefreshTrigger {
 
   private static final long REFUSAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-  /** Longer than a round trip within a region, and shorter than the clients' retry backoff. */
-  private static final long PIPELINE_MILLIS = 40;
+  /**
+   * A degraded broker gets this much longer to hand over a producer without idempotence itself,
+   * because abandoning requests can duplicate them.
+   */
+  private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
+  /** The range in which the clients retry a refused batch, by default. */
+  private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private record RefusedBatch(long groupId, long baseTimestamp, long refusalNanos) {
+    /** A retry starts with the same record, even if the client has rebuilt the batch. */
+    boolean isOvertakenBy(byte[] batch, long nowNanos) {
+      long ageNanos = nowNanos - refusalNanos;
+      return ageNanos < MIN_RETRY_NANOS
+          || (ageNanos < MAX_RETRY_NANOS && BatchHeader.getBaseTimestamp(batch) != baseTimestamp);
+    }
+  }
 
   private static final class State implements Connection.Attachment {
     long failureNanos;
     int remainingRefusalCount;
     long nextRefusalNanos;
-    long refusedGroupId = TopicRoute.NO_GROUP;
+    @Nullable RefusedBatch refusedBatch;
   }
 
   private final EventLoop loop;
   private final FailedBrokers failedBrokers;
-  private final ProducerRebootstrap rebootstrap;
 
-  MetadataRefreshTrigger(
-      EventLoop loop, FailedBrokers failedBrokers, ProducerRebootstrap rebootstrap) {
+  MetadataRefreshTrigger(EventLoop loop, FailedBrokers failedBrokers) {
     this.loop = loop;
     this.failedBrokers = failedBrokers;
-    this.rebootstrap = rebootstrap;
   }
 
   /** Returns whether a batch of a Produce request that expects a response must be refused. */
   public boolean shouldRefuseBatch(
-      KafkaRequest request, TopicRoute route, long groupId, boolean isIdempotent) {
+      Connection connection, TopicRoute route, int partitionIndex, byte[] batch) {
     if (failedBrokers.isEmpty()) {
       return false;
     }
-    Connection connection = request.getConnection();
     State state = getState(connection);
-    if (groupId == state.refusedGroupId) {
-      // It would overtake the retry of the refused batch.
-      return true;
+    long groupId = route.getGroupId(partitionIndex);
+    RefusedBatch refused = state.refusedBatch;
+    if (refused != null && refused.groupId() == groupId) {
+      if (refused.isOvertakenBy(batch, loop.nanoTime())) {
+        return true;
+      }
+      state.refusedBatch = null;
+      return false;
     }
-    // Without idempotence, abandoning requests that can still be answered would duplicate them.
-    if (!isRefusalDue(state)
-        || !(isIdempotent || route.hasLocalReplicaOn(failedBrokers::isSilent))) {
+    if (failedBrokers.getNodeIds().contains(route.getLocalReplicaNodeId(partitionIndex))) {
+      recordRefresh(connection);
+    }
+    boolean isIdempotent = BatchHeader.isIdempotent(batch);
+    if (refused != null
+        || !isRefusalDue(state, isIdempotent ? 0 : HANDOVER_NANOS)
+        || !(isIdempotent || route.hasLocalReplicaOn(failedBrokers.getNodeIds()::contains))) {
       return false;
     }
     countRefusal(state);
-    state.refusedGroupId = groupId;
-    rebootstrap.recordRefusal(connection);
-    request.runWhenSent(() ->
-        loop.scheduleMillis(PIPELINE_MILLIS, () -> state.refusedGroupId = TopicRoute.NO_GROUP));
+    if (!isIdempotent) {
+      state.refusedBatch =
+          new RefusedBatch(groupId, BatchHeader.getBaseTimestamp(batch), loop.nanoTime());
+    }
     return true;
   }
 
   void handleFetch(KafkaRequest request, RequestHandler handler) {
-    if (failedBrokers.isEmpty() || !isRefusalDue(getState(request.getConnection()))) {
+    if (failedBrokers.isEmpty() || !isRefusalDue(getState(request.getConnection()), 0)) {
       handler.handle(request);
       return;
     }
@@ -107,7 +131,8 @@ public final class MetadataRefreshTrigger {
     request.respond(response);
   }
 
-  void recordMetadataRequest(Connection connection) {
+  /** Records that the client knows of the last failure. */
+  void recordRefresh(Connection connection) {
     // A Java producer also needs its rebootstrap, which a refusal starts.
     if (!failedBrokers.isEmpty() && !ClientSoftware.isJavaClient(connection)) {
       getState(connection).remainingRefusalCount = 0;
@@ -120,7 +145,7 @@ public final class MetadataRefreshTrigger {
     if (state.failureNanos != failureNanos
         && failedBrokers.hasFailedSince(connection.getOpenNanos())) {
       state.failureNanos = failureNanos;
-      state.nextRefusalNanos = failureNanos + DELAY_NANOS;
+      state.nextRefusalNanos = failureNanos;
       state.remainingRefusalCount =
           switch (ClientSoftware.of(connection).getLibrary()) {
             case JAVA -> 1;
@@ -132,9 +157,9 @@ public final class MetadataRefreshTrigger {
     return state;
   }
 
-  private boolean isRefusalDue(State state) {
+  private boolean isRefusalDue(State state, long extraDelayNanos) {
     return state.remainingRefusalCount > 0
-        && state.refusedGroupId == TopicRoute.NO_GROUP
+        && loop.nanoTime() - state.failureNanos >= DELAY_NANOS + extraDelayNanos
         && loop.nanoTime() - state.nextRefusalNanos >= 0;
   }
 

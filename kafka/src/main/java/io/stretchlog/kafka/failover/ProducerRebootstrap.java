@@ -55,9 +55,7 @@ final class ProducerRebootstrap {
     boolean checksNodeId;
     boolean isBootstrapOnly;
     boolean isProducer;
-    boolean wasRefused;
     boolean isAfterSecondStep;
-    int metadataRequestCount;
     long handledFailureNanos;
   }
 
@@ -106,15 +104,9 @@ final class ProducerRebootstrap {
         });
   }
 
-  /** Records that the producer must move even if the failed brokers still respond. */
-  void recordRefusal(Connection connection) {
-    getState(connection).wasRefused = true;
-  }
-
   void rewriteMetadata(KafkaRequest request, MetadataResponseData response) {
     Connection connection = request.getConnection();
     State state = getState(connection);
-    state.metadataRequestCount++;
     if (state.isBootstrapOnly && state.isAfterSecondStep) {
       limitLifetime(connection);
     }
@@ -124,9 +116,7 @@ final class ProducerRebootstrap {
     if (state.checksNodeId
         && state.isProducer
         && state.handledFailureNanos != failedBrokers.getLastFailureNanos()
-        && failedBrokers.hasFailedSince(connection.getOpenNanos())
-        && (state.wasRefused
-            || failedBrokers.getNodeIds().stream().anyMatch(failedBrokers::isSilent))) {
+        && failedBrokers.hasFailedSince(connection.getOpenNanos())) {
       state.handledFailureNanos = failedBrokers.getLastFailureNanos();
       var client =
           new PendingClient(
@@ -137,7 +127,7 @@ final class ProducerRebootstrap {
       loop.scheduleNanos(STEP_TIMEOUT_NANOS, () -> pendingClients.remove(client));
       replaceBrokers(response, List.of(FIRST_BOOTSTRAP_NODE_ID), MetadataResponse.NO_LEADER_ID);
     } else if (state.isBootstrapOnly
-        && state.metadataRequestCount == 1
+        && !state.isAfterSecondStep
         && pendingClients.stream().anyMatch(client -> client.precedesRequest(request))) {
       state.isAfterSecondStep = true;
       List<Integer> nodeIds = new ArrayList<>(failedBrokers.getNodeIds());

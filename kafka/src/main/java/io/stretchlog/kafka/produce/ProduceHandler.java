@@ -155,6 +155,10 @@ public final class ProduceHandler {
     private final ProduceResponseData response = new ProduceResponseData();
     private Errors lastError = Errors.NONE;
     private long sizeBytes;
+
+    /** A client's own retries are safe with idempotence, and in order without a pipeline. */
+    private boolean needsRetryOrder;
+
     private boolean isRetriedOutOfOrder;
     private boolean isRedirected;
 
@@ -248,9 +252,11 @@ public final class ProduceHandler {
       }
       sizeBytes += bytes.length;
       pendingCount++;
-      boolean isIdempotent = BatchHeader.isIdempotent(bytes);
-      isRetriedOutOfOrder =
-          body.acks() != 0 && !isIdempotent && ClientSoftware.isJavaClient(request.getConnection());
+      needsRetryOrder =
+          body.acks() != 0
+              && !BatchHeader.isIdempotent(bytes)
+              && ClientSoftware.of(request.getConnection()).pipelinesBatches();
+      isRetriedOutOfOrder = needsRetryOrder && ClientSoftware.isJavaClient(request.getConnection());
       long groupId = route.getGroupId(partition.index());
       boolean isRedirectDue =
           !isGateway && redirector.isRedirectDue(request.getConnection(), groupId);
@@ -259,7 +265,8 @@ public final class ProduceHandler {
       boolean isRefused =
           body.acks() != 0
               && ((isRedirectDue && !isRetriedOutOfOrder)
-                  || refreshTrigger.shouldRefuseBatch(request, route, groupId, isIdempotent));
+                  || refreshTrigger.shouldRefuseBatch(
+                      request.getConnection(), route, partition.index(), bytes));
       Batch batch = new Batch(groupId, bytes, topicKey, route.usesLogAppendTime(), result);
       if (isRefused) {
         batch.onComplete(PartitionError.UNKNOWN_PARTITION, Partitions.UNKNOWN);
@@ -272,10 +279,7 @@ public final class ProduceHandler {
 
     private void appendBatch(long groupId, byte[] bytes, AppendCallback callback) {
       Connection connection = request.getConnection();
-      // The client's own retries are safe with idempotence, and in order without a pipeline.
-      if (body.acks() == 0
-          || BatchHeader.isIdempotent(bytes)
-          || !ClientSoftware.of(connection).pipelinesBatches()) {
+      if (!needsRetryOrder) {
         partitions.append(groupId, bytes, callback);
       } else {
         connection
@@ -306,9 +310,17 @@ public final class ProduceHandler {
       if (lastError == Errors.NONE) {
         latencyObserver.accept(loop.nanoTime() - startNanos);
       }
-      if (isRetriedOutOfOrder && view.shouldRedirect(request.getClientRegion())) {
-        raiseThrottleTime(ProducerHandover.THROTTLE_MILLIS);
-        handover.closeAfterResponse(request, requestIndex);
+      if (needsRetryOrder && view.shouldRedirect(request.getClientRegion())) {
+        if (isRetriedOutOfOrder) {
+          raiseThrottleTime(ProducerHandover.THROTTLE_MILLIS);
+          handover.closeAfterResponse(request, requestIndex);
+        } else if (isRedirected) {
+          // After a refusal, librdkafka would write to the new gateway with batches still in flight
+          // here. After a disconnection, it resends all of them in order.
+          request.getConnection().closeWhenIdle();
+          request.completeWithoutResponse();
+          return;
+        }
       }
       if (body.acks() != 0) {
         request.respond(response);

@@ -84,7 +84,7 @@ public final class TopicRoute {
     return Arrays.stream(distinctLocalNodeIds).anyMatch(nodeFilter);
   }
 
-  int getLocalReplicaNodeId(int partitionIndex) {
+  public int getLocalReplicaNodeId(int partitionIndex) {
     return localReplicaNodeIds[partitionIndex];
   }
 
