@@ -1,5 +1,6 @@
 package io.stretchlog.broker;
 
+import io.stretchlog.metadata.Node;
 import io.stretchlog.replication.ReplicationHost;
 import io.stretchlog.replication.ReplicationOptions;
 import io.stretchlog.replication.agent.AgentConfig;
@@ -51,7 +52,13 @@ public final class BrokerNode {
       throws IOException {
     groups =
         new ReplicationHost(
-            loop, transport, storage, this::getReplicaNodeIds, options, onFatalError);
+            loop,
+            transport,
+            Node.Role.BROKER,
+            storage,
+            this::getReplicaNodeIds,
+            options,
+            onFatalError);
     partitions =
         new PartitionHost(
             loop,

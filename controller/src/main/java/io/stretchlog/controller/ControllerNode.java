@@ -18,6 +18,7 @@ import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataCodec;
 import io.stretchlog.metadata.MetadataSource;
+import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
@@ -92,6 +93,7 @@ public final class ControllerNode {
         new ReplicationHost(
             loop,
             transport,
+            Node.Role.CONTROLLER,
             storage,
             groupId -> groupId == GROUP_ID ? controllerIds : List.of(),
             replicationOptions,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.stretchlog.kafka.routing.StandbySessions;
 import io.stretchlog.metadata.NewTopic;
+import io.stretchlog.metadata.Node;
 import io.stretchlog.replication.health.DiskSample;
 import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.transport.NodeInfo;
@@ -27,7 +28,9 @@ class StandbySessionsTest {
     FakeController metadata = new FakeController();
     metadata.createTopic(NewTopic.of("orders", 1), false, result -> {});
     Transport transport = substitute.getTransport();
-    NodeHealth health = new NodeHealth(substitute.getLoop(), transport, () -> DiskSample.UNUSED, 0);
+    NodeHealth health =
+        new NodeHealth(
+            substitute.getLoop(), transport, Node.Role.BROKER, () -> DiskSample.UNUSED, 0);
     health.addListener(new StandbySessions(transport, health, metadata)::updateSessions);
     health.watchBrokers(List.of(1));
     startBroker(11, "b");

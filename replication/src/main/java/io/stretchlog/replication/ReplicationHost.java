@@ -1,5 +1,6 @@
 package io.stretchlog.replication;
 
+import io.stretchlog.metadata.Node;
 import io.stretchlog.raft.Configuration;
 import io.stretchlog.raft.MemberStatus;
 import io.stretchlog.raft.ProposalId;
@@ -68,6 +69,7 @@ public final class ReplicationHost implements Groups {
   public ReplicationHost(
       EventLoop loop,
       Transport transport,
+      Node.Role role,
       Storage storage,
       GroupLocator locator,
       ReplicationOptions options,
@@ -88,7 +90,11 @@ public final class ReplicationHost implements Groups {
         new DiskHistory(wal, storage.getRecovery(), localNode.diskId(), localNode.incarnation());
     NodeHealth health =
         new NodeHealth(
-            loop, transport, () -> DiskSample.readFrom(storage), options.leaderReturnDelayMillis());
+            loop,
+            transport,
+            role,
+            () -> DiskSample.readFrom(storage),
+            options.leaderReturnDelayMillis());
     links =
         new PeerLinks(loop, transport, history, options.diskCheckTimeoutMillis(), health, events);
     context =

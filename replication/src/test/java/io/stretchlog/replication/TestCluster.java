@@ -1,5 +1,6 @@
 package io.stretchlog.replication;
 
+import io.stretchlog.metadata.Node;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.storage.DataDirectory;
 import io.stretchlog.storage.SimulatedDisk;
@@ -112,7 +113,13 @@ public final class TestCluster {
         };
     ReplicationHost host =
         new ReplicationHost(
-            loop, process.getTransport(), storage, getLocator(), options, onFatalError);
+            loop,
+            process.getTransport(),
+            Node.Role.BROKER,
+            storage,
+            getLocator(),
+            options,
+            onFatalError);
     TestNode node = new TestNode(nodeId, region, process, storage, host);
     nodes.put(nodeId, node);
     onStart.accept(node);

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.controller.api.ClusterStatus.Impairment;
 import io.stretchlog.controller.api.ClusterStatus.NodeStatus;
+import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Permit.State;
+import io.stretchlog.transport.SimulatedLoop;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +39,29 @@ class HealthTest extends GateFixture {
       cluster.scheduler.runForMillis(1_005);
     }
     assertThat(cluster.getProcess(1).node().getTransport().getStats().endedSessionCount()).isZero();
+  }
+
+  @Test
+  void aBusyControllerKeepsItsLeadershipAndOneWithSlowLinksLosesIt() {
+    startCluster(1);
+    int leaderId = cluster.findLeader(Partition.CONTROLLER_GROUP_ID);
+    SimulatedLoop loop = cluster.getProcess(leaderId).node().getLoop();
+    for (int round = 0; round < 20; round++) {
+      loop.pauseThread();
+      cluster.scheduler.runForMillis(250);
+      loop.resume();
+      cluster.scheduler.runForMillis(20);
+    }
+    assertThat(cluster.findLeader(Partition.CONTROLLER_GROUP_ID)).isEqualTo(leaderId);
+
+    String slowRegion = SimulatedCluster.getRegion(leaderId);
+    SimulatedCluster.REGIONS.stream()
+        .filter(region -> !region.equals(slowRegion))
+        .forEach(region -> cluster.network.setRoundTripMillis(slowRegion, region, 700));
+    cluster.scheduler.runForMillis(4_000);
+    assertThat(cluster.findLeader(Partition.CONTROLLER_GROUP_ID))
+        .isPositive()
+        .isNotEqualTo(leaderId);
   }
 
   @Test

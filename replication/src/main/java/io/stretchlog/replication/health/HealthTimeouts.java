@@ -2,12 +2,13 @@ package io.stretchlog.replication.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.stretchlog.metadata.Node;
 import io.stretchlog.transport.SessionOptions;
 
 /**
  * The times of health detection, in nanoseconds. All derive from the heartbeat settings, so that a
  * deployment that tolerates longer silences also tolerates longer delays. The values below are for
- * the default interval of 100 ms and timeout of 500 ms.
+ * a broker with the default interval of 100 ms and timeout of 500 ms.
  *
  * @param activeTickNanos 50 ms: the period of sampling, and of probes to peers with active groups
  * @param idleTickNanos 250 ms: the period without active groups, and of probes inside a region
@@ -39,17 +40,22 @@ record HealthTimeouts(
     long regionRecoverySkewNanos,
     long leaderReturnNanos) {
 
-  static HealthTimeouts deriveFrom(SessionOptions options, long leaderReturnDelayMillis) {
+  /** No write waits for a controller, and its leader's load would move with the leadership. */
+  private static final int CONTROLLER_TOLERANCE_FACTOR = 10;
+
+  static HealthTimeouts deriveFrom(
+      Node.Role role, SessionOptions options, long leaderReturnDelayMillis) {
     long intervalNanos = MILLISECONDS.toNanos(options.heartbeatIntervalMillis());
     long timeoutNanos = MILLISECONDS.toNanos(options.heartbeatTimeoutMillis());
     long slowIntervalNanos = MILLISECONDS.toNanos(options.getSlowHeartbeatIntervalMillis());
+    int factor = role == Node.Role.CONTROLLER ? CONTROLLER_TOLERANCE_FACTOR : 1;
     return new HealthTimeouts(
         /* activeTickNanos= */ timeoutNanos / 10,
         /* idleTickNanos= */ timeoutNanos / 2,
-        /* lateResponseNanos= */ timeoutNanos * 6 / 100,
-        /* interruptionNanos= */ timeoutNanos / 4,
-        /* impairmentNanos= */ timeoutNanos * 9 / 10,
-        /* unresponsiveNanos= */ timeoutNanos + intervalNanos * 3 / 2,
+        /* lateResponseNanos= */ factor * timeoutNanos * 6 / 100,
+        /* interruptionNanos= */ factor * timeoutNanos / 4,
+        /* impairmentNanos= */ factor * timeoutNanos * 9 / 10,
+        /* unresponsiveNanos= */ factor * timeoutNanos + intervalNanos * 3 / 2,
         /* silenceNanos= */ 2 * slowIntervalNanos + timeoutNanos / 2,
         /* flappingNanos= */ 20 * timeoutNanos,
         /* holdNanos= */ 10 * timeoutNanos,

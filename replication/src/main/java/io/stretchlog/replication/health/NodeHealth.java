@@ -1,6 +1,7 @@
 package io.stretchlog.replication.health;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.stretchlog.metadata.Node;
 import io.stretchlog.replication.health.NodeStatus.Reason;
 import io.stretchlog.replication.health.NodeStatus.State;
 import io.stretchlog.replication.proto.HealthProbe;
@@ -75,13 +76,14 @@ public final class NodeHealth implements HealthView {
   public NodeHealth(
       EventLoop loop,
       Transport transport,
+      Node.Role role,
       Supplier<DiskSample> disk,
       long leaderReturnDelayMillis) {
     this.loop = loop;
     this.transport = transport;
     this.disk = disk;
     self = transport.getLocalNode();
-    timeouts = HealthTimeouts.deriveFrom(transport.getOptions(), leaderReturnDelayMillis);
+    timeouts = HealthTimeouts.deriveFrom(role, transport.getOptions(), leaderReturnDelayMillis);
     local = new LocalMonitor(timeouts);
     peers = new PeerMonitors(transport, timeouts);
     regionAgreement = new RegionAgreement(timeouts);

@@ -120,9 +120,7 @@ final class PeerMonitor {
 
   /** Updates the suspicion of a peer in this region, whose other faults the other regions judge. */
   void checkResponsiveness(PeerMonitor reference, long nowNanos) {
-    long lagNanos = getPendingLagNanos(nowNanos);
-    if (lagNanos > Math.max(timeouts.unresponsiveNanos(), 4 * reference.getPeakLagNanos(nowNanos))
-        && reference.lastHeardNanos > nowNanos - lagNanos) {
+    if (hasStalled(timeouts.unresponsiveNanos(), reference, nowNanos)) {
       suspicion.trigger(Reason.UNRESPONSIVE, nowNanos);
     }
   }
@@ -147,8 +145,9 @@ final class PeerMonitor {
       suspicion.trigger(Reason.FLAPPING, nowNanos);
     } else if (isLinkSlow) {
       suspicion.trigger(Reason.SLOW_LINK, nowNanos);
-    } else if (lateDurationNanos >= timeouts.impairmentNanos()
-        && referenceMessageCount >= MIN_REFERENCE_MESSAGE_COUNT) {
+    } else if (hasStalled(timeouts.impairmentNanos(), reference, nowNanos)
+        || (lateDurationNanos >= timeouts.impairmentNanos()
+            && referenceMessageCount >= MIN_REFERENCE_MESSAGE_COUNT)) {
       suspicion.trigger(Reason.LATE_RESPONSES, nowNanos);
     } else if (probes.getInterruptionCount()
             >= (lateDurationNanos > timeouts.impairmentNanos() / 2 ? 2 : 3)
@@ -256,6 +255,12 @@ final class PeerMonitor {
 
   private long getPendingLagNanos(long nowNanos) {
     return probes.getPendingLagNanos(getPathNanos(), nowNanos);
+  }
+
+  private boolean hasStalled(long minLagNanos, PeerMonitor reference, long nowNanos) {
+    long lagNanos = getPendingLagNanos(nowNanos);
+    return lagNanos > Math.max(minLagNanos, 4 * reference.getPeakLagNanos(nowNanos))
+        && reference.lastHeardNanos > nowNanos - lagNanos;
   }
 
   private long getPathNanos() {

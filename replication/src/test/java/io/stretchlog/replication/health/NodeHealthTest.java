@@ -2,6 +2,7 @@ package io.stretchlog.replication.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.metadata.Node;
 import io.stretchlog.replication.health.NodeStatus.Reason;
 import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.SimulatedNetwork;
@@ -33,7 +34,8 @@ class NodeHealthTest {
       node.getTransport().raiseFeatureLevel(FeatureLevel.LEVEL_1);
       node.getTransport().addHealthCheck("disk", () -> isHealthy || nodeId != 1);
       NodeHealth health =
-          new NodeHealth(node.getLoop(), node.getTransport(), () -> DiskSample.UNUSED, 0);
+          new NodeHealth(
+              node.getLoop(), node.getTransport(), Node.Role.BROKER, () -> DiskSample.UNUSED, 0);
       health.setServingClients(true);
       health.watchBrokers(List.copyOf(regions.keySet()));
       nodes.put(nodeId, node);
