@@ -103,7 +103,8 @@ final class LeaderBalancer {
             new Voter(
                 nodeId,
                 health.getStatus(nodeId),
-                voters.stream().anyMatch(voter -> hasLinkFault(nodeId, voter.nodeId())),
+                health.hasLinkFault(nodeId)
+                    || voters.stream().anyMatch(voter -> hasLinkFault(nodeId, voter.nodeId())),
                 member.gapFreeIndex() < member.matchIndex()));
       }
     }

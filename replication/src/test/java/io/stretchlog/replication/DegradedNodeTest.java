@@ -64,7 +64,7 @@ class DegradedNodeTest {
     cluster.getNode(1).loop().pauseThread();
     list.assertAcknowledgedWithin(list.runLoad(3000, 2, 3), 1000);
     assertThat(getStatus(1).state()).isEqualTo(State.DEGRADED);
-    assertThat(getStatus(1).reason()).isEqualTo(Reason.UNRESPONSIVE);
+    assertThat(getStatus(1).reason()).isEqualTo(Reason.LATE_RESPONSES);
     // Node 4 has no replica, and tries the replicas in the order 1, 2, 3.
     list.assertAcknowledgedWithin(list.runLoad(1000, 4), 200);
     cluster.getNode(1).loop().resume();
@@ -148,6 +148,21 @@ class DegradedNodeTest {
     cluster.powerOff(1);
     list.runLoad(3000, 2, 3);
     assertThat(listLeaders()).containsExactly(2, 2, 3, 2, 2, 3);
+  }
+
+  @Test
+  void congestionThatMovesBetweenLinksGivesACatchingUpNodeNoLeadership() {
+    list.getHost(1).getHealth().setBackfilling(true);
+    List<List<String>> links = List.of(List.of("b", "c"), List.of("a", "b"), List.of("a", "c"));
+    for (int round = 0; round < 12; round++) {
+      for (int index = 0; index < links.size(); index++) {
+        boolean isCongested = round == 0 ? index == 0 : index != round % links.size();
+        network.setRoundTripMillis(
+            links.get(index).getFirst(), links.get(index).getLast(), isCongested ? 300 : 30);
+      }
+      list.runLoad(2000, 1, 2, 3);
+      assertThat(listLeaders()).filteredOn(nodeId -> nodeId == 1).hasSizeLessThanOrEqualTo(2);
+    }
   }
 
   @Test

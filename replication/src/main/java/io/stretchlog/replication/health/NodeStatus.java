@@ -59,6 +59,11 @@ public record NodeStatus(
       this.description = description;
     }
 
+    /** Returns whether a fault of the region's links would give all its nodes this reason. */
+    boolean concernsLinks() {
+      return this == SLOW_LINK || this == LATE_RESPONSES || this == FLAPPING || this == ISOLATED;
+    }
+
     /** Returns a clause for operators, in which "it" is the node. */
     public String getDescription() {
       return description;

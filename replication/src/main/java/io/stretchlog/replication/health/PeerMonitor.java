@@ -50,6 +50,7 @@ final class PeerMonitor {
   private long previousDisconnectionNanos = NEVER;
   private int disconnectionCount;
   private long impairmentNanos = NEVER;
+  private long slowRoundTripNanos = NEVER;
   private long accusationNanos = NEVER;
   private long baselineNanos = MAX_BASELINE_NANOS;
   private RoundTripTime roundTripTime = RoundTripTime.UNKNOWN;
@@ -111,6 +112,9 @@ final class PeerMonitor {
     if (roundTripTime.sampleCount() > 0) {
       baselineNanos = Math.min(baselineNanos, roundTripTime.minNanos());
     }
+    if (hasSlowRoundTrips(1)) {
+      slowRoundTripNanos = nowNanos;
+    }
     lastSampleNanos = nowNanos;
   }
 
@@ -128,42 +132,56 @@ final class PeerMonitor {
   /** Updates the suspicion of a peer in another region, and of the link to it. */
   void compareWith(PeerMonitor reference, long nowNanos) {
     long noiseNanos = 2 * reference.getPeakLagNanos(nowNanos);
-    long lateNanos = timeouts.lateResponseNanos() + noiseNanos;
-    long lateDurationNanos =
+    int lateCount =
         isActive
-            ? probes.countLateProbes(lateNanos, getPathNanos(), nowNanos)
-                * timeouts.activeTickNanos()
+            ? probes.countLateProbes(
+                timeouts.lateResponseNanos() + noiseNanos, getPathNanos(), nowNanos)
             : 0;
-    referenceMessageCount =
-        lateDurationNanos == 0 ? 0 : referenceMessageCount + reference.newMessageCount;
+    long lateDurationNanos = lateCount * timeouts.activeTickNanos();
+    referenceMessageCount = lateCount == 0 ? 0 : referenceMessageCount + reference.newMessageCount;
     interruptionReferenceCount =
         probes.getInterruptionCount() == 0 || noiseNanos > timeouts.interruptionNanos()
             ? 0
             : interruptionReferenceCount + reference.newMessageCount;
-    boolean isLinkSlow = hasSlowRoundTrips(reference, 1);
-    if (isFlapping(nowNanos) && reference.connectionNanos < previousDisconnectionNanos) {
-      suspicion.trigger(Reason.FLAPPING, nowNanos);
-    } else if (isLinkSlow) {
-      suspicion.trigger(Reason.SLOW_LINK, nowNanos);
-    } else if (hasStalled(timeouts.impairmentNanos(), reference, nowNanos)
-        || (lateDurationNanos >= timeouts.impairmentNanos()
-            && referenceMessageCount >= MIN_REFERENCE_MESSAGE_COUNT)) {
-      suspicion.trigger(Reason.LATE_RESPONSES, nowNanos);
-    } else if (probes.getInterruptionCount()
-            >= (lateDurationNanos > timeouts.impairmentNanos() / 2 ? 2 : 3)
-        && interruptionReferenceCount >= 2 * MIN_REFERENCE_MESSAGE_COUNT) {
-      suspicion.trigger(Reason.FLAPPING, nowNanos);
-    } else if (lateDurationNanos >= timeouts.impairmentNanos() / 3
-        || hasSlowRoundTrips(reference, 2)) {
+    Reason reason = findFault(reference, lateDurationNanos, nowNanos);
+    // Trouble with both other regions, at once or in turn, is congestion. Moving work adds to it.
+    boolean isOnlyFault =
+        !reference.suspicion.isActive(nowNanos)
+            && nowNanos - reference.slowRoundTripNanos > timeouts.holdNanos();
+    if (reason != Reason.NONE && isOnlyFault) {
+      suspicion.trigger(reason, nowNanos);
+    } else if (reason != Reason.NONE
+        || lateDurationNanos >= timeouts.impairmentNanos() / 3
+        || hasSlowRoundTrips(2)) {
       suspicion.extend(nowNanos);
     }
-    if (!isLinkSlow) {
-      checkResponsiveness(reference, nowNanos);
-    }
-    if ((!hasDirectSession() || isLinkSlow)
+    if ((!hasDirectSession() || (hasSlowRoundTrips(1) && suspicion.isActive(nowNanos)))
         && reference.report.getResponsiveNodeIdsList().contains(nodeId)) {
       linkFault.trigger(Reason.SLOW_LINK, nowNanos);
     }
+  }
+
+  private Reason findFault(PeerMonitor reference, long lateDurationNanos, long nowNanos) {
+    if (hasSlowRoundTrips(1)
+        && getExcessRoundTripNanos() > 3 * reference.getExcessRoundTripNanos()) {
+      return Reason.SLOW_LINK;
+    }
+    if (isFlapping(nowNanos) && reference.connectionNanos < previousDisconnectionNanos) {
+      return Reason.FLAPPING;
+    }
+    if (hasStalled(timeouts.impairmentNanos(), reference, nowNanos)
+        || (lateDurationNanos >= timeouts.impairmentNanos()
+            && referenceMessageCount >= MIN_REFERENCE_MESSAGE_COUNT)) {
+      // A returning peer's responses queue behind its backlog, and it leads nothing yet.
+      boolean isReturning =
+          disconnectionCount > 0 && nowNanos - connectionNanos < timeouts.leaderReturnNanos();
+      return isReturning && !suspicion.isActive(nowNanos) ? Reason.NONE : Reason.LATE_RESPONSES;
+    }
+    int minInterruptionCount = lateDurationNanos > timeouts.impairmentNanos() / 2 ? 2 : 3;
+    return probes.getInterruptionCount() >= minInterruptionCount
+            && interruptionReferenceCount >= 2 * MIN_REFERENCE_MESSAGE_COUNT
+        ? Reason.FLAPPING
+        : Reason.NONE;
   }
 
   /** Returns why this node suspects the peer or the link to it, or {@link Reason#NONE}. */
@@ -276,10 +294,9 @@ final class PeerMonitor {
   }
 
   /** A {@code sensitivity} of 1 requires at least twice the usual round trip. */
-  private boolean hasSlowRoundTrips(PeerMonitor reference, int sensitivity) {
+  private boolean hasSlowRoundTrips(int sensitivity) {
     return getExcessRoundTripNanos() * sensitivity
-        > Math.max(baselineNanos, 2 * timeouts.lateResponseNanos())
-            + 2 * reference.getExcessRoundTripNanos();
+        > Math.max(baselineNanos, 2 * timeouts.lateResponseNanos());
   }
 
   /** The first samples of a session include the delays of a starting process. */

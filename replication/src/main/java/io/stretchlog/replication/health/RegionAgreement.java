@@ -1,8 +1,6 @@
 package io.stretchlog.replication.health;
 
-import io.stretchlog.replication.health.NodeStatus.Reason;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The brokers of a region learn of a fault of its links, and of the recovery, at different times.
@@ -10,9 +8,6 @@ import java.util.Set;
  * journal/retries-without-idempotence.md.
  */
 final class RegionAgreement {
-  private static final Set<Reason> LINK_REASONS =
-      Set.of(Reason.ISOLATED, Reason.SLOW_LINK, Reason.LATE_RESPONSES, Reason.FLAPPING);
-
   private final HealthTimeouts timeouts;
   private Map<Integer, Condition> previousConditions = Map.of();
   private boolean wasFaultAgreed;
@@ -40,6 +35,6 @@ final class RegionAgreement {
   }
 
   private static boolean hasLinkReason(Condition condition) {
-    return LINK_REASONS.contains(condition.reason());
+    return condition.reason().concernsLinks();
   }
 }

@@ -29,8 +29,8 @@ public final class RoutingPolicy {
   private enum LeaderRank {
     HEALTHY,
     RECENTLY_FAILED,
-    CATCHING_UP,
     LINK_FAULT,
+    CATCHING_UP,
     SLOW,
     DEGRADED,
     UNAVAILABLE
@@ -41,8 +41,15 @@ public final class RoutingPolicy {
   /** Returns those of a region's serving brokers that clients may use, in the same order. */
   public static List<Integer> selectGatewayCandidates(
       List<Integer> brokerIds, IntFunction<NodeStatus> statuses) {
+    // The brokers of a region share its links, and a substitute needs more of them.
+    boolean hasSlowLinks =
+        brokerIds.stream().anyMatch(id -> statuses.apply(id).reason() == Reason.SLOW_LINK);
     List<Integer> healthyIds =
-        brokerIds.stream().filter(id -> !statuses.apply(id).isDegraded()).toList();
+        brokerIds.stream()
+            .filter(id ->
+                !statuses.apply(id).isDegraded()
+                    || (hasSlowLinks && statuses.apply(id).reason().concernsLinks()))
+            .toList();
     if (healthyIds.size() * 2 >= brokerIds.size()) {
       return healthyIds;
     }
@@ -104,7 +111,8 @@ public final class RoutingPolicy {
         switch (leaderRank) {
           case HEALTHY, RECENTLY_FAILED, CATCHING_UP -> false;
           case SLOW, DEGRADED -> hasFasterQuorum(leader, followers);
-          case LINK_FAULT, UNAVAILABLE -> true;
+          case LINK_FAULT -> bestRank == LeaderRank.HEALTHY;
+          case UNAVAILABLE -> true;
         };
     return shouldMove && bestRank.compareTo(leaderRank) < 0
         ? bestNodeIds.get(Math.floorMod(groupId / 3, bestNodeIds.size()))
@@ -148,11 +156,11 @@ public final class RoutingPolicy {
     if (status.isImpaired()) {
       return status.state() == State.SLOW ? LeaderRank.SLOW : LeaderRank.DEGRADED;
     }
-    if (voter.hasLinkFault()) {
-      return LeaderRank.LINK_FAULT;
-    }
     if (voter.hasGaps() || status.reason() == Reason.BACKFILLING) {
       return LeaderRank.CATCHING_UP;
+    }
+    if (voter.hasLinkFault()) {
+      return LeaderRank.LINK_FAULT;
     }
     return status.state() == State.HEALTHY ? LeaderRank.HEALTHY : LeaderRank.RECENTLY_FAILED;
   }

@@ -22,6 +22,7 @@ class RoutingPolicyTest {
           "slow", createStatus(State.SLOW, Reason.SLOW_DISK),
           "throttled", createStatus(State.DEGRADED, Reason.SLOW_PROCESS),
           "flapping", createStatus(State.DEGRADED, Reason.FLAPPING),
+          "distant", createStatus(State.DEGRADED, Reason.SLOW_LINK),
           "full", createStatus(State.DEGRADED, Reason.DISK_FULL),
           "draining", new NodeStatus(State.HEALTHY, Reason.NONE, true, true, 0),
           "down", NodeStatus.UNREACHABLE);
@@ -63,6 +64,7 @@ class RoutingPolicyTest {
         "throttled healthy | [1]",
         "full flapping healthy | [2]",
         "throttled throttled full healthy | [0, 1, 3]",
+        "distant flapping full healthy | [0, 1, 3]",
         "full flapping | [1]",
         "full full | [0, 1]"
       })
