@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.stretchlog.controller.api.ClusterStatus.RegionStatus;
+import io.stretchlog.controller.api.PermitRequest;
 import io.stretchlog.local.ClusterAdmin;
 import io.stretchlog.local.LocalCluster;
 import io.stretchlog.local.LocalInfo;
 import io.stretchlog.local.LocalOptions;
+import io.stretchlog.metadata.Permit;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -184,6 +186,34 @@ class MonitoringTest {
       browser.waitForText("#verdict", "Unknown: this view is stale");
 
       cluster.heal();
+      browser.waitForText("#verdict", "Yes, any one region");
+    }
+  }
+
+  @Test
+  @RequiresBrowser
+  void pageAndMetricsCountAPermittedBrokerAsDown() throws Exception {
+    int brokerId = regions.get("b").brokers().getFirst().id();
+    try (Browser browser = new Browser();
+        ClusterAdmin admin = cluster.createAdmin()) {
+      long permitId =
+          admin
+              .call(client -> client.requestPermit(new PermitRequest(brokerId, false, false, "")))
+              .permitId();
+      waitUntilAsserted(() ->
+          assertThat(admin.call(client -> client.getPermit(permitId)).state())
+              .isEqualTo(Permit.State.GRANTED));
+
+      browser.openUrl(regions.get("a").statusPageUrl());
+      browser.waitForText("#verdict", "Only region b");
+      browser.waitForText("#explanation", "Region b has 1 node with a permit to stop.");
+      browser.waitForText("#regions", "Must stay up");
+      waitUntilAsserted(() ->
+          assertThat(fetch(getControllerUrl("a") + "/metrics").body())
+              .containsPattern("stretchlog_cluster_dependent_groups\\{.*target_region=\"a\"} [1-9]")
+              .containsPattern("stretchlog_cluster_dependent_groups\\{.*target_region=\"b\"} 0.0"));
+
+      admin.run(client -> client.withdrawPermit(permitId));
       browser.waitForText("#verdict", "Yes, any one region");
     }
   }
