@@ -3,9 +3,11 @@ package io.stretchlog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.broker.BrokerNode;
+import io.stretchlog.controller.api.MoveInfo;
 import io.stretchlog.controller.api.PermitInfo;
 import io.stretchlog.controller.api.PermitRequest;
 import io.stretchlog.metadata.ControllerError;
+import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.Permit.State;
@@ -406,6 +408,55 @@ class GateTest extends GateFixture {
     assertThat(partition.hasMemberOn(targetId)).isFalse();
     cluster.getDisk(targetId).setStalled(false);
     awaitState(permitId, State.GRANTED);
+  }
+
+  @Test
+  void brokerWithAPermitDoesNotBecomeAVoter() {
+    startCluster(2);
+    int targetId = cluster.getPartition("orders", 0).hasMemberOn(1) ? 4 : 1;
+    long permitId = admin.requestPermit(new PermitRequest(targetId, true, false, ""));
+    awaitState(permitId, State.GRANTED);
+
+    admin.startMove("orders", 0, targetId);
+    cluster.scheduler.runForMillis(BLOCKED_MILLIS);
+
+    assertThat(admin.listMoves()).map(MoveInfo::phase).containsExactly(Move.Phase.COPYING);
+    restartUnderPermit(permitId, targetId);
+    load.verifyAllReplicas();
+  }
+
+  @Test
+  void permitIsHeldWhileTheWipedTargetOfAnUnfinishedMoveVotes() {
+    startCluster(2);
+    Partition partition = cluster.getPartition("orders", 0);
+    int targetId = partition.hasMemberOn(1) ? 4 : 1;
+    int leaderId = cluster.findLeader(partition.groupId());
+    admin.startMove("orders", 0, targetId);
+    cluster.scheduler.runUntil(
+        () ->
+            cluster
+                .getProcess(leaderId)
+                .getGroups()
+                .getStatus(partition.groupId())
+                .voters()
+                .stream()
+                .anyMatch(voter -> voter.nodeId() == targetId),
+        10_000);
+    cluster.kill(targetId);
+    long permitId = admin.requestPermit(targetId);
+    awaitState(permitId, State.GRANTED);
+    // Without this voter, the move cannot end, so the placement still names its source.
+    int peerId = partition.findReplicaInRegion("c").nodeId();
+    cluster.kill(peerId);
+
+    cluster.wipeDisk(targetId);
+    cluster.start(targetId);
+    cluster.scheduler.runForMillis(60_000);
+
+    assertThat(getState(permitId)).isEqualTo(State.RECOVERING);
+    cluster.start(peerId);
+    awaitState(permitId, State.RELEASED);
+    load.verifyAllReplicas();
   }
 
   @Test

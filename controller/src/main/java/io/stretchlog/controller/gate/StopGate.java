@@ -223,16 +223,32 @@ final class StopGate {
       return;
     }
     for (Partition partition : partitions) {
-      ReplicaId replica = partition.findReplicaInRegion(node.region());
-      if (replica == null || replica.nodeId() != node.nodeId()) {
-        continue;
+      for (ReplicaId member : listCountedMembers(permit, partition)) {
+        if (member.nodeId() == node.nodeId()) {
+          checkRecovery(image, partition, member, evidence, blockers);
+        }
       }
-      GroupView view = blockers.requireView(evidence, partition);
-      if (image.isLost(replica)) {
-        blockers.addNode(node.nodeId(), "is rebuilding its replicas on a new disk", partition);
-      } else if (view != null) {
-        blockers.requireInSync(evidence, partition, view, List.of(replica));
-      }
+    }
+  }
+
+  /**
+   * A move's target votes before the placement says so, and only its leader can tell since when.
+   */
+  private static void checkRecovery(
+      MetadataImage image,
+      Partition partition,
+      ReplicaId member,
+      Evidence evidence,
+      BlockerList blockers) {
+    GroupView view = blockers.requireView(evidence, partition);
+    if (!partition.replicas().contains(member)
+        && (view == null || !view.voters().contains(member))) {
+      return;
+    }
+    if (image.isLost(member)) {
+      blockers.addNode(member.nodeId(), "is rebuilding its replicas on a new disk", partition);
+    } else if (view != null) {
+      blockers.requireInSync(evidence, partition, view, List.of(member));
     }
   }
 }

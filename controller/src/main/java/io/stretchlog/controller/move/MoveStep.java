@@ -100,7 +100,8 @@ final class MoveStep {
     if (!view.learners().contains(newVoter)) {
       return changeMembership(view.voters(), List.of(newVoter));
     }
-    if (!blockers.requireInSync(evidence, partition, view, List.of(newVoter))) {
+    if (!blockers.requireInSync(evidence, partition, view, List.of(newVoter))
+        || !(replacesLostReplica || requireNoPermit(List.of(newVoter)))) {
       return null;
     }
     Move move = partition.move();
