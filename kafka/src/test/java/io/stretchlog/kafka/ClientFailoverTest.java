@@ -132,6 +132,31 @@ class ClientFailoverTest {
     assertThat(client.produceBatch("t", 0, successor).baseOffset()).isOne();
   }
 
+  @Test
+  void producerIsRefusedOnATopicThatHasNoReplicaOnTheSilentBroker() throws Exception {
+    broker.createTopic(new NewTopic("other", -1, -1, List.of(List.of(11, 1, 21)), Map.of()));
+    client.identifyAs("librdkafka", "2.13.2");
+    failSecondBroker(Reason.UNRESPONSIVE);
+
+    assertThat(client.produceBatch("other", 0, createBatch(1)).errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
+  @Test
+  void successorOfARedirectedBatchIsRefusedAfterThisBrokerHasBecomeTheGateway() throws Exception {
+    client.identifyAs("librdkafka", "2.13.2");
+    assertThat(client.produceBatch("t", 1, createBatch(1)).errorCode()).isNotZero();
+    broker.runOnLoop(() -> broker.health.setDegraded(Reason.NO_SESSION, 2));
+
+    assertThat(client.produceBatch("t", 1, createBatch(1)).errorCode()).isNotZero();
+
+    assertThat(client.isClosedByBroker()).isTrue();
+    try (RawClient newClient = broker.connect()) {
+      newClient.identifyAs("librdkafka", "2.13.2");
+      assertThat(newClient.produceBatch("t", 1, createBatch(1)).baseOffset()).isZero();
+    }
+  }
+
   private void resumeAfterAbsence() {
     requestMetadata();
     broker.runOnLoop(() -> broker.health.lastAbsenceNanos = System.nanoTime());

@@ -1,16 +1,23 @@
 package io.stretchlog.simulator;
 
 import io.stretchlog.broker.BrokerNode;
+import io.stretchlog.broker.ClientServices;
 import io.stretchlog.controller.ClusterFormation;
 import io.stretchlog.controller.ControllerNode;
 import io.stretchlog.controller.ControllerOptions;
 import io.stretchlog.controller.api.ClusterStatus;
+import io.stretchlog.kafka.security.ClientSecurity;
 import io.stretchlog.metadata.ControllerClient;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
+import io.stretchlog.metadata.config.BrokerConfig;
+import io.stretchlog.metadata.config.ClusterConfig;
+import io.stretchlog.metadata.config.ClusterIdentity;
+import io.stretchlog.metadata.config.ControllerConfig;
+import io.stretchlog.metadata.config.RegionConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.replication.ReplicationOptions;
@@ -31,6 +38,7 @@ import io.stretchlog.transport.SimulatedNode;
 import io.stretchlog.transport.SimulatedScheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -45,13 +53,15 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Production brokers and controllers, without the Kafka layer, on the simulated clock, network and
- * disks. Brokers count from 1, in regions a, b and c in turn; the controllers are 1001 to 1003.
- * Round trips are 20 (ab), 30 (ac) and 40 ms (bc).
+ * Production brokers and controllers on the simulated clock, network and disks. Brokers count from
+ * 1, in regions a, b and c in turn; the controllers are 1001 to 1003. Round trips are 20 (ab), 30
+ * (ac) and 40 ms (bc).
  */
 public final class SimulatedCluster {
   public static final List<String> REGIONS = List.of("a", "b", "c");
   public static final List<Integer> CONTROLLER_IDS = List.of(1001, 1002, 1003);
+
+  public static final int CLIENT_PORT = 9092;
 
   private static final String CLUSTER_ID = "simulated";
 
@@ -68,6 +78,9 @@ public final class SimulatedCluster {
   StorageConfig storageConfig = StorageConfig.SIMULATION;
   public ReplicationOptions replicationOptions = ReplicationOptions.SIMULATION;
   public BackfillConfig backfillConfig = BackfillConfig.DEFAULT;
+
+  /** If false, brokers serve no Kafka clients, and the offsets shards run as empty partitions. */
+  public boolean hasKafkaLayer;
 
   /** By node id, the upper bound of the time that one I/O task takes. */
   public IntToLongFunction maxIoNanos = nodeId -> 1_500_000;
@@ -174,7 +187,7 @@ public final class SimulatedCluster {
           .addListener((previous, image, delta) ->
               latestImage = image.getVersion() > latestImage.getVersion() ? image : latestImage);
       controller.start();
-      process = new SimulatedProcess(node, storage, null, controller);
+      process = new SimulatedProcess(node, storage, null, controller, null);
     } else {
       BrokerNode broker =
           new BrokerNode(
@@ -182,20 +195,58 @@ public final class SimulatedCluster {
               node.getTransport(),
               storage,
               executors.read(),
-              new AgentConfig(Node.Role.BROKER, address.host(), 9092, controllers, tuning),
+              new AgentConfig(Node.Role.BROKER, address.host(), CLIENT_PORT, controllers, tuning),
               replicationOptions,
               backfillConfig,
               onFatalError);
-      // Without the Kafka layer, the offsets topic's groups run as empty partitions.
-      broker.setOffsetsHost(new PartitionReplicaHost(broker.getPartitions()));
+      ClientServices clientServices = null;
+      if (hasKafkaLayer) {
+        clientServices = createClientServices(node, broker);
+      } else {
+        broker.setOffsetsHost(new PartitionReplicaHost(broker.getPartitions()));
+      }
       broker.start();
-      process = new SimulatedProcess(node, storage, broker, null);
+      process = new SimulatedProcess(node, storage, broker, null, clientServices);
     }
     return process;
   }
 
+  private ClientServices createClientServices(SimulatedNode node, BrokerNode broker)
+      throws IOException {
+    PeerAddress address = node.getAddress();
+    Path directory = Path.of("data");
+    BrokerConfig self =
+        new BrokerConfig(
+            address.nodeId(),
+            address.host(),
+            null,
+            null,
+            address.port(),
+            CLIENT_PORT,
+            null,
+            directory);
+    Map<String, RegionConfig> regions = new TreeMap<>();
+    for (String region : REGIONS) {
+      regions.put(
+          region,
+          new RegionConfig(
+              List.of(),
+              null,
+              new ControllerConfig(getControllerId(region), region, null, 1, 2, directory),
+              null,
+              region.equals(address.region()) ? List.of(self) : List.of(),
+              Tuning.DEFAULTS));
+    }
+    ClusterConfig config =
+        new ClusterConfig(
+            new ClusterIdentity(CLUSTER_ID, null, Map.of()), true, null, null, regions, tuning);
+    ClientSecurity security =
+        new ClientSecurity(config.getClientSecurity(), address.nodeId(), address.region());
+    return new ClientServices(node.getLoop(), node.getTransport(), broker, config, security);
+  }
+
   /** Returns the node's latest run, which may have ended. */
-  SimulatedProcess getProcess(int nodeId) {
+  public SimulatedProcess getProcess(int nodeId) {
     return processes.get(nodeId);
   }
 
@@ -204,7 +255,7 @@ public final class SimulatedCluster {
   }
 
   /** Returns the nodes of the region that have ever been started. */
-  List<Integer> listNodeIds(String region) {
+  public List<Integer> listNodeIds(String region) {
     return processes.keySet().stream().filter(id -> getRegion(id).equals(region)).toList();
   }
 

@@ -1,6 +1,7 @@
 package io.stretchlog.simulator;
 
 import io.stretchlog.broker.BrokerNode;
+import io.stretchlog.broker.ClientServices;
 import io.stretchlog.controller.ControllerNode;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.replication.ReplicationHost;
@@ -13,10 +14,14 @@ import io.stretchlog.transport.SimulatedNode;
 
 /**
  * One run of a broker or controller of a {@link SimulatedCluster}; exactly one of the two is
- * non-null.
+ * non-null. {@code clientServices} is null unless the process runs the Kafka layer.
  */
 public record SimulatedProcess(
-    SimulatedNode node, Storage storage, BrokerNode broker, ControllerNode controller) {
+    SimulatedNode node,
+    Storage storage,
+    BrokerNode broker,
+    ControllerNode controller,
+    ClientServices clientServices) {
   int nodeId() {
     return node.getAddress().nodeId();
   }
@@ -61,7 +66,9 @@ public record SimulatedProcess(
   /** Drains the node and closes its storage, as on SIGTERM. */
   public void shutDown(Runnable onClosed) {
     execute(() -> {
-      if (broker != null) {
+      if (clientServices != null) {
+        clientServices.shutDown(onClosed);
+      } else if (broker != null) {
         broker.getAgent().prepareToStop(() -> broker.close(onClosed));
       } else {
         controller.prepareToStop(() -> controller.close(onClosed));

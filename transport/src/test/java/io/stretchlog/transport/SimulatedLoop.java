@@ -18,6 +18,9 @@ public final class SimulatedLoop implements EventLoop {
   private final ArrayDeque<Runnable> afterBatchTasks = new ArrayDeque<>();
   private final List<SimulatedLoop> childLoops = new ArrayList<>();
   private final List<Runnable> killListeners = new ArrayList<>();
+  private final ArrayDeque<SimulatedScheduler.Event> backlog = new ArrayDeque<>();
+  private long taskDurationNanos;
+  private boolean isBusy;
   private long clockBaseNanos;
   private long clockBaseTrueNanos;
   private double clockRate = 1;
@@ -74,6 +77,11 @@ public final class SimulatedLoop implements EventLoop {
   /** Adds an action that runs when the process is killed. */
   public void addKillListener(Runnable listener) {
     killListeners.add(listener);
+  }
+
+  /** Makes each task occupy this thread, so that later tasks queue. Heartbeats continue. */
+  public void setTaskDurationNanos(long durationNanos) {
+    taskDurationNanos = durationNanos;
   }
 
   /** Sets how fast the monotonic clock and new timers run; 1 is true time. */
@@ -148,7 +156,30 @@ public final class SimulatedLoop implements EventLoop {
     if (paused && !killed) {
       deferredEvents.add(event);
     }
-    return !paused && !killed;
+    return !paused && !killed && tryOccupyThread(event);
+  }
+
+  private boolean tryOccupyThread(SimulatedScheduler.Event event) {
+    if (isBusy) {
+      backlog.add(event);
+      return false;
+    }
+    if (taskDurationNanos > 0) {
+      isBusy = true;
+      scheduler.scheduleAt(scheduler.getNowNanos() + taskDurationNanos, null, this::releaseThread);
+    }
+    return true;
+  }
+
+  private void releaseThread() {
+    isBusy = false;
+    while (!backlog.isEmpty()) {
+      SimulatedScheduler.Event event = backlog.remove();
+      scheduler.requeue(List.of(event));
+      if (event.task != null && taskDurationNanos > 0 && !paused) {
+        return;
+      }
+    }
   }
 
   private void runAfterBatchTasks() {

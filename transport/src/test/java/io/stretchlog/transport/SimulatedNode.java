@@ -69,7 +69,7 @@ public final class SimulatedNode {
     return !loop.isKilled();
   }
 
-  boolean isPoweredOff() {
+  public boolean isPoweredOff() {
     return poweredOff;
   }
 

@@ -86,9 +86,7 @@ public final class MetadataRefreshTrigger {
       recordRefresh(connection);
     }
     boolean isIdempotent = BatchHeader.isIdempotent(batch);
-    if (refused != null
-        || !isRefusalDue(state, isIdempotent ? 0 : HANDOVER_NANOS)
-        || !(isIdempotent || route.hasLocalReplicaOn(failedBrokers.getNodeIds()::contains))) {
+    if (refused != null || !isRefusalDue(state, isIdempotent ? 0 : HANDOVER_NANOS)) {
       return false;
     }
     countRefusal(state);

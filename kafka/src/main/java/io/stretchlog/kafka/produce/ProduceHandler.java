@@ -264,7 +264,7 @@ public final class ProduceHandler {
       // A refusal would lose a batch with acks=0, and reorder one that is retried out of order.
       boolean isRefused =
           body.acks() != 0
-              && ((isRedirectDue && !isRetriedOutOfOrder)
+              && ((!isRetriedOutOfOrder && shouldRedirectBatch(groupId, isRedirectDue))
                   || refreshTrigger.shouldRefuseBatch(
                       request.getConnection(), route, partition.index(), bytes));
       Batch batch = new Batch(groupId, bytes, topicKey, route.usesLogAppendTime(), result);
@@ -275,6 +275,23 @@ public final class ProduceHandler {
             bytes, failedSequences.isResumable(topicKey, result.index(), bytes));
         appendBatch(groupId, bytes, batch);
       }
+    }
+
+    private boolean shouldRedirectBatch(long groupId, boolean isRedirectDue) {
+      if (!needsRetryOrder) {
+        return isRedirectDue;
+      }
+      Connection connection = request.getConnection();
+      RedirectedPartitions redirected =
+          connection.getAttachment(RedirectedPartitions.class, RedirectedPartitions::new);
+      if (isRedirectDue) {
+        redirected.recordRefusal(groupId, startNanos);
+      } else if (redirected.hasRecentRefusal(groupId, startNanos)) {
+        // On its next connection, the client starts with its oldest batch.
+        connection.closeWhenIdle();
+        return true;
+      }
+      return isRedirectDue;
     }
 
     private void appendBatch(long groupId, byte[] bytes, AppendCallback callback) {

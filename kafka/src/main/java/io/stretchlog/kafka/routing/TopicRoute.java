@@ -6,7 +6,6 @@ import io.stretchlog.metadata.TopicConfig;
 import io.stretchlog.metadata.TopicConfigKey;
 import io.stretchlog.replication.Groups;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
@@ -77,11 +76,6 @@ public final class TopicRoute {
     return partitionIndex >= 0 && partitionIndex < groupIds.length
         ? groupIds[partitionIndex]
         : NO_GROUP;
-  }
-
-  /** Returns whether a partition's replica in this region is on a matching broker. */
-  public boolean hasLocalReplicaOn(IntPredicate nodeFilter) {
-    return Arrays.stream(distinctLocalNodeIds).anyMatch(nodeFilter);
   }
 
   public int getLocalReplicaNodeId(int partitionIndex) {

@@ -90,6 +90,16 @@ final class BatchRegistry {
     return batches.getLast();
   }
 
+  /** Creates a producer's next batch; {@code predecessor} is null for its first. */
+  ModelBatch createSuccessor(
+      ModelBatch predecessor, long groupId, long producerId, int firstSequence) {
+    ModelBatch batch =
+        createBatch(groupId, producerId, firstSequence, cluster.scheduler.getWallClockMillis());
+    batch.predecessor = predecessor;
+    batch.requiresPredecessor = producerId >= 0 && predecessor != null;
+    return batch;
+  }
+
   /** Returns the batch whose marker {@code bytes} contain, or null. */
   ModelBatch findBatch(byte[] bytes) {
     List<ModelBatch> found = new ArrayList<>(2);

@@ -24,6 +24,8 @@ record ClusterOptions(
   static final ClusterOptions DEFAULT =
       new ClusterOptions(2, 16 << 10, 0, 3_600_000, 1, 16 << 10, 100_000);
 
+  private static final ReplicationOptions PRODUCTION = ReplicationOptions.createForHeap(1L << 30);
+
   static ClusterOptions createRandom(RandomGenerator random) {
     return new ClusterOptions(
         random.nextInt(4) == 0 ? 3 : 2,
@@ -33,6 +35,17 @@ record ClusterOptions(
         random.nextBoolean() ? 1 : 3,
         random.nextBoolean() ? 0 : DEFAULT.maxInlineSnapshotBytes,
         random.nextInt(5) == 0 ? 1 : DEFAULT.maxProducerCount);
+  }
+
+  static ClusterOptions createProductionSized(RandomGenerator random) {
+    return new ClusterOptions(
+        random.nextInt(2, 4),
+        PRODUCTION.retainedEntryBytes(),
+        0,
+        DEFAULT.rebalanceDelayMillis,
+        random.nextBoolean() ? 1 : 3,
+        PRODUCTION.maxInlineSnapshotBytes(),
+        DEFAULT.maxProducerCount);
   }
 
   ClusterOptions withRetainedEntryBytes(long byteCount) {
@@ -47,6 +60,9 @@ record ClusterOptions(
   }
 
   ReplicationOptions createReplicationOptions() {
+    if (retainedEntryBytes == PRODUCTION.retainedEntryBytes()) {
+      return PRODUCTION;
+    }
     ReplicationOptions base = ReplicationOptions.SIMULATION;
     RaftOptions raft = base.raft();
     // Small limits, so that appends are split and the term table is pruned within one run.

@@ -6,8 +6,10 @@ import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.NewTopic;
+import io.stretchlog.metadata.Partition;
 import io.stretchlog.replication.partition.PartitionHost;
 import io.stretchlog.simulator.SimulatedCluster;
+import io.stretchlog.simulator.clients.SimulatedClient;
 import io.stretchlog.transport.SimulatedLoop;
 import io.stretchlog.transport.SimulatedNetwork;
 import io.stretchlog.transport.SimulatedScheduler;
@@ -21,6 +23,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * A {@link SimulatedCluster} that reports every step, and restarts each stopped node unless its
@@ -42,11 +45,13 @@ final class FaultCluster {
   private final Map<SimulatedLoop, ClusterNode> nodesByLoop = new IdentityHashMap<>();
   private final List<Consumer<ClusterNode>> stepListeners = new ArrayList<>();
   private final List<Runnable> imageListeners = new ArrayList<>();
+  private final List<SimulatedClient> clients = new ArrayList<>();
   private MetadataImage image = MetadataImage.EMPTY;
 
   FaultCluster(long seed, ClusterOptions options, boolean isTracePrinted) {
     this.options = options;
     base = new SimulatedCluster(seed, options.brokersPerRegion());
+    base.hasKafkaLayer = true;
     base.tuning = options.applyTo(base.tuning);
     base.replicationOptions = options.createReplicationOptions();
     base.backfillConfig = options.createBackfillConfig();
@@ -129,6 +134,23 @@ final class FaultCluster {
             node -> node.findRaftNode(groupId) != null && node.getProcess().hasGaps(groupId))) {
       trace.recordEvent(kind + "-during-gap", groupId);
     }
+  }
+
+  SimulatedClient createClient(
+      SimulatedClient.Library library, String region, int requestTimeoutMillis) {
+    clients.add(
+        new SimulatedClient(base, library, region, clients.size() + 1, requestTimeoutMillis));
+    return clients.getLast();
+  }
+
+  void closeClients() {
+    clients.forEach(SimulatedClient::close);
+  }
+
+  TopicPartition getTopicPartition(long groupId) {
+    Partition partition = image.getPartition(groupId);
+    return new TopicPartition(
+        image.getTopic(partition.topicId()).name(), partition.partitionIndex());
   }
 
   ClusterNode getReplicaNode(long groupId, String region) {

@@ -1,10 +1,13 @@
 package io.stretchlog.simulator.faults;
 
+import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
+
 import io.stretchlog.storage.SimulatedDisk;
 import io.stretchlog.storage.StorageConfig;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.SimulatedLoop;
 import io.stretchlog.transport.SimulatedNetwork;
+import io.stretchlog.transport.Timer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,6 +28,12 @@ final class FaultInjector {
     STALL_CHANNEL,
     STALL_BACKFILL,
     DEGRADE_LINK,
+    SLOW_LINK,
+    SLOW_REGION,
+    FLAP_REGION,
+    DROP_PACKETS,
+    SLOW_LOOP,
+    FLAP_PROCESS,
     SKEW_CLOCK,
     PAUSE_PROCESS,
     PAUSE_CORE_THREAD,
@@ -133,6 +142,24 @@ final class FaultInjector {
         };
       }
       case DEGRADE_LINK -> degradeLink(node.region, peer.region);
+      case SLOW_LINK -> slowLinks(node.region, List.of(peer.region));
+      case SLOW_REGION ->
+          slowLinks(
+              node.region, REGIONS.stream().filter(other -> !other.equals(node.region)).toList());
+      case FLAP_REGION ->
+          repeatFault(
+              Kind.ISOLATE_REGION, node, drawSeverity(100, 3_000), drawSeverity(100, 3_000));
+      case DROP_PACKETS -> {
+        network.setNodeLossPercent(node.id, drawSeverity(5, 30));
+        yield () -> network.setNodeLossPercent(node.id, 0);
+      }
+      case SLOW_LOOP ->
+          changeLoop(
+              node,
+              loop -> loop.setTaskDurationNanos(drawSeverity(1_000_000, 30_000_000)),
+              loop -> loop.setTaskDurationNanos(0));
+      case FLAP_PROCESS ->
+          repeatFault(Kind.PAUSE_PROCESS, node, drawSeverity(50, 900), drawSeverity(50, 1_000));
       case SKEW_CLOCK -> changeLoop(node, this::skewClock, loop -> loop.setClockRate(1));
       case PAUSE_PROCESS -> changeLoop(node, SimulatedLoop::pause, SimulatedLoop::resume);
       case PAUSE_CORE_THREAD -> changeLoop(node, SimulatedLoop::pauseThread, SimulatedLoop::resume);
@@ -155,7 +182,7 @@ final class FaultInjector {
       }
       case SLOW_DISK -> {
         long previousNanos = node.maxIoNanos;
-        node.maxIoNanos = random.nextLong(20_000_000, 400_000_000);
+        node.maxIoNanos = drawSeverity(20_000_000, 3_000_000_000L);
         yield () -> node.maxIoNanos = Math.min(node.maxIoNanos, previousNanos);
       }
       case FILL_DISK -> {
@@ -176,6 +203,47 @@ final class FaultInjector {
                 flipBit(
                     stopped, cluster.chooseRandom(List.of("", "wal/", "checkpoint", "metadata")));
               });
+    };
+  }
+
+  /** Returns a value with a uniform logarithm, because the mild faults are the hard ones. */
+  private long drawSeverity(long min, long max) {
+    long severity = (long) (min * Math.pow((double) max / min, random.nextDouble()));
+    cluster.trace.recordEvent("severity", severity);
+    return severity;
+  }
+
+  private Runnable slowLinks(String region, List<String> otherRegions) {
+    long roundTripMillis = drawSeverity(150, 1_000);
+    otherRegions.forEach(other -> network.setRoundTripMillis(region, other, roundTripMillis));
+    return cluster::resetLinks;
+  }
+
+  private Runnable repeatFault(
+      Kind kind, ClusterNode node, long activeMillis, long inactiveMillis) {
+    return new Runnable() {
+      private Runnable undo;
+      private Timer timer = cluster.scheduler.scheduleMillis(0, this::toggleFault);
+
+      private void toggleFault() {
+        if (undo == null) {
+          undo = applyFault(kind, node, node);
+        } else {
+          undo.run();
+          undo = null;
+        }
+        timer =
+            cluster.scheduler.scheduleMillis(
+                undo == null ? inactiveMillis : activeMillis, this::toggleFault);
+      }
+
+      @Override
+      public void run() {
+        timer.cancel();
+        if (undo != null) {
+          undo.run();
+        }
+      }
     };
   }
 

@@ -29,6 +29,10 @@ enum Invariant {
   NO_FALSE_OUT_OF_RANGE,
   /** A latest offset includes everything that any replica had applied when it was requested. */
   LATEST_OFFSET_MONOTONIC,
+  /** A group's fetched offset includes every commit that was acknowledged or fetched before. */
+  COMMITTED_OFFSET_MONOTONIC,
+  /** Clients get only complete responses, and only errors after which stock clients retry. */
+  NO_FATAL_CLIENT_ERROR,
   /** The log start passes only records that retention or a deletion request may remove. */
   LOG_START,
   /** Every replica of a compacted partition yields the latest value of each key, and no other. */
@@ -39,6 +43,8 @@ enum Invariant {
   NO_UNEXPECTED_FAILURE,
   /** Writes and reads resume within 15 s with one region, one link or all controllers down. */
   AVAILABILITY,
+  /** With one degraded broker, link or region, waits stay within the bounds of that fault. */
+  BOUNDED_WAIT,
   /** A recovery from one copy completes, and every region then serves that copy and new batches. */
   SINGLE_COPY_RECOVERY,
   /** After all faults end, moves and permits finish, gaps close and clients catch up. */

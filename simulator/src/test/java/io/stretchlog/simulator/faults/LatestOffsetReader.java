@@ -11,7 +11,7 @@ final class LatestOffsetReader extends ModelClient {
   }
 
   @Override
-  boolean isCaughtUp() {
+  public boolean isCaughtUp() {
     return true;
   }
 

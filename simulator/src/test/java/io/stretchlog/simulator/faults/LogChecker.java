@@ -140,7 +140,7 @@ final class LogChecker {
             previousEndOffset,
             endOffset,
             log.getEndOffset());
-        log.appendBatch(batch);
+        log.appendBatch(batch, cluster.scheduler.getNowMillis());
       }
       if (result != null) {
         log.checkBatches(previousEndOffset, result.batches(), node);

@@ -28,10 +28,14 @@ final class ModelBatch {
   /** Whether the producer was told that the batch will not be written. */
   boolean isRefused;
 
+  /** Whether it is sent again, without idempotence, after an unknown outcome. */
+  boolean hasUnsafeRetry;
+
   /** One bit for each region in which a synchronous write of the batch has completed. */
   int durableRegionBits;
 
   long baseOffset = NO_OFFSET;
+  long commitMillis;
 
   /** The offsets of the copies that were stored after its producer's state had been evicted. */
   final List<Long> duplicateOffsets = new ArrayList<>(0);

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 /**
  * A client of one partition in one region. It acts on a timer and talks to one gateway at a time.
  */
-abstract class ModelClient {
+abstract class ModelClient implements WorkloadClient {
   final FaultCluster cluster;
   final ModelLog log;
   final String region;
@@ -35,13 +35,16 @@ abstract class ModelClient {
   /** Sends the next requests. A gateway is connected. */
   abstract void sendRequests();
 
-  /** Returns whether the client has nothing left to write or read. */
-  abstract boolean isCaughtUp();
-
   /** The connection has ended, and its pending requests will not be answered. */
   void onDisconnected() {}
 
-  final void start() {
+  @Override
+  public final String getRegion() {
+    return region;
+  }
+
+  @Override
+  public final void start() {
     cluster.scheduler.scheduleMillis(
         1 + (long) (cluster.random.nextExponential() * meanIntervalMillis), this::runTick);
   }
@@ -50,8 +53,8 @@ abstract class ModelClient {
     return pendingRequestCount;
   }
 
-  /** Returns when the latest request that has succeeded was sent. */
-  final long getLastSuccessMillis() {
+  @Override
+  public final long getLastSuccessMillis() {
     return lastSuccessMillis;
   }
 

@@ -14,12 +14,13 @@ final class ModelConsumer extends ModelClient {
     super(cluster, log, region, meanIntervalMillis);
   }
 
-  void stopSeeking() {
+  @Override
+  public void stop() {
     isSeekingEnabled = false;
   }
 
   @Override
-  boolean isCaughtUp() {
+  public boolean isCaughtUp() {
     return position == log.getEndOffset();
   }
 
@@ -49,20 +50,12 @@ final class ModelConsumer extends ModelClient {
   private void checkResult(long offset, ReadResult result) {
     cluster.trace.recordEvent(
         "fetch", this, offset, result.error(), result.batches().size(), result.endOffset());
-    Invariant.NO_READ_PAST_COMMIT.check(
-        result.endOffset() <= log.getEndOffset(),
-        "%s got end offset %d, but the log ends at %d",
-        this,
-        result.endOffset(),
-        log.getEndOffset());
-    Invariant.NO_FALSE_OUT_OF_RANGE.check(
-        result.error() != PartitionError.OFFSET_OUT_OF_RANGE || offset < log.getStartOffset(),
-        "%s was refused offset %d of [%d, %d]",
-        this,
+    log.checkRead(
         offset,
-        log.getStartOffset(),
-        log.getEndOffset());
-    log.checkBatches(offset, result.batches(), this);
+        result.error() == PartitionError.OFFSET_OUT_OF_RANGE,
+        result.endOffset(),
+        result.batches(),
+        this);
   }
 
   private void handleResult(long sendMillis, ReadResult result) {

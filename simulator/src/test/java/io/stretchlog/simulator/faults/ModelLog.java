@@ -69,10 +69,10 @@ final class ModelLog {
     return evictedProducerIds.contains(producerId);
   }
 
-  void appendBatch(ModelBatch batch) {
-    if (batch.isCommitted() && mayHaveEvicted(batch.getProducerId())) {
+  void appendBatch(ModelBatch batch, long nowMillis) {
+    if (batch.isCommitted() && (batch.hasUnsafeRetry || mayHaveEvicted(batch.getProducerId()))) {
       batch.duplicateOffsets.add(getEndOffset());
-      storeBatch(new ModelBatch(batch.id, groupId, batch.bytes, batch.records));
+      storeBatch(new ModelBatch(batch.id, groupId, batch.bytes, batch.records), nowMillis);
       return;
     }
     Invariant.NO_DUPLICATES.check(
@@ -84,7 +84,9 @@ final class ModelLog {
         batch,
         batch.durableRegionBits);
     Invariant.PRODUCER_ORDER.check(
-        !batch.hasCommittedSuccessor, "%s is appended after a later batch of its producer", batch);
+        !batch.hasCommittedSuccessor || batch.hasUnsafeRetry,
+        "%s is appended after a later batch of its producer",
+        batch);
     Invariant.PRODUCER_ORDER.check(
         !batch.requiresPredecessor || batch.predecessor.isCommitted(),
         "%s is appended without %s",
@@ -95,10 +97,11 @@ final class ModelLog {
         earlier = earlier.predecessor) {
       earlier.hasCommittedSuccessor = true;
     }
-    storeBatch(batch);
+    storeBatch(batch, nowMillis);
   }
 
-  private void storeBatch(ModelBatch batch) {
+  private void storeBatch(ModelBatch batch, long nowMillis) {
+    batch.commitMillis = nowMillis;
     batch.baseOffset = getEndOffset();
     lastBaseOffsetsByProducerId.put(batch.getProducerId(), batch.baseOffset);
     for (SimpleRecord record : batch.records) {
@@ -133,6 +136,29 @@ final class ModelLog {
         getBytesFrom(offset),
         settings);
     startOffset = offset;
+  }
+
+  /** Checks a consumer's read from {@code offset}, and returns the next offset to read. */
+  long checkRead(
+      long offset,
+      boolean isOutOfRange,
+      long reportedEndOffset,
+      List<StoredBatch> batches,
+      Object consumer) {
+    Invariant.NO_READ_PAST_COMMIT.check(
+        reportedEndOffset <= getEndOffset(),
+        "%s got end offset %d, but the log ends at %d",
+        consumer,
+        reportedEndOffset,
+        getEndOffset());
+    Invariant.NO_FALSE_OUT_OF_RANGE.check(
+        !isOutOfRange || offset < startOffset,
+        "%s was refused offset %d of [%d, %d]",
+        consumer,
+        offset,
+        startOffset,
+        getEndOffset());
+    return checkBatches(offset, batches, consumer);
   }
 
   /**

@@ -36,13 +36,13 @@ final class ModelProducer extends ModelClient {
     producerId = isIdempotent ? cluster.random.nextLong(Long.MAX_VALUE) : -1;
   }
 
-  /** Creates no further batch. */
-  void stop() {
+  @Override
+  public void stop() {
     isStopped = true;
   }
 
   @Override
-  boolean isCaughtUp() {
+  public boolean isCaughtUp() {
     return unacknowledgedBatches.isEmpty() && getPendingRequestCount() == 0;
   }
 
@@ -71,11 +71,7 @@ final class ModelProducer extends ModelClient {
   }
 
   private ModelBatch createBatch() {
-    ModelBatch batch =
-        registry.createBatch(
-            log.groupId, producerId, nextSequence, cluster.scheduler.getWallClockMillis());
-    batch.predecessor = lastBatch;
-    batch.requiresPredecessor = producerId >= 0 && lastBatch != null;
+    ModelBatch batch = registry.createSuccessor(lastBatch, log.groupId, producerId, nextSequence);
     lastBatch = batch;
     nextSequence += batch.records.size();
     if (producerId >= 0) {

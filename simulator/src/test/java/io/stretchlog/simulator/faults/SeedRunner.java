@@ -25,17 +25,26 @@ public final class SeedRunner {
 
   private SeedRunner() {}
 
-  /** Arguments: the first seed, and optionally the seed count and the thread count. */
+  /** Arguments: optionally {@code --degraded}, the first seed, and optionally two counts. */
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && arguments[0].equals("--degraded")) {
+      runScenario(DegradationScenario::new, Arrays.copyOfRange(arguments, 1, arguments.length));
+    } else {
+      runScenario(Simulation::new, arguments);
+    }
+  }
+
+  private static void runScenario(Scenario.Factory factory, String[] arguments) {
     if (arguments.length == 0
         || arguments.length > 3
         || !Arrays.stream(arguments).allMatch(argument -> argument.matches("[0-9]{1,9}"))) {
-      System.err.println("usage: simulator/run-seeds FIRST_SEED [SEED_COUNT [THREAD_COUNT]]");
+      System.err.println(
+          "usage: simulator/run-seeds [--degraded] FIRST_SEED [SEED_COUNT [THREAD_COUNT]]");
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[0]);
     if (arguments.length == 1) {
-      traceSeed(firstSeed);
+      traceScenario(factory.create(firstSeed, true));
       return;
     }
     int threadCount =
@@ -44,7 +53,8 @@ public final class SeedRunner {
             : Runtime.getRuntime().availableProcessors();
     long startNanos = System.nanoTime();
     Summary summary =
-        runSeeds(firstSeed, Integer.parseInt(arguments[1]), threadCount, System.out::println);
+        runSeeds(
+            factory, firstSeed, Integer.parseInt(arguments[1]), threadCount, System.out::println);
     System.out.printf(
         "%s%n%s seeds, %d failures, %.0f s%n",
         summary.eventCounts(),
@@ -55,7 +65,11 @@ public final class SeedRunner {
   }
 
   static Summary runSeeds(
-      long firstSeed, int seedCount, int threadCount, Consumer<Failure> failureListener) {
+      Scenario.Factory factory,
+      long firstSeed,
+      int seedCount,
+      int threadCount,
+      Consumer<Failure> failureListener) {
     Map<Long, Failure> failures = new ConcurrentSkipListMap<>();
     SortedMap<String, Long> eventCounts = new ConcurrentSkipListMap<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
@@ -63,7 +77,7 @@ public final class SeedRunner {
           .forEach(seed ->
               executor.execute(() -> {
                 try {
-                  Simulation simulation = new Simulation(seed, false);
+                  Scenario simulation = factory.create(seed, false);
                   simulation.run();
                   FaultCluster cluster = simulation.getCluster();
                   cluster
@@ -82,8 +96,7 @@ public final class SeedRunner {
     return new Summary(List.copyOf(failures.values()), eventCounts);
   }
 
-  private static void traceSeed(long seed) {
-    Simulation simulation = new Simulation(seed, true);
+  private static void traceScenario(Scenario simulation) {
     try {
       simulation.run();
     } finally {

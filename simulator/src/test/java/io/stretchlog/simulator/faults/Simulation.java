@@ -4,7 +4,10 @@ import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
 
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.ReplicationStats;
+import io.stretchlog.simulator.clients.SimulatedClient;
+import io.stretchlog.simulator.clients.SimulatedClient.Library;
 import io.stretchlog.storage.SimulatedDisk;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,10 +18,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 
 /**
- * One random run, fully determined by its seed: a period of faults and administration, then an
- * outage that the cluster must tolerate, then a heal after which it must converge.
+ * A period of faults and administration, then an outage that the cluster must tolerate, then a heal
+ * after which it must converge.
  */
-final class Simulation {
+final class Simulation implements Scenario {
   private static final long FAULT_PERIOD_MILLIS = 8_000;
   private static final int MAX_EVENT_AUDIT_COUNT = 3;
   private static final List<Map<String, String>> TOPIC_CONFIGS =
@@ -47,12 +50,13 @@ final class Simulation {
     random = cluster.random;
   }
 
-  FaultCluster getCluster() {
+  @Override
+  public FaultCluster getCluster() {
     return cluster;
   }
 
-  /** Throws {@link Invariant.Violation} at the first violation. */
-  void run() {
+  @Override
+  public void run() {
     boolean isFaultFree = random.nextInt(12) == 0;
     checked =
         new CheckedCluster(
@@ -60,10 +64,14 @@ final class Simulation {
     for (int i = random.nextInt(2, 4); i > 0; i--) {
       checked.createPartition("topic" + i, cluster.chooseRandom(TOPIC_CONFIGS), List.of());
     }
-    checked
-        .logs
-        .getLogs()
-        .forEach(log -> checked.workload.addClients(log, random.nextInt(3) == 0 ? 800 : 200));
+    if (random.nextBoolean()) {
+      addProtocolClients();
+    } else {
+      checked
+          .logs
+          .getLogs()
+          .forEach(log -> checked.workload.addClients(log, random.nextInt(3) == 0 ? 800 : 200));
+    }
     auditPlacementChanges();
     auditSnapshots();
     recordChunkedSnapshots();
@@ -88,8 +96,30 @@ final class Simulation {
     checkAvailability();
     checked.healAndVerify();
     if (random.nextInt(5) == 0) {
-      new SingleCopyScenario(checked).run();
+      new SingleCopyPhase(checked).run();
     }
+  }
+
+  private void addProtocolClients() {
+    List<OffsetCommitter> committers = new ArrayList<>();
+    int meanIntervalMillis = random.nextInt(3) == 0 ? 250 : 60;
+    for (String region : REGIONS) {
+      Library library = cluster.chooseRandom(List.of(Library.values()));
+      boolean isIdempotent = library == Library.JAVA || random.nextBoolean();
+      checked.workload.addClient(
+          new ProtocolProducer(
+              checked, createClient(library, region), isIdempotent, meanIntervalMillis));
+      checked.workload.addClient(new ProtocolConsumer(checked, createClient(library, region)));
+      checked.workload.addClient(
+          new OffsetCommitter(checked, createClient(Library.JAVA, region), committers));
+    }
+  }
+
+  /**
+   * Its timeout is short, so that requests time out within a run, and arrive after their retries.
+   */
+  private SimulatedClient createClient(Library library, String region) {
+    return cluster.createClient(library, region, random.nextInt(1_000, 6_000));
   }
 
   private void runFaultPeriods() {

@@ -19,7 +19,11 @@ final class SimulationTest {
   void invariantsHoldAndEveryKindOfFaultOccurs() {
     SeedRunner.Summary summary =
         SeedRunner.runSeeds(
-            1, SEED_COUNT, Math.min(4, Runtime.getRuntime().availableProcessors()), failure -> {});
+            Simulation::new,
+            1,
+            SEED_COUNT,
+            Math.min(4, Runtime.getRuntime().availableProcessors()),
+            failure -> {});
     assertThat(summary.failures()).isEmpty();
     assertThat(summary.eventCounts())
         .containsKeys(
@@ -34,6 +38,14 @@ final class SimulationTest {
             "late-outcome-absent",
             "late-outcome-stored",
             "log-start",
+            "kafka-produce-NONE",
+            "kafka-produce-NETWORK_EXCEPTION",
+            "kafka-produce-NOT_LEADER_OR_FOLLOWER",
+            "kafka-produce-NOT_ENOUGH_REPLICAS_AFTER_APPEND",
+            "kafka-fetch-NONE",
+            "kafka-fetch-NOT_LEADER_OR_FOLLOWER",
+            "kafka-offsets-NONE",
+            "kafka-offsets-NOT_COORDINATOR",
             "chunked-snapshot",
             "large-snapshot",
             "producer-eviction",
@@ -47,7 +59,7 @@ final class SimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void seedReproducesTheRun(long seed) {
     assertThat(computeDigest(seed)).isEqualTo(computeDigest(seed));
   }

@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 final class Workload {
   private final FaultCluster cluster;
   private final BatchRegistry registry;
-  private final List<ModelClient> clients = new ArrayList<>();
+  private final List<WorkloadClient> clients = new ArrayList<>();
 
   Workload(FaultCluster cluster, BatchRegistry registry) {
     this.cluster = cluster;
@@ -35,13 +35,7 @@ final class Workload {
 
   /** Lets the clients finish: producers create no more batches, and consumers read to the end. */
   void stop() {
-    for (ModelClient client : clients) {
-      if (client instanceof ModelProducer producer) {
-        producer.stop();
-      } else if (client instanceof ModelConsumer consumer) {
-        consumer.stopSeeking();
-      }
-    }
+    clients.forEach(WorkloadClient::stop);
   }
 
   /** Runs until a new request of every client in {@code regions} has succeeded. */
@@ -53,7 +47,8 @@ final class Workload {
         () ->
             describeFirstClient(
                 client ->
-                    regions.contains(client.region) && client.getLastSuccessMillis() <= startMillis,
+                    regions.contains(client.getRegion())
+                        && client.getLastSuccessMillis() <= startMillis,
                 "has had no success"));
   }
 
@@ -62,16 +57,15 @@ final class Workload {
     return describeFirstClient(client -> !client.isCaughtUp(), "has not caught up");
   }
 
-  private String describeFirstClient(Predicate<ModelClient> predicate, String problem) {
+  private String describeFirstClient(Predicate<WorkloadClient> predicate, String problem) {
     return clients.stream()
-        .filter(client -> !client.log.isDiscarded())
         .filter(predicate)
         .findFirst()
         .map(client -> client + " " + problem)
         .orElse(null);
   }
 
-  private void addClient(ModelClient client) {
+  void addClient(WorkloadClient client) {
     clients.add(client);
     client.start();
   }

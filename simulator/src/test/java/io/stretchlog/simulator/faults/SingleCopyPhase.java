@@ -16,13 +16,13 @@ import java.util.stream.LongStream;
  * Wipes the brokers of two regions under load, while the third may lag or have gaps, and recovers
  * from its copies. That discards committed entries, so it ends all other checks of the run.
  */
-final class SingleCopyScenario {
+final class SingleCopyPhase {
   private final CheckedCluster checked;
   private final FaultCluster cluster;
   private final String survivorRegion;
   private final List<ClusterNode> survivors;
 
-  SingleCopyScenario(CheckedCluster checked) {
+  SingleCopyPhase(CheckedCluster checked) {
     this.checked = checked;
     cluster = checked.cluster;
     survivorRegion = cluster.chooseRandom(REGIONS);
@@ -43,6 +43,7 @@ final class SingleCopyScenario {
     List<ModelBatch> survivingBatches = listSurvivingBatches(log);
 
     cluster.removeListeners();
+    cluster.closeClients();
     checked.logs.getLogs().forEach(ModelLog::discard);
     cluster.brokers.stream()
         .filter(node -> !survivors.contains(node))

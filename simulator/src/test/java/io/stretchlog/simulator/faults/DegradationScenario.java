@@ -1,0 +1,125 @@
+package io.stretchlog.simulator.faults;
+
+import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
+
+import io.stretchlog.simulator.clients.SimulatedClient;
+import io.stretchlog.simulator.clients.SimulatedClient.Library;
+import io.stretchlog.simulator.faults.FaultInjector.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * One degraded broker, link or region in an otherwise healthy cluster with production limits, under
+ * clients with default timeouts. Consecutive seeds take the {@link #FAULTS} in turn.
+ */
+final class DegradationScenario implements Scenario {
+  private static final long NO_BOUND = Long.MAX_VALUE;
+
+  /** {@code maxLocalWaitMillis} applies to the region of the node that has the fault. */
+  record Fault(Kind kind, long maxLocalWaitMillis) {}
+
+  static final List<Fault> FAULTS =
+      List.of(
+          new Fault(Kind.SLOW_LOOP, 3_000),
+          new Fault(Kind.FLAP_PROCESS, 3_000),
+          new Fault(Kind.SLOW_DISK, 3_000),
+          new Fault(Kind.FILL_DISK, 3_000),
+          new Fault(Kind.DROP_PACKETS, 3_000),
+          new Fault(Kind.ISOLATE_NODE, 3_000),
+          new Fault(Kind.POWER_OFF, 3_000),
+          new Fault(Kind.SLOW_REGION, NO_BOUND),
+          new Fault(Kind.FLAP_REGION, NO_BOUND),
+          new Fault(Kind.ISOLATE_REGION, NO_BOUND),
+          new Fault(Kind.CUT_LINK, 1_000),
+          new Fault(Kind.SLOW_LINK, 1_000));
+
+  private static final long MAX_REMOTE_WAIT_MILLIS = 1_000;
+  private static final long MAX_DELIVERY_DELAY_MILLIS = 5_000;
+  private static final long FAULT_MILLIS = 20_000;
+  private static final int PARTITION_COUNT = 9;
+  private static final int MEAN_MESSAGE_INTERVAL_MILLIS = 50;
+
+  private final FaultCluster cluster;
+  private final Fault fault;
+  private final ClusterNode faultyNode;
+
+  DegradationScenario(long seed, boolean isTracePrinted) {
+    cluster =
+        new FaultCluster(
+            seed,
+            ClusterOptions.createProductionSized(new SplittableRandom(~seed)),
+            isTracePrinted);
+    fault = FAULTS.get((int) (seed % FAULTS.size()));
+    faultyNode = cluster.chooseRandom(cluster.brokers);
+  }
+
+  @Override
+  public FaultCluster getCluster() {
+    return cluster;
+  }
+
+  @Override
+  public void run() {
+    CheckedCluster checked = new CheckedCluster(cluster, null);
+    for (int i = 0; i < PARTITION_COUNT; i++) {
+      checked.createPartition("topic" + i, Map.of("retention.ms", "-1"), List.of());
+    }
+    cluster.scheduler.runForMillis(10_000);
+    List<OffsetCommitter> committers = new ArrayList<>();
+    for (String region : REGIONS) {
+      for (Library library : Library.values()) {
+        checked.workload.addClient(createProducer(checked, library, region));
+      }
+      checked.workload.addClient(createConsumer(checked, region));
+      checked.workload.addClient(
+          new OffsetCommitter(checked, createClient(Library.JAVA, region), committers));
+    }
+    cluster.scheduler.runForMillis(cluster.random.nextInt(3_000, 4_000));
+    checked.faults.injectFault(fault.kind(), faultyNode, FAULT_MILLIS);
+    cluster.scheduler.runForMillis(FAULT_MILLIS + 15_000);
+    checked.healAndVerify();
+  }
+
+  private ProtocolProducer createProducer(CheckedCluster checked, Library library, String region) {
+    ProtocolProducer producer =
+        new ProtocolProducer(
+            checked,
+            createClient(library, region),
+            library == Library.JAVA,
+            MEAN_MESSAGE_INTERVAL_MILLIS);
+    long maxWaitMillis =
+        region.equals(faultyNode.region) ? fault.maxLocalWaitMillis() : MAX_REMOTE_WAIT_MILLIS;
+    producer.setAcknowledgementListener(
+        sendMillis -> checkWait(producer, sendMillis, maxWaitMillis));
+    return producer;
+  }
+
+  private ProtocolConsumer createConsumer(CheckedCluster checked, String region) {
+    Library library = cluster.chooseRandom(List.of(Library.values()));
+    ProtocolConsumer consumer = new ProtocolConsumer(checked, createClient(library, region));
+    if (!region.equals(faultyNode.region) || fault.maxLocalWaitMillis() != NO_BOUND) {
+      consumer.setDeliveryListener(
+          commitMillis -> checkWait(consumer, commitMillis, MAX_DELIVERY_DELAY_MILLIS));
+    }
+    return consumer;
+  }
+
+  private SimulatedClient createClient(Library library, String region) {
+    return cluster.createClient(library, region, library.requestTimeoutMillis);
+  }
+
+  private void checkWait(ProtocolClient client, long startMillis, long maxWaitMillis) {
+    long waitMillis = cluster.scheduler.getNowMillis() - startMillis;
+    Invariant.BOUNDED_WAIT.check(
+        waitMillis <= maxWaitMillis,
+        "%s on %s: %s waited %d ms from %d; the bound is %d ms",
+        fault.kind(),
+        faultyNode,
+        client,
+        waitMillis,
+        startMillis,
+        maxWaitMillis);
+  }
+}

@@ -1,0 +1,17 @@
+package io.stretchlog.simulator.faults;
+
+/** A client whose progress the {@link Workload} checks. */
+interface WorkloadClient {
+  void start();
+
+  /** Lets the client catch up: a producer creates no more batches, and a consumer stops seeking. */
+  default void stop() {}
+
+  String getRegion();
+
+  /** Returns the latest time after which each kind of request was sent and has succeeded. */
+  long getLastSuccessMillis();
+
+  /** Returns whether the client has nothing left to write or read. */
+  boolean isCaughtUp();
+}
