@@ -51,7 +51,7 @@ public final class ClientServices {
                 agent.getMetadata(),
                 agent.getControllerClient(),
                 node.getPartitions(),
-                node.getGroups().getQueueingDelays(),
+                node.getGroups().getCongestionMonitor(),
                 health,
                 new PeerGateways(loop, transport)),
             security);

@@ -27,7 +27,7 @@ import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.HostPort;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
-import io.stretchlog.replication.QueueingDelays;
+import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.replication.health.HealthView;
 import io.stretchlog.replication.partition.Partitions;
 import io.stretchlog.transport.EventLoop;
@@ -47,7 +47,7 @@ public final class KafkaService {
       MetadataSource metadata,
       ControllerClient controller,
       Partitions partitions,
-      QueueingDelays queueingDelays,
+      CongestionMonitor congestion,
       HealthView health,
       OtherGateways otherGateways) {}
 
@@ -89,7 +89,7 @@ public final class KafkaService {
                 limits,
                 new MemoryBudget(limits.requestBufferBytes()),
                 responseBudget,
-                backend.queueingDelays(),
+                backend.congestion(),
                 security,
                 backend.otherGateways(),
                 client -> config.findClientRegion(client).orElse(region)),

@@ -16,7 +16,7 @@ import io.stretchlog.metadata.config.ControllerConfig;
 import io.stretchlog.metadata.config.RegionConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
-import io.stretchlog.replication.QueueingDelays;
+import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.transport.netty.NettyChannels;
 import io.stretchlog.transport.netty.NettyEventLoop;
 import java.io.IOException;
@@ -90,7 +90,8 @@ final class TestBroker implements AutoCloseable {
               controller,
               controller,
               partitions,
-              new QueueingDelays(() -> 0, _ -> false),
+              new CongestionMonitor(
+                  loop, nodeId, new CongestionMonitor.Signals(() -> 0, () -> 0, _ -> false)),
               health,
               otherGateways);
       service = callOnLoop(() -> new KafkaService(config, nodeId, backend, security));

@@ -1,6 +1,7 @@
 package io.stretchlog.replication;
 
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.storage.OffsetRange;
 import java.util.List;
@@ -111,4 +112,7 @@ public interface Groups {
 
   /** Returns the health of this node and its peers, which decides where the leaders are. */
   NodeHealth getHealth();
+
+  /** Returns the measurements by which producers and backfill are paced. */
+  CongestionMonitor getCongestionMonitor();
 }

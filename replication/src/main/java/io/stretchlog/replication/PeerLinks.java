@@ -1,9 +1,11 @@
 package io.stretchlog.replication;
 
+import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.replication.proto.DiskPosition;
 import io.stretchlog.replication.proto.GroupMessage;
 import io.stretchlog.replication.proto.PeerBatch;
+import io.stretchlog.storage.WriteAheadLog;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
@@ -72,7 +74,7 @@ final class PeerLinks implements SessionListener {
   private final DiskHistory history;
   private final long diskCheckTimeoutMillis;
   private final Listener listener;
-  private final QueueingDelays queueingDelays;
+  private final CongestionMonitor congestion;
   private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>();
   private final List<Link> linksToFlush = new ArrayList<>();
   private final PeerBatchCodec codec = new PeerBatchCodec();
@@ -86,10 +88,16 @@ final class PeerLinks implements SessionListener {
       DiskHistory history,
       long diskCheckTimeoutMillis,
       NodeHealth health,
+      WriteAheadLog wal,
       Listener listener) {
-    this.queueingDelays =
-        new QueueingDelays(
-            this::findMaxRoundTripNanos, nodeId -> health.getStatus(nodeId).isImpaired());
+    congestion =
+        new CongestionMonitor(
+            loop,
+            transport.getLocalNode().nodeId(),
+            new CongestionMonitor.Signals(
+                this::findMaxRoundTripNanos,
+                wal::getPressure,
+                nodeId -> health.getStatus(nodeId).isImpaired()));
     this.loop = loop;
     this.transport = transport;
     this.history = history;
@@ -104,8 +112,8 @@ final class PeerLinks implements SessionListener {
     transport.getPeers().forEach(this::onSessionUp);
   }
 
-  QueueingDelays getQueueingDelays() {
-    return queueingDelays;
+  CongestionMonitor getCongestionMonitor() {
+    return congestion;
   }
 
   private long findMaxRoundTripNanos() {
@@ -235,9 +243,7 @@ final class PeerLinks implements SessionListener {
     }
     link.outbox.clear();
     if (link.isConnected() && !isStopped) {
-      if (history.getPeerNodeIds().contains(peer.nodeId())) {
-        queueingDelays.recordPeerLoss(loop.nanoTime());
-      }
+      reportConnectivity(peer.nodeId());
       listener.onPeerDisconnected(peer.nodeId());
     }
   }
@@ -265,7 +271,7 @@ final class PeerLinks implements SessionListener {
     } else if (link.isConnected()) {
       history.recordPeer(
           peer, batch.getBootId(), batch.getWalPosition(), hasRaftMessage(decoded.messages()));
-      queueingDelays.recordPeerDelay(peer.nodeId(), batch.getQueueingDelayMillis());
+      congestion.recordPeerHeader(peer.nodeId(), peer.region(), batch);
       for (PeerMessage message : decoded.messages()) {
         listener.onMessage(peer, message);
       }
@@ -305,8 +311,15 @@ final class PeerLinks implements SessionListener {
 
   private void notifyIfConnected(Link link) {
     if (link.isConnected()) {
+      reportConnectivity(link.peer.nodeId());
       sendBatch(link, PeerBatch.newBuilder(), List.of());
       listener.onPeerConnected(link.peer.nodeId());
+    }
+  }
+
+  private void reportConnectivity(int changedNodeId) {
+    if (history.getPeerNodeIds().contains(changedNodeId)) {
+      congestion.setConnected(history.getPeerNodeIds().stream().anyMatch(this::isConnected));
     }
   }
 
@@ -319,10 +332,8 @@ final class PeerLinks implements SessionListener {
   }
 
   private PeerBatch.Builder fillHeader(int nodeId, PeerBatch.Builder batch) {
-    return batch
-        .setQueueingDelayMillis(queueingDelays.getReportedDelayMillis(loop.nanoTime()))
-        .setBootId(history.getBootId())
-        .setWalPosition(history.recordSentPosition(nodeId));
+    congestion.fillHeader(batch);
+    return batch.setBootId(history.getBootId()).setWalPosition(history.recordSentPosition(nodeId));
   }
 
   private void sendBatch(Link link, PeerBatch.Builder batch, List<PeerMessage> messages) {

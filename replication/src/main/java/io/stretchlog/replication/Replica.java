@@ -499,7 +499,6 @@ final class Replica implements RaftHost {
   @Override
   public void installSnapshot(long appliedIndex, SnapshotMetadata metadata, byte[] state) {
     context.stats().installedSnapshotCount++;
-    context.links().getQueueingDelays().recordSnapshotInstall(context.loop().nanoTime());
     applier.endLeadership();
     applier.getState().install(appliedIndex, metadata.index(), state);
     context.loop().executeAfterBatch(() -> forwarder.onSnapshotInstalled(groupId));

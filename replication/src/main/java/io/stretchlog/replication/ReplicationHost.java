@@ -7,6 +7,7 @@ import io.stretchlog.raft.ProposalId;
 import io.stretchlog.raft.RaftNode;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.GroupStatus.ReplicaProgress;
+import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.replication.health.DiskSample;
 import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.replication.health.NodeStatus;
@@ -96,7 +97,8 @@ public final class ReplicationHost implements Groups {
             () -> DiskSample.readFrom(storage),
             options.leaderReturnDelayMillis());
     links =
-        new PeerLinks(loop, transport, history, options.diskCheckTimeoutMillis(), health, events);
+        new PeerLinks(
+            loop, transport, history, options.diskCheckTimeoutMillis(), health, wal, events);
     context =
         new HostContext(
             localNode.nodeId(),
@@ -137,8 +139,9 @@ public final class ReplicationHost implements Groups {
     return context.stats();
   }
 
-  public QueueingDelays getQueueingDelays() {
-    return links.getQueueingDelays();
+  @Override
+  public CongestionMonitor getCongestionMonitor() {
+    return links.getCongestionMonitor();
   }
 
   /** Returns the size of this node's unanswered proposals. */

@@ -75,8 +75,11 @@ public final class KafkaListener {
     this.produceWindow =
         new ProduceWindow(
             context.loop(),
-            new WindowSizer(context.loop(), context.queueingDelays(), limits.produceWindowBytes()),
-            limits.getMinProduceBytesPerSecond());
+            new WindowSizer(
+                context.loop(),
+                context.congestion(),
+                limits.produceWindowBytes(),
+                limits.getMinProduceBytesPerSecond()));
     this.sweepIntervalMillis =
         Math.min(limits.idleTimeoutMillis(), limits.stallTimeoutMillis()) / 8;
     ApiRegistry registry = context.registry();

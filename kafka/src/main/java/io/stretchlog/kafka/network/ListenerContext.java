@@ -2,7 +2,7 @@ package io.stretchlog.kafka.network;
 
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.security.ClientSecurity;
-import io.stretchlog.replication.QueueingDelays;
+import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.transport.EventLoop;
 import java.net.InetAddress;
 import java.util.function.Function;
@@ -18,7 +18,7 @@ public record ListenerContext(
     ListenerLimits limits,
     MemoryBudget requestBudget,
     MemoryBudget responseBudget,
-    QueueingDelays queueingDelays,
+    CongestionMonitor congestion,
     ClientSecurity security,
     OtherGateways otherGateways,
     Function<InetAddress, String> regionLocator) {}

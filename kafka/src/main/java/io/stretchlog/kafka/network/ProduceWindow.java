@@ -13,19 +13,20 @@ import java.util.PriorityQueue;
  * ones. Bytes stop counting after one or two periods, so that requests for an unavailable partition
  * cannot close the window for the others.
  *
- * <p>{@link WindowSizer} sets the size. A token bucket admits a minimum rate past a full window.
- * Without it, a slow host or a lossy link would throttle normal load.
+ * <p>{@link WindowSizer} sets the size, and the rate of a token bucket. For live traffic the bucket
+ * admits a minimum rate past a full window, so that a slow host or a lossy link does not throttle
+ * normal load. A backlog needs both tokens and an open window.
  */
 final class ProduceWindow {
   static final long PERIOD_MILLIS = 400;
-  private static final double BURST_SECONDS = 0.1;
+  private static final double LIVE_BURST_SECONDS = 0.1;
+  private static final double PACED_BURST_SECONDS = 0.02;
   private static final long REFILL_INTERVAL_MILLIS = 5;
 
   /** The charge of one request, which {@link #releaseBytes} ends. */
   record Admission(int bytes, long periodIndex, long startNanos) {}
 
   private final EventLoop loop;
-  private final double minBytesPerSecond;
   private final WindowSizer sizer;
   private final PriorityQueue<Flow> waitingFlows =
       new PriorityQueue<>(Comparator.comparingLong(flow -> flow.virtualFinishBytes));
@@ -42,8 +43,7 @@ final class ProduceWindow {
   private long lastRefillNanos;
   private boolean isRefillScheduled;
 
-  ProduceWindow(EventLoop loop, WindowSizer sizer, double minBytesPerSecond) {
-    this.minBytesPerSecond = minBytesPerSecond;
+  ProduceWindow(EventLoop loop, WindowSizer sizer) {
     this.lastRefillNanos = loop.nanoTime();
     this.loop = loop;
     this.sizer = sizer;
@@ -76,13 +76,16 @@ final class ProduceWindow {
 
   private boolean canAdmit(int bytes) {
     long nowNanos = loop.nanoTime();
-    double burstBytes = minBytesPerSecond * BURST_SECONDS;
+    boolean isPaced = sizer.isPaced();
+    double bytesPerSecond = sizer.getBytesPerSecond();
+    double burstBytes = bytesPerSecond * (isPaced ? PACED_BURST_SECONDS : LIVE_BURST_SECONDS);
     tokenBytes =
         Math.min(
-            burstBytes,
-            tokenBytes + minBytesPerSecond * 1e-9 * (double) (nowNanos - lastRefillNanos));
+            burstBytes, tokenBytes + bytesPerSecond * 1e-9 * (double) (nowNanos - lastRefillNanos));
     lastRefillNanos = nowNanos;
-    return isOpen() || (tokenBytes > 0 && tokenBytes >= Math.min(bytes, burstBytes));
+    return isPaced
+        ? isOpen() && tokenBytes > 0
+        : isOpen() || (tokenBytes > 0 && tokenBytes >= Math.min(bytes, burstBytes));
   }
 
   private boolean isOpen() {
@@ -148,7 +151,7 @@ final class ProduceWindow {
     boolean tryAcquireBytes(int bytes) {
       if (hasTurn || (waitingFlows.isEmpty() && canAdmit(bytes))) {
         // An open window causes no debt, or a fast period would cancel the minimum rate after it.
-        tokenBytes -= isOpen() ? Math.clamp(tokenBytes, 0, bytes) : bytes;
+        tokenBytes -= isOpen() && !sizer.isPaced() ? Math.clamp(tokenBytes, 0, bytes) : bytes;
         hasTurn = false;
         currentPeriodBytes += bytes;
         schedulePeriodEnd();

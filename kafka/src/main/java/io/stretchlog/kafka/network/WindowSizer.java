@@ -1,49 +1,78 @@
 package io.stretchlog.kafka.network;
 
-import io.stretchlog.replication.QueueingDelays;
+import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.transport.EventLoop;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sizes the {@link ProduceWindow} as FAST TCP does: towards the size at which the gateway's rate
- * times the queueing delay equals {@code baseBytes}. That fills the round trip at any rate and
- * keeps the queue short. All gateways of a partition use the largest delay that any of them
- * observes, so they converge to equal rates. Confined to the node's event loop.
+ * Sets the size and the rate of the {@link ProduceWindow}. The size follows FAST TCP: towards that
+ * at which the gateway's rate times the queueing delay equals {@code baseBytes}. That fills the
+ * round trip at any rate and keeps the queue short. Gateways that share a queue see the same delay,
+ * so they converge to equal rates. Confined to the node's event loop.
  */
 final class WindowSizer {
-  private static final long INTERVAL_MILLIS = 100;
+  private static final long INTERVAL_MILLIS = 50;
 
   /** The window stays within this factor of {@code baseBytes}, in both directions. */
   private static final int MAX_BASE_RATIO = 16;
 
-  /** The largest share that an interval removes, so that one election closes no window. */
-  private static final double MAX_DECREASE = 1.0 / 4;
+  /** The largest share that an interval removes. */
+  private static final double MAX_DECREASE = 1.0 / 8;
 
   /** The share of the error that an interval corrects; peers' delays arrive several late. */
-  private static final double GAIN = 1.0 / 8;
+  private static final double GAIN = 1.0 / 16;
 
   /**
    * The share that a window above {@code baseBytes} loses in an interval without waiting requests.
    */
-  private static final double DECAY = 1.0 / 32;
+  private static final double DECAY = 1.0 / 64;
+
+  /** The queueing delay that a storage pressure of one half counts as. */
+  private static final long PRESSURE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Below 1, so that no pressure stops all writes. */
+  private static final double MAX_PRESSURE = 0.95;
+
+  private static final int IDLE_INTERVAL_COUNT = 20;
+
+  /** A backlog remains while requests wait for this many intervals without a break. */
+  private static final int BACKLOG_INTERVAL_COUNT = 10;
 
   private final EventLoop loop;
-  private final QueueingDelays delays;
+  private final CongestionMonitor congestion;
   private final double baseBytes;
+  private final double minBytesPerSecond;
+  private final LatencyMeter latency = new LatencyMeter();
+  private @Nullable BacklogPacer pacer;
+  private boolean hasLivePeers = true;
   private double limitBytes;
-  private long answeredBytes;
-  private double latencyByteNanos;
+  private double storagePressure;
   private boolean wasLimiting;
   private boolean isIntervalRunning;
+  private int idleIntervalCount;
+  private int waitingIntervalCount;
 
-  WindowSizer(EventLoop loop, QueueingDelays delays, long baseBytes) {
+  WindowSizer(
+      EventLoop loop, CongestionMonitor congestion, long baseBytes, double minBytesPerSecond) {
+    this.minBytesPerSecond = minBytesPerSecond;
     this.loop = loop;
-    this.delays = delays;
+    this.congestion = congestion;
     this.baseBytes = (double) baseBytes;
     this.limitBytes = this.baseBytes;
   }
 
   long getLimitBytes() {
     return (long) limitBytes;
+  }
+
+  /** Returns whether {@link #getBytesPerSecond} is a maximum. Otherwise it is a minimum. */
+  boolean isPaced() {
+    return hasLivePeers && congestion.hasBacklog();
+  }
+
+  double getBytesPerSecond() {
+    return isPaced() ? getPacer().getBytesPerSecond() : minBytesPerSecond * (1 - storagePressure);
   }
 
   /**
@@ -53,15 +82,21 @@ final class WindowSizer {
    * @param hasWaitingRequests whether other requests wait for the window
    */
   void recordResponse(int requestBytes, long latencyNanos, boolean hasWaitingRequests) {
-    // Counting an election would shrink the window just when the held writes need it.
-    if (!delays.overlapsFailover(loop.nanoTime() - latencyNanos)) {
-      answeredBytes += requestBytes;
-      latencyByteNanos += requestBytes * (double) latencyNanos;
-    }
+    latency.recordResponse(requestBytes, latencyNanos);
     wasLimiting |= hasWaitingRequests;
+    if (!hasWaitingRequests) {
+      waitingIntervalCount = 0;
+    }
     if (!isIntervalRunning) {
       startInterval();
     }
+  }
+
+  private BacklogPacer getPacer() {
+    if (pacer == null) {
+      pacer = new BacklogPacer(baseBytes);
+    }
+    return pacer;
   }
 
   private void startInterval() {
@@ -70,20 +105,50 @@ final class WindowSizer {
   }
 
   private void endInterval() {
-    double latencyNanos = answeredBytes == 0 ? 0 : latencyByteNanos / (double) answeredBytes;
-    delays.setLocalLatency((long) latencyNanos);
-    double delayNanos = (double) delays.pollMaxDelayNanos();
-    double queuedBytes = latencyNanos > 0 ? limitBytes / latencyNanos * delayNanos : 0;
+    long answeredBytes = latency.endInterval();
+    idleIntervalCount = answeredBytes == 0 ? idleIntervalCount + 1 : 0;
+    storagePressure = Math.min(congestion.getStoragePressure(), MAX_PRESSURE);
+    if (answeredBytes > 0) {
+      congestion.recordLocalLatency(latency.getStandingNanos(), latency.getRecentNanos());
+      resizeWindow();
+    } else {
+      congestion.decayLocalLatency();
+    }
+    updatePacer(answeredBytes);
+    wasLimiting = false;
+    if (idleIntervalCount < IDLE_INTERVAL_COUNT || congestion.hasBacklog()) {
+      startInterval();
+    } else {
+      isIntervalRunning = false;
+      limitBytes = baseBytes;
+      congestion.clearLocalLatency();
+    }
+  }
+
+  private void resizeWindow() {
+    double delayNanos =
+        (double) congestion.getQueueingDelayNanos()
+            + PRESSURE_DELAY_NANOS * storagePressure / (1 - storagePressure);
+    double queuedBytes = limitBytes / (double) Math.max(1, latency.getMeanNanos()) * delayNanos;
     double minBytes = Math.max(baseBytes / MAX_BASE_RATIO, (1 - MAX_DECREASE) * limitBytes);
     double maxBytes =
         wasLimiting ? MAX_BASE_RATIO * baseBytes : Math.max(baseBytes, (1 - DECAY) * limitBytes);
     limitBytes = Math.clamp(limitBytes + GAIN * (baseBytes - queuedBytes), minBytes, maxBytes);
-    isIntervalRunning = false;
-    if (answeredBytes > 0 || limitBytes != baseBytes) {
-      startInterval();
+  }
+
+  private void updatePacer(long answeredBytes) {
+    if (!congestion.hasBacklog()) {
+      pacer = null;
+      hasLivePeers = true;
+      return;
     }
-    answeredBytes = 0;
-    latencyByteNanos = 0;
-    wasLimiting = false;
+    int riseMillis = congestion.getPeerLatencyRiseMillis();
+    hasLivePeers = riseMillis != CongestionMonitor.NOT_REPORTED;
+    if (hasLivePeers) {
+      getPacer().updateRate(riseMillis, answeredBytes * 1e3 / INTERVAL_MILLIS);
+      if (wasLimiting && ++waitingIntervalCount >= BACKLOG_INTERVAL_COUNT) {
+        congestion.markBacklog();
+      }
+    }
   }
 }

@@ -3,7 +3,7 @@ package io.stretchlog.kafka.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.metadata.config.Tuning;
-import io.stretchlog.replication.QueueingDelays;
+import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.SimulatedScheduler;
 import java.util.ArrayList;
@@ -38,8 +38,9 @@ class ProduceWindowTest {
 
   private ProduceWindow createWindow(long baseBytes, double minBytesPerSecond) {
     EventLoop loop = scheduler.createLoop();
-    WindowSizer sizer = new WindowSizer(loop, new QueueingDelays(() -> 0, _ -> false), baseBytes);
-    return new ProduceWindow(loop, sizer, minBytesPerSecond);
+    var congestion =
+        new CongestionMonitor(loop, 0, new CongestionMonitor.Signals(() -> 0, () -> 0, _ -> false));
+    return new ProduceWindow(loop, new WindowSizer(loop, congestion, baseBytes, minBytesPerSecond));
   }
 
   @Test

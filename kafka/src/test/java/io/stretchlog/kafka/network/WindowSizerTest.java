@@ -1,141 +1,45 @@
 package io.stretchlog.kafka.network;
 
+import static io.stretchlog.kafka.network.GatewaySimulation.LIMITS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.metadata.config.Tuning;
-import io.stretchlog.replication.QueueingDelays;
-import io.stretchlog.transport.EventLoop;
+import io.stretchlog.kafka.network.GatewaySimulation.Gateway;
 import io.stretchlog.transport.SimulatedScheduler;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three gateways with default limits and unlimited demand, on links with FIFO queues. */
 class WindowSizerTest {
-  private static final ListenerLimits LIMITS = ListenerLimits.readFrom(Tuning.DEFAULTS);
-  private static final long ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final int BATCH_BYTES = 100_000;
-  private static final int REGION_COUNT = 3;
-  private static final int REQUEST_BYTES = REGION_COUNT * BATCH_BYTES;
 
-  private final SimulatedScheduler scheduler = new SimulatedScheduler(1);
-  private final EventLoop loop = scheduler.createLoop();
-  private final Set<Integer> slowDiskIndexes = new HashSet<>();
-  private final Gateway gatewayA = new Gateway(0);
-  private final Gateway gatewayB = new Gateway(1);
-  private final Gateway gatewayC = new Gateway(2);
-  private final List<Gateway> gateways = List.of(gatewayA, gatewayB, gatewayC);
-
-  private final class Link {
-    double megabytesPerSecond = 1e6;
-    long idleAtNanos = loop.nanoTime();
-    long maxQueueNanos;
-
-    void sendBytes(int bytes, Runnable onArrival) {
-      long queueNanos = Math.max(0, idleAtNanos - loop.nanoTime());
-      maxQueueNanos = Math.max(maxQueueNanos, queueNanos);
-      long sentAfterNanos = queueNanos + (long) (bytes * 1e3 / megabytesPerSecond);
-      idleAtNanos = loop.nanoTime() + sentAfterNanos;
-      loop.scheduleNanos(sentAfterNanos + ROUND_TRIP_NANOS / 2, onArrival);
-    }
-  }
-
-  /** Each request has one batch for a leader in each region. */
-  private final class Gateway {
-    final int index;
-    final List<Link> links = List.of(new Link(), new Link(), new Link());
-    final QueueingDelays delays =
-        new QueueingDelays(() -> ROUND_TRIP_NANOS, slowDiskIndexes::contains);
-    final WindowSizer sizer = new WindowSizer(loop, delays, LIMITS.produceWindowBytes());
-    final ProduceWindow window =
-        new ProduceWindow(loop, sizer, LIMITS.getMinProduceBytesPerSecond());
-    final ProduceWindow.Flow flow = window.createFlow(this::sendRequests);
-    boolean hasDemand = true;
-    long answeredBytes;
-
-    Gateway(int index) {
-      this.index = index;
-    }
-
-    void sendRequests() {
-      while (hasDemand && flow.tryAcquireBytes(REQUEST_BYTES)) {
-        Request request = new Request(this, window.createAdmission(REQUEST_BYTES));
-        gateways.forEach(request::replicateBatch);
-      }
-    }
-
-    void sendMessage(Gateway receiver, int bytes, Runnable onArrival) {
-      int delayMillis = delays.getReportedDelayMillis(loop.nanoTime());
-      Runnable delivery =
-          () -> {
-            receiver.delays.recordPeerDelay(index, delayMillis);
-            onArrival.run();
-          };
-      links.get(receiver.index).sendBytes(bytes, delivery);
-    }
-  }
-
-  private final class Request {
-    final Gateway gateway;
-    final ProduceWindow.Admission admission;
-    final Set<Gateway> pendingLeaders = new HashSet<>(gateways);
-
-    Request(Gateway gateway, ProduceWindow.Admission admission) {
-      this.gateway = gateway;
-      this.admission = admission;
-    }
-
-    void replicateBatch(Gateway leader) {
-      if (leader.equals(gateway)) {
-        appendBatch(leader);
-      } else {
-        gateway.sendMessage(leader, BATCH_BYTES, () -> appendBatch(leader));
-      }
-    }
-
-    void appendBatch(Gateway leader) {
-      Runnable commit = () -> commitBatch(leader);
-      for (Gateway follower : gateways) {
-        if (follower.equals(leader)) {
-          continue;
-        }
-        if (follower.equals(gateway)) {
-          leader.sendMessage(follower, 0, commit);
-        } else if (leader.equals(gateway)) {
-          leader.sendMessage(follower, BATCH_BYTES, () -> follower.sendMessage(leader, 0, commit));
-        } else {
-          leader.sendMessage(follower, BATCH_BYTES, () -> {});
-        }
-      }
-    }
-
-    void commitBatch(Gateway leader) {
-      if (pendingLeaders.remove(leader) && pendingLeaders.isEmpty()) {
-        gateway.answeredBytes += REQUEST_BYTES;
-        gateway.window.releaseBytes(admission);
-      }
-    }
-  }
-
-  private static void limitLinks(Gateway first, Gateway second, double megabytesPerSecond) {
-    first.links.get(second.index).megabytesPerSecond = megabytesPerSecond;
-    second.links.get(first.index).megabytesPerSecond = megabytesPerSecond;
-  }
+  private final GatewaySimulation simulation = new GatewaySimulation();
+  private final SimulatedScheduler scheduler = simulation.scheduler;
+  private final List<Gateway> gateways = simulation.gateways;
+  private final Gateway gatewayA = gateways.get(0);
+  private final Gateway gatewayB = gateways.get(1);
+  private final Gateway gatewayC = gateways.get(2);
 
   /** Returns each gateway's MB/s from 5 to 15 s after its demand starts. */
   private List<Double> measureRates() {
-    gateways.forEach(Gateway::sendRequests);
+    for (int i = 0; i < 100_000; i++) {
+      gateways.forEach(gateway -> gateway.submitRequest(gateways, BATCH_BYTES, () -> {}));
+    }
     scheduler.runForMillis(5_000);
-    gateways.forEach(gateway -> gateway.answeredBytes = 0);
+    long[] startBytes = gateways.stream().mapToLong(gateway -> gateway.answeredBytes).toArray();
     scheduler.runForMillis(10_000);
-    return gateways.stream().map(gateway -> gateway.answeredBytes / 10e6).toList();
+    return gateways.stream()
+        .map(gateway -> (gateway.answeredBytes - startBytes[gateway.index]) / 10e6)
+        .toList();
   }
 
   @Test
   void theRegionThatDoesNotWaitForAnOverloadedLinkGetsOnlyAnEqualShare() {
-    limitLinks(gatewayA, gatewayC, 60);
+    gatewayA.limitLinks(gatewayC, 60);
     assertThat(measureRates()).allSatisfy(rate -> assertThat(rate).isBetween(50.0, 70.0));
     assertThat(gatewayA.links.get(gatewayC.index).maxQueueNanos)
         .isLessThan(TimeUnit.MILLISECONDS.toNanos(100));
@@ -143,51 +47,70 @@ class WindowSizerTest {
 
   @Test
   void theWindowFillsFastLinksWithinFiveSeconds() {
-    gateways.forEach(first -> gateways.forEach(second -> limitLinks(first, second, 250)));
+    gateways.forEach(first -> gateways.forEach(second -> first.limitLinks(second, 250)));
     assertThat(measureRates()).allSatisfy(rate -> assertThat(rate).isGreaterThan(225.0));
   }
 
   @Test
   void sharesAreEqualOnALinkThatTheInitialWindowOverloads() {
-    limitLinks(gatewayA, gatewayC, 25);
+    gatewayA.limitLinks(gatewayC, 25);
     assertThat(measureRates()).allSatisfy(rate -> assertThat(rate).isBetween(20.0, 32.0));
   }
 
   @Test
   void aVerySlowLinkLeavesTheThirdRegionTheMinimumRate() {
-    limitLinks(gatewayA, gatewayC, 5);
+    gatewayA.limitLinks(gatewayC, 5);
     assertThat(measureRates().get(gatewayB.index)).isGreaterThan(12.0);
   }
 
   @Test
-  void theDelayOfPeersWithSlowDisksIsIgnored() {
-    limitLinks(gatewayA, gatewayC, 25);
-    slowDiskIndexes.addAll(List.of(gatewayA.index, gatewayC.index));
+  void impairedPeersAreIgnored() {
+    gatewayA.limitLinks(gatewayC, 25);
+    gatewayA.isImpaired = true;
+    gatewayC.isImpaired = true;
+    gatewayC.storagePressure = 1;
     assertThat(measureRates().get(gatewayB.index)).isGreaterThan(100.0);
   }
 
   @Test
-  void aGatewayThatCatchesUpReportsNoDelay() {
-    gatewayA.delays.setLocalLatency(TimeUnit.MILLISECONDS.toNanos(940));
-    gatewayA.delays.recordSnapshotInstall(loop.nanoTime());
-    scheduler.runForMillis(29_000);
-    assertThat(gatewayA.delays.getReportedDelayMillis(loop.nanoTime())).isZero();
-    scheduler.runForMillis(2_000);
-    assertThat(gatewayA.delays.getReportedDelayMillis(loop.nanoTime())).isEqualTo(900);
+  void oneStarvedPeerDoesNotSlowTheOthers() {
+    gatewayC.responseDelayMillis = 300;
+    assertThat(measureRates().subList(0, 2))
+        .allSatisfy(rate -> assertThat(rate).isGreaterThan(300.0));
   }
 
   @Test
-  void writesThatAnElectionHeldAreNoDelay() {
-    gatewayA.delays.recordPeerLoss(loop.nanoTime());
-    scheduler.runForMillis(150);
-    gatewayA.sizer.recordResponse(REQUEST_BYTES, TimeUnit.MILLISECONDS.toNanos(640), true);
-    scheduler.runForMillis(150);
-    assertThat(gatewayA.delays.getReportedDelayMillis(loop.nanoTime())).isZero();
+  void writesThatAnElectionHeldDoNotShrinkTheWindow() {
+    for (int millis = 0; millis < 2_000; millis += 10) {
+      long latencyMillis = millis >= 1_000 && millis < 1_150 ? 640 : 40;
+      gatewayA.sizer.recordResponse(
+          BATCH_BYTES, TimeUnit.MILLISECONDS.toNanos(latencyMillis), false);
+      scheduler.runForMillis(10);
+      assertThat(gatewayA.sizer.getLimitBytes()).isEqualTo(LIMITS.produceWindowBytes());
+      assertThat(gatewayA.congestion.getQueueingDelayNanos()).isZero();
+    }
+  }
 
-    scheduler.runForMillis(1_000);
-    gatewayA.sizer.recordResponse(REQUEST_BYTES, TimeUnit.MILLISECONDS.toNanos(640), true);
-    scheduler.runForMillis(100);
-    assertThat(gatewayA.delays.getReportedDelayMillis(loop.nanoTime())).isEqualTo(600);
+  @ParameterizedTest
+  @ValueSource(ints = {30, 60, 120})
+  void producersConvergeOnTheRateOfStorageBeforeItsLimitStopsThem(int diskMegabytesPerSecond) {
+    List<Double> pressures = new ArrayList<>();
+    simulateStorage(gatewayC, diskMegabytesPerSecond, 0, pressures);
+
+    double totalRate = measureRates().stream().mapToDouble(Double::doubleValue).sum();
+    assertThat(totalRate / diskMegabytesPerSecond).isBetween(0.95, 1.2);
+    assertThat(Collections.max(pressures)).isLessThan(1);
+  }
+
+  /** Raises the pressure of {@code node} by what all gateways write, and lowers it by its rate. */
+  private void simulateStorage(
+      Gateway node, int megabytesPerSecond, long previousBytes, List<Double> pressures) {
+    long writtenBytes = gateways.stream().mapToLong(gateway -> gateway.answeredBytes).sum();
+    double addedBytes = writtenBytes - previousBytes - megabytesPerSecond * 1e4;
+    node.storagePressure = Math.max(0, node.storagePressure + addedBytes / (256 << 20));
+    pressures.add(node.storagePressure);
+    scheduler.scheduleMillis(
+        10, () -> simulateStorage(node, megabytesPerSecond, writtenBytes, pressures));
   }
 
   @Test
@@ -199,12 +122,12 @@ class WindowSizerTest {
 
   @Test
   void anIdleGatewayReportsNoDelayAndReturnsToTheInitialWindow() {
-    limitLinks(gatewayA, gatewayC, 60);
+    gatewayA.limitLinks(gatewayC, 60);
     measureRates();
-    assertThat(gatewayA.delays.getReportedDelayMillis(loop.nanoTime())).isPositive();
-    gatewayA.hasDemand = false;
+    assertThat(gatewayA.congestion.getQueueingDelayNanos()).isPositive();
+    gateways.forEach(Gateway::discardWaitingRequests);
     scheduler.runForMillis(10_000);
-    assertThat(gatewayA.delays.getReportedDelayMillis(loop.nanoTime())).isZero();
+    assertThat(gatewayA.congestion.getQueueingDelayNanos()).isZero();
     assertThat(gatewayA.sizer.getLimitBytes()).isEqualTo(LIMITS.produceWindowBytes());
   }
 }

@@ -98,6 +98,8 @@ final class ClientRamp {
         health.setStartingRegion(true);
         schedule(REGION_START_MILLIS, () -> endRegionStart(REGION_START_MILLIS));
       }
+      // No other broker has served this one's producers meanwhile.
+      groups.getCongestionMonitor().markBacklog();
       startServing.run();
     } else if (loop.nanoTime() - deadlineNanos >= 0) {
       LOGGER.info("Broker {} takes clients before it has caught up", getNodeId());

@@ -4,6 +4,7 @@ import io.stretchlog.replication.backfill.BackfillProto.CopyRequest;
 import io.stretchlog.replication.backfill.BackfillProto.CopyResponse;
 import io.stretchlog.replication.backfill.BackfillProto.TransferRequest;
 import io.stretchlog.replication.backfill.BackfillProto.TransferResponse;
+import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.storage.OffsetRange;
 import io.stretchlog.storage.Storage;
@@ -62,6 +63,7 @@ public final class Backfill {
       EventLoop loop,
       Transport transport,
       NodeHealth health,
+      CongestionMonitor congestion,
       Storage storage,
       BackfillConfig config,
       Map<Long, ? extends BackfillReplica> replicas) {
@@ -79,7 +81,13 @@ public final class Backfill {
                 new RangeReader(replicas::get, request, maxBytes, callback).readRemainingRanges(),
             disk::isCongested);
     rpc.setHandler(server);
-    client = new TransferClient(loop, transport, rpc, config, disk::isCongested);
+    client =
+        new TransferClient(
+            loop,
+            transport,
+            rpc,
+            config,
+            () -> disk.isCongested() || congestion.shouldBackfillYield());
     scheduler = new BackfillScheduler(loop, transport, client, storage.getWal()::isFull);
     scrubber = new Scrubber(loop, config, replicas.values(), disk::isCongested);
     transport.addSessionListener(

@@ -1,5 +1,6 @@
 package io.stretchlog.replication.backfill;
 
+import io.stretchlog.replication.congestion.WindowedMinimum;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -55,7 +55,14 @@ public final class PartitionHost implements Partitions {
     this.groups = groups;
     this.locator = locator;
     Backfill backfill =
-        new Backfill(loop, transport, groups.getHealth(), storage, config, replicas);
+        new Backfill(
+            loop,
+            transport,
+            groups.getHealth(),
+            groups.getCongestionMonitor(),
+            storage,
+            config,
+            replicas);
     services = new PartitionReplica.Services(groups, storage.getSegments(), backfill);
     reader = new ReplicaReader(loop, transport, groups, backfill);
     Rpc<ReplicaRequest, ReplicaResponse> rpc =

@@ -1,0 +1,69 @@
+package io.stretchlog.kafka.network;
+
+import static io.stretchlog.replication.congestion.CongestionMonitor.MAX_LATENCY_RISE_MILLIS;
+
+/**
+ * Finds the highest rate at which a gateway's backlog leaves the latency of other regions' writes
+ * near its usual value. It sets a rate and not a window, because one request of a backlog can be
+ * larger than the spare capacity of a round trip. See journal/traffic-priority.md.
+ */
+final class BacklogPacer {
+  // In multiples of baseBytes per second.
+  private static final double INITIAL_RATE_FACTOR = 3;
+  private static final double MIN_RATE_FACTOR = 1;
+
+  // The growth per interval. It is small after a decrease, when the capacity is near.
+  private static final double MAX_GROWTH = 0.035;
+  private static final double GROWTH_STEP = 0.0005;
+
+  private static final double MIN_DECREASE = 0.01;
+  private static final double MAX_DECREASE = 0.05;
+
+  /**
+   * The rise at which the rate is halved at once. That drains a queue before the estimate of the
+   * capacity has followed. Reports are about 150 ms old, so a smaller value oscillates.
+   */
+  private static final double HALVING_RISE_MILLIS = 150;
+
+  /** An unused rate has not been tested, so it grows only to this multiple of the used one. */
+  private static final double MAX_USED_RATE_RATIO = 2;
+
+  private static final int SMOOTHING_INTERVAL_COUNT = 8;
+
+  private final double minBytesPerSecond;
+  private double capacityBytesPerSecond;
+  private double usedBytesPerSecond;
+  private double growth = MAX_GROWTH;
+  private int riseMillis;
+
+  BacklogPacer(double baseBytes) {
+    minBytesPerSecond = MIN_RATE_FACTOR * baseBytes;
+    capacityBytesPerSecond = INITIAL_RATE_FACTOR * baseBytes;
+  }
+
+  double getBytesPerSecond() {
+    return Math.max(
+        minBytesPerSecond, capacityBytesPerSecond / (1 + riseMillis / HALVING_RISE_MILLIS));
+  }
+
+  /**
+   * Adjusts the rate after one interval.
+   *
+   * @param newRiseMillis how much slower than usual other regions' writes are
+   */
+  void updateRate(int newRiseMillis, double answeredBytesPerSecond) {
+    // A pause of an event loop delays one interval's writes, but rarely those of two.
+    int standingRiseMillis = Math.min(riseMillis, newRiseMillis);
+    riseMillis = newRiseMillis;
+    usedBytesPerSecond += (answeredBytesPerSecond - usedBytesPerSecond) / SMOOTHING_INTERVAL_COUNT;
+    double riseRatio = (double) standingRiseMillis / MAX_LATENCY_RISE_MILLIS;
+    if (riseRatio > 1) {
+      double decrease = Math.min(MIN_DECREASE * riseRatio, MAX_DECREASE);
+      capacityBytesPerSecond = Math.max(minBytesPerSecond, capacityBytesPerSecond * (1 - decrease));
+      growth /= 2;
+    } else if (capacityBytesPerSecond < MAX_USED_RATE_RATIO * usedBytesPerSecond) {
+      growth = Math.min(growth + GROWTH_STEP, MAX_GROWTH);
+      capacityBytesPerSecond *= 1 + growth * (1 - riseRatio);
+    }
+  }
+}

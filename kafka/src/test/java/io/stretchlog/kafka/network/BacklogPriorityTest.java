@@ -1,0 +1,132 @@
+package io.stretchlog.kafka.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.kafka.network.GatewaySimulation.Gateway;
+import io.stretchlog.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Region a returns with a backlog, while b and c have live traffic and all leaders. */
+class BacklogPriorityTest {
+  private static final int LIVE_BATCH_BYTES = 4_000;
+  private static final int BACKLOG_BATCH_BYTES = 125_000;
+
+  private final GatewaySimulation simulation = new GatewaySimulation();
+  private final EventLoop loop = simulation.loop;
+  private final Gateway returning = simulation.gateways.getFirst();
+  private final List<Gateway> survivors = simulation.gateways.subList(1, 3);
+  private final List<Double> liveWaitMillis = new ArrayList<>();
+  private double worstP99Millis;
+  private int pendingBacklogCount;
+
+  private void startLiveTraffic(double megabytesPerSecond) {
+    survivors.forEach(gateway -> scheduleLiveRequest(gateway, megabytesPerSecond));
+  }
+
+  private void scheduleLiveRequest(Gateway gateway, double megabytesPerSecond) {
+    loop.scheduleNanos(
+        (long) (loop.getRandom().nextExponential() * LIVE_BATCH_BYTES * 1e3 / megabytesPerSecond),
+        () -> {
+          long startNanos = loop.nanoTime();
+          gateway.submitRequest(
+              List.of(survivors.get(loop.getRandom().nextInt(survivors.size()))),
+              LIVE_BATCH_BYTES,
+              () -> liveWaitMillis.add((loop.nanoTime() - startNanos) / 1e6));
+          scheduleLiveRequest(gateway, megabytesPerSecond);
+        });
+  }
+
+  private void disconnectFor(long millis) {
+    returning.congestion.setConnected(false);
+    simulation.scheduler.runForMillis(millis);
+    returning.congestion.setConnected(true);
+  }
+
+  /** Returns the MB/s at which the backlog drained, and sets {@link #worstP99Millis}. */
+  private double drainBacklog(int megabytes) {
+    pendingBacklogCount = megabytes * (1_000_000 / BACKLOG_BATCH_BYTES / survivors.size());
+    for (int i = pendingBacklogCount; i > 0; i--) {
+      returning.submitRequest(survivors, BACKLOG_BATCH_BYTES, () -> pendingBacklogCount--);
+    }
+    int seconds = 0;
+    for (; pendingBacklogCount > 0 && seconds < 120; seconds++) {
+      liveWaitMillis.clear();
+      simulation.scheduler.runForMillis(1_000);
+      Collections.sort(liveWaitMillis);
+      if (!liveWaitMillis.isEmpty()) {
+        double p99Millis = liveWaitMillis.get(liveWaitMillis.size() * 99 / 100);
+        worstP99Millis = Math.max(worstP99Millis, p99Millis);
+      }
+    }
+    assertThat(pendingBacklogCount).isZero();
+    return (double) megabytes / seconds;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 5", "10, 7", "30, 15", "90, 45"})
+  void aBacklogTakesTheSpareCapacityAndDoesNotDoubleTheLiveLatency(int linkRate, int liveRate) {
+    survivors.getFirst().limitLinks(survivors.getLast(), linkRate);
+    startLiveTraffic(liveRate);
+    disconnectFor(5_000);
+    // Each direction of the link carries half of the backlog.
+    int spareRate = 2 * (linkRate - liveRate);
+
+    assertThat(drainBacklog(25 * spareRate)).isGreaterThan(0.7 * spareRate);
+    // A client adds 10 ms to both figures, so this is twice its steady p99.
+    assertThat(worstP99Millis).isLessThan(90);
+  }
+
+  @Test
+  void theDelayAndStoragePressureOfABacklogDoNotSlowLiveTraffic() {
+    scheduleLiveRequest(survivors.getFirst(), 40);
+    disconnectFor(3_000);
+    returning.responseDelayMillis = 700;
+    returning.storagePressure = 0.9;
+    drainBacklog(20);
+
+    assertThat(worstP99Millis).isLessThan(50);
+  }
+
+  @Test
+  void aBacklogIsNotPacedWithoutLiveTraffic() {
+    disconnectFor(3_000);
+    assertThat(drainBacklog(400)).isGreaterThan(130);
+  }
+
+  @Test
+  void writesAreLiveAgainOnceTheBacklogHasDrained() {
+    survivors.getFirst().limitLinks(survivors.getLast(), 10);
+    startLiveTraffic(5);
+    disconnectFor(3_000);
+    scheduleLiveRequest(returning, 2);
+    drainBacklog(150);
+    assertThat(returning.congestion.hasBacklog()).isTrue();
+
+    simulation.scheduler.runForMillis(20_000);
+    assertThat(returning.congestion.hasBacklog()).isFalse();
+  }
+
+  @Test
+  void aShortInterruptionLeavesNoBacklog() {
+    disconnectFor(600);
+    assertThat(returning.congestion.hasBacklog()).isFalse();
+  }
+
+  @Test
+  void backfillYieldsBeforeTheBacklogDoes() {
+    startLiveTraffic(1);
+    disconnectFor(3_000);
+    assertThat(returning.congestion.shouldBackfillYield()).isFalse();
+
+    survivors.forEach(gateway -> gateway.responseDelayMillis = 11);
+    double initialRate = returning.sizer.getBytesPerSecond();
+    drainBacklog(30);
+    assertThat(returning.congestion.shouldBackfillYield()).isTrue();
+    assertThat(returning.sizer.getBytesPerSecond()).isGreaterThan(initialRate);
+  }
+}

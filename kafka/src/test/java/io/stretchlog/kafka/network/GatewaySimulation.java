@@ -1,0 +1,147 @@
+package io.stretchlog.kafka.network;
+
+import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.replication.congestion.CongestionMonitor;
+import io.stretchlog.replication.proto.PeerBatch;
+import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.SimulatedScheduler;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** One gateway per region, with default limits, on links with FIFO queues. */
+final class GatewaySimulation {
+  static final ListenerLimits LIMITS = ListenerLimits.readFrom(Tuning.DEFAULTS);
+  private static final long ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  final SimulatedScheduler scheduler = new SimulatedScheduler(1);
+  final EventLoop loop = scheduler.createLoop();
+  final List<Gateway> gateways = List.of(new Gateway(0), new Gateway(1), new Gateway(2));
+
+  final class Link {
+    double megabytesPerSecond = 1e6;
+    long maxQueueNanos;
+    private long idleAtNanos = loop.nanoTime();
+
+    private void sendBytes(int bytes, Runnable onArrival) {
+      long queueNanos = Math.max(0, idleAtNanos - loop.nanoTime());
+      maxQueueNanos = Math.max(maxQueueNanos, queueNanos);
+      long sentAfterNanos = queueNanos + (long) (bytes * 1e3 / megabytesPerSecond);
+      idleAtNanos = loop.nanoTime() + sentAfterNanos;
+      loop.scheduleNanos(sentAfterNanos + ROUND_TRIP_NANOS / 2, onArrival);
+    }
+  }
+
+  /** Has one batch of {@code batchBytes} for each leader. */
+  private record Request(List<Gateway> leaders, int batchBytes, Runnable onResponse) {
+    int getSizeBytes() {
+      return leaders.size() * batchBytes;
+    }
+  }
+
+  final class Gateway {
+    final int index;
+    final List<Link> links = List.of(new Link(), new Link(), new Link());
+    final CongestionMonitor congestion;
+    final WindowSizer sizer;
+    boolean isImpaired;
+    double storagePressure;
+
+    /** Delays only this gateway's responses, as a starved event loop without leaders does. */
+    long responseDelayMillis;
+
+    long answeredBytes;
+    private final ProduceWindow window;
+    private final ProduceWindow.Flow flow;
+    private final ArrayDeque<Request> waitingRequests = new ArrayDeque<>();
+
+    private Gateway(int index) {
+      this.index = index;
+      var signals =
+          new CongestionMonitor.Signals(
+              () -> ROUND_TRIP_NANOS, () -> storagePressure, id -> gateways.get(id).isImpaired);
+      congestion = new CongestionMonitor(loop, index, signals);
+      sizer =
+          new WindowSizer(
+              loop, congestion, LIMITS.produceWindowBytes(), LIMITS.getMinProduceBytesPerSecond());
+      window = new ProduceWindow(loop, sizer);
+      flow = window.createFlow(this::admitRequests);
+    }
+
+    void submitRequest(List<Gateway> leaders, int batchBytes, Runnable onResponse) {
+      waitingRequests.add(new Request(leaders, batchBytes, onResponse));
+      admitRequests();
+    }
+
+    void discardWaitingRequests() {
+      waitingRequests.clear();
+    }
+
+    /** Sets the capacity of both directions. */
+    void limitLinks(Gateway peer, double megabytesPerSecond) {
+      links.get(peer.index).megabytesPerSecond = megabytesPerSecond;
+      peer.links.get(index).megabytesPerSecond = megabytesPerSecond;
+    }
+
+    private void admitRequests() {
+      while (!waitingRequests.isEmpty()
+          && flow.tryAcquireBytes(waitingRequests.element().getSizeBytes())) {
+        Request request = waitingRequests.remove();
+        ProduceWindow.Admission admission = window.createAdmission(request.getSizeBytes());
+        Set<Gateway> pendingLeaders = new HashSet<>(request.leaders());
+        for (Gateway leader : request.leaders()) {
+          replicateBatch(
+              leader,
+              request.batchBytes(),
+              () -> {
+                if (pendingLeaders.remove(leader) && pendingLeaders.isEmpty()) {
+                  loop.scheduleMillis(responseDelayMillis, () -> respond(request, admission));
+                }
+              });
+        }
+      }
+    }
+
+    private void respond(Request request, ProduceWindow.Admission admission) {
+      answeredBytes += request.getSizeBytes();
+      window.releaseBytes(admission);
+      request.onResponse().run();
+    }
+
+    private void replicateBatch(Gateway leader, int bytes, Runnable onCommit) {
+      if (leader.equals(this)) {
+        appendBatch(leader, bytes, onCommit);
+      } else {
+        sendMessage(leader, bytes, () -> appendBatch(leader, bytes, onCommit));
+      }
+    }
+
+    private void appendBatch(Gateway leader, int bytes, Runnable onCommit) {
+      for (Gateway follower : gateways) {
+        if (follower.equals(leader)) {
+          continue;
+        }
+        if (follower.equals(this)) {
+          leader.sendMessage(follower, 0, onCommit);
+        } else if (leader.equals(this)) {
+          leader.sendMessage(follower, bytes, () -> follower.sendMessage(leader, 0, onCommit));
+        } else {
+          leader.sendMessage(follower, bytes, () -> {});
+        }
+      }
+    }
+
+    private void sendMessage(Gateway receiver, int bytes, Runnable onArrival) {
+      PeerBatch.Builder header = PeerBatch.newBuilder();
+      congestion.fillHeader(header);
+      Runnable delivery =
+          () -> {
+            receiver.congestion.recordPeerHeader(index, "region-" + index, header.build());
+            onArrival.run();
+          };
+      links.get(receiver.index).sendBytes(bytes, delivery);
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package io.stretchlog.replication.congestion;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.stretchlog.replication.proto.PeerBatch;
+import io.stretchlog.transport.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.DoubleSupplier;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Tells each class of traffic how congested it is, and how much it delays the classes above it.
+ * Live writes come first, then the backlog of a region that returns, then backfill. No class reacts
+ * to a class below it.
+ *
+ * <p>A write commits on two replicas, so its gateway cannot observe the queue that it causes in
+ * front of the third. Each replication message therefore carries the sender's measurements. Latency
+ * covers links, disks and CPU alike. Confined to the event loop. See journal/traffic-priority.md.
+ */
+public final class CongestionMonitor {
+  /** How much a backlog may add to the latency of other regions' live writes. */
+  public static final int MAX_LATENCY_RISE_MILLIS = 16;
+
+  /** No peer has live writes. */
+  public static final int NOT_REPORTED = -1;
+
+  /** After a shorter interruption, the waiting writes count as live. */
+  private static final long MIN_OUTAGE_NANOS = SECONDS.toNanos(1);
+
+  /** Covers the time that producers need to reconnect. */
+  private static final long BACKLOG_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  private static final long REPORT_TIMEOUT_NANOS = SECONDS.toNanos(1);
+  private static final int SMOOTHING_SAMPLE_COUNT = 16;
+
+  /**
+   * What the monitor reads from the rest of the node.
+   *
+   * @param maxRoundTripNanos the longest round trip to a peer, without queueing
+   * @param storagePressure see {@link io.stretchlog.storage.WriteAheadLog#getPressure}
+   * @param isImpaired selects the nodes with a fault of their own, which writes no longer wait for
+   */
+  public record Signals(
+      LongSupplier maxRoundTripNanos, DoubleSupplier storagePressure, IntPredicate isImpaired) {}
+
+  private record PeerReport(int nodeId, String region, PeerBatch header, long receivedNanos) {}
+
+  private final EventLoop loop;
+  private final int localNodeId;
+  private final Signals signals;
+  private final Int2ObjectHashMap<PeerReport> reports = new Int2ObjectHashMap<>();
+  private final WindowedMinimum usualLatency = new WindowedMinimum(SECONDS.toNanos(60));
+  private long smoothedLatencyNanos;
+  private int localDelayMillis;
+  private int localRiseMillis = NOT_REPORTED;
+  private long backlogDeadlineNanos;
+  private boolean isDisconnected;
+  private long disconnectionNanos;
+
+  public CongestionMonitor(EventLoop loop, int localNodeId, Signals signals) {
+    this.loop = loop;
+    this.localNodeId = localNodeId;
+    this.signals = signals;
+    backlogDeadlineNanos = loop.nanoTime();
+  }
+
+  /**
+   * Records the latency of this gateway's writes.
+   *
+   * @param standingNanos the mean that has persisted for longer than an election
+   * @param recentNanos a high percentile of the latest writes
+   */
+  public void recordLocalLatency(long standingNanos, long recentNanos) {
+    long roundTripNanos = signals.maxRoundTripNanos().getAsLong();
+    smoothedLatencyNanos +=
+        (recentNanos - smoothedLatencyNanos)
+            / (smoothedLatencyNanos == 0 ? 1 : SMOOTHING_SAMPLE_COUNT);
+    long usualNanos = usualLatency.addSample(loop.nanoTime(), smoothedLatencyNanos);
+    localDelayMillis = convertToMillis(standingNanos - roundTripNanos);
+    localRiseMillis = convertToMillis(recentNanos - Math.max(usualNanos, roundTripNanos));
+  }
+
+  /** Records an interval without a response, so that one slow write is not reported for long. */
+  public void decayLocalLatency() {
+    localRiseMillis = Math.floorDiv(localRiseMillis, 2);
+  }
+
+  /** Records that this gateway has no writes. */
+  public void clearLocalLatency() {
+    localDelayMillis = 0;
+    localRiseMillis = NOT_REPORTED;
+  }
+
+  /** Returns whether this gateway's writes are a backlog, and not live traffic. */
+  public boolean hasBacklog() {
+    return loop.nanoTime() - backlogDeadlineNanos < 0;
+  }
+
+  /** Makes {@link #hasBacklog} hold for the next seconds. */
+  public void markBacklog() {
+    backlogDeadlineNanos = loop.nanoTime() + BACKLOG_TIMEOUT_NANOS;
+  }
+
+  /** Records a change in the connections to the nodes that share a group with this one. */
+  public void setConnected(boolean hasAnyPeer) {
+    if (!hasAnyPeer && !isDisconnected) {
+      disconnectionNanos = loop.nanoTime();
+    } else if (isDisconnected && loop.nanoTime() - disconnectionNanos >= MIN_OUTAGE_NANOS) {
+      markBacklog();
+    }
+    isDisconnected = !hasAnyPeer;
+  }
+
+  /** Returns how long writes take beyond their round trip, here or in both other regions. */
+  public long getQueueingDelayNanos() {
+    int peerDelayMillis =
+        findAgreedValue(header ->
+            header.hasLatencyRiseMillis() || header.getQueueingDelayMillis() > 0
+                ? header.getQueueingDelayMillis()
+                : NOT_REPORTED);
+    return MILLISECONDS.toNanos(Math.max(localDelayMillis, peerDelayMillis));
+  }
+
+  /**
+   * Returns how much slower than usual other regions' live writes are, or {@link #NOT_REPORTED}.
+   */
+  public int getPeerLatencyRiseMillis() {
+    return findAgreedValue(
+        header -> header.hasLatencyRiseMillis() ? header.getLatencyRiseMillis() : NOT_REPORTED);
+  }
+
+  /** Returns the highest storage pressure, in [0, 1], of the nodes that writes depend on. */
+  public double getStoragePressure() {
+    double pressure =
+        signals.isImpaired().test(localNodeId) ? 0 : signals.storagePressure().getAsDouble();
+    for (PeerReport report : reports.values()) {
+      if (isRelevant(report)) {
+        pressure = Math.max(pressure, report.header().getStoragePressurePercent() / 100.0);
+      }
+    }
+    return Math.min(1, pressure);
+  }
+
+  /** Returns whether backfill must slow down, which it does before the backlog has to. */
+  public boolean shouldBackfillYield() {
+    return hasBacklog() && getPeerLatencyRiseMillis() > MAX_LATENCY_RISE_MILLIS / 2;
+  }
+
+  /** Adds this node's measurements to {@code header}, unless they are those of a backlog. */
+  public void fillHeader(PeerBatch.Builder header) {
+    if (hasBacklog()) {
+      return;
+    }
+    header.setStoragePressurePercent((int) (100 * signals.storagePressure().getAsDouble()));
+    if (localRiseMillis != NOT_REPORTED) {
+      header.setQueueingDelayMillis(localDelayMillis).setLatencyRiseMillis(localRiseMillis);
+    }
+  }
+
+  public void recordPeerHeader(int nodeId, String region, PeerBatch header) {
+    reports.put(nodeId, new PeerReport(nodeId, region, header, loop.nanoTime()));
+  }
+
+  /**
+   * Returns the largest value that every region with live writes confirms. A queue between two
+   * regions delays both, but a lossy or starved node delays only its own clients.
+   */
+  private int findAgreedValue(ToIntFunction<PeerBatch> field) {
+    Map<String, Integer> maxByRegion = new HashMap<>();
+    for (PeerReport report : reports.values()) {
+      int value = field.applyAsInt(report.header());
+      if (value >= 0 && isRelevant(report)) {
+        maxByRegion.merge(report.region(), value, Math::max);
+      }
+    }
+    return maxByRegion.values().stream().min(Integer::compare).orElse(NOT_REPORTED);
+  }
+
+  private boolean isRelevant(PeerReport report) {
+    return loop.nanoTime() - report.receivedNanos() < REPORT_TIMEOUT_NANOS
+        && !signals.isImpaired().test(report.nodeId());
+  }
+
+  private static int convertToMillis(long nanos) {
+    return Math.clamp(NANOSECONDS.toMillis(nanos), 0, Integer.MAX_VALUE);
+  }
+}
