@@ -10,6 +10,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/Shopify/sarama"
 )
@@ -77,8 +78,9 @@ func printValueAt(client sarama.Client, topic string, offsetText string) {
 func main() {
 	sarama.Logger = log.Default()
 	config := sarama.NewConfig()
-	// This release defaults to the protocol of Kafka 0.8, which Kafka 4 has dropped too.
+	// Without these two, this release sends requests of Kafka 0.8, which Kafka 4 has dropped too.
 	config.Version = sarama.V2_1_0_0
+	config.Consumer.Offsets.Retention = 24 * time.Hour
 	client, err := sarama.NewClient(strings.Split(os.Args[2], ","), config)
 	exitOnError(err)
 	switch os.Args[1] {

@@ -103,7 +103,7 @@ class ClientFailoverTest {
     assertThat(produceBatch()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     assertThat(requestMetadata().brokers())
         .hasSize(expectedBrokerCount)
-        .allMatch(listed -> listed.port() == broker.address.getPort());
+        .allMatch(listed -> listed.port() == (listed.nodeId() == 1 ? broker.address.getPort() : 0));
     Thread.sleep(400);
     assertThat(produceBatch()).isEqualTo(Errors.NONE);
   }

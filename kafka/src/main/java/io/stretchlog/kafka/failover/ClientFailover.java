@@ -75,11 +75,15 @@ public final class ClientFailover {
     rebootstrap.rewriteMetadata(request, response);
     ClientSoftware software = ClientSoftware.of(request.getConnection());
     // Since 2.10 it disconnects from a broker that is not listed; before, only from one that moves.
-    if (software.getLibrary() == ClientSoftware.Library.LIBRDKAFKA && software.isOlderThan(2, 10)) {
-      var substitute = List.copyOf(response.brokers()).getFirst();
+    // It would take a healthy broker's port to mean that this broker's id has changed.
+    if (software.getLibrary() == ClientSoftware.Library.LIBRDKAFKA
+        && software.isOlderThan(2, 10)
+        && failedBrokers.hasFailedSince(request.getConnection().getOpenNanos())) {
+      var listed = List.copyOf(response.brokers()).getFirst();
       failedBrokers.getNodeIds().stream()
           .filter(nodeId -> response.brokers().find(nodeId) == null)
-          .forEach(nodeId -> response.brokers().add(substitute.duplicate().setNodeId(nodeId)));
+          .forEach(
+              nodeId -> response.brokers().add(listed.duplicate().setNodeId(nodeId).setPort(0)));
     }
   }
 }
