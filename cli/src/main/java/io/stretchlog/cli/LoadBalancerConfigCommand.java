@@ -67,7 +67,7 @@ final class LoadBalancerConfigCommand implements Runnable {
   @Spec private CommandSpec spec;
 
   @ArgGroup(multiplicity = "1")
-  private Source source;
+  private Source source = new Source();
 
   @Option(
       names = "--follow-dns",
