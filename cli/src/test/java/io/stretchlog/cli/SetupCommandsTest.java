@@ -27,14 +27,13 @@ class SetupCommandsTest {
 
   @Test
   void loadBalancerNeedsItsOwnAddressForEachBroker() throws IOException {
-    Path file = copyExample();
-    String original = Files.readString(file);
-    Object[] command = {"load-balancer-config", "--config", file, "--region", "east"};
-    run(command).assertFailure(1, "broker 1 needs an http_port, and the load balancer's address");
-
-    Files.writeString(
-        file, original.replaceAll("( {8}|, )http_port: 9080(\n?)", "$0$1client_host: 10.1.0.9$2"));
-    run(command).assertFailure(1, "its own address and port for each");
+    run("load-balancer-config", "--config", copyExample(), "--region", "east")
+        .assertFailure(1, "needs an http_port, and the load balancer's address");
+    run(
+            "load-balancer-config",
+            "--route=proxy:1,first:9092,9080",
+            "--route=proxy:1,second:9092,9080")
+        .assertFailure(1, "its own address and port for each");
 
     assertThat(
             run(
