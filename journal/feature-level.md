@@ -49,5 +49,11 @@ runs 0.1.0 just when an operator wants to see the releases. Reports go to all th
 `FeatureLevelTest` simulates the protocol, races included, with today's code reporting the old release.
 That cannot find a format that 0.1.0 misreads, so `UpgradeTest` runs the real 0.1.0. A graceful restart
 checkpoints, which would hide the WAL format; the test therefore also switches releases after SIGKILL,
-and wipes disks so that each release installs the other's snapshots. It took 229 to 261 s on a busy
+and wipes disks so that each release installs the other's snapshots. It took 229 to 290 s on a busy
 32-core machine.
+
+Its load is too light for WAL rollover and large catch-ups, so one manual run used `bench` at 3,000
+messages/s on 120 partitions and two brokers per region: a rolling upgrade of region a, a 25 s cut of an old
+region and a 20 s cut of the new one, region b killed into the new release and back, the other upgrades,
+finalizing, and a last kill. All 824,778 acknowledged messages were checked, and no send failed. The longest
+wait in a surviving region was 676 ms, on a machine that was 67% busy.

@@ -80,7 +80,9 @@ public final class ControllerServer implements AutoCloseable {
     runtime.startTransport();
     LOGGER.info(
         "Controller {} serves the admin API at {}", controller.id(), config.getAdminUri(region));
-    if (tlsFiles == null && !config.insecure()) {
+    if (tlsFiles == null
+        && !config.insecure()
+        && !http.getAddress().getAddress().isLoopbackAddress()) {
       LOGGER.warn(
           "Admin tokens cross the network unencrypted: set controller.admin_tls as"
               + " docs/upgrading.md describes");
