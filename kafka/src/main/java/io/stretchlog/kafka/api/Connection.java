@@ -36,8 +36,8 @@ public interface Connection {
   void closeWhenIdle();
 
   /**
-   * /** Passes the API of the next request that has not started to {@code listener}, once: now if
-   * one is waiting, otherwise when it arrives. Replaces the previous listener.
+   * Passes the API of the next request that has not started to {@code listener}, once: now if one
+   * is waiting, otherwise when it arrives. Replaces the previous listener.
    */
   default void setNextRequestListener(Consumer<ApiKeys> listener) {}
 

@@ -149,7 +149,7 @@ final class AdminHandlers {
   void listGroups(KafkaRequest client) {
     List<CompletableFuture<List<ListGroupsResponseData>>> parts = new ArrayList<>();
     for (long shard : gateway.listShards()) {
-      Node node = gateway.findGateway(client, shard);
+      Node node = gateway.findGateway(client.getClientRegion(), shard);
       if (node == null || node.id() == nodeId) {
         parts.add(
             gateway

@@ -89,7 +89,11 @@ final class CoordinatorHost implements Leadership.Listener {
     }
     ShardCall call = runtime.openCall(request, gatewayRegion, responder);
     try {
-      dispatch(runtime, call);
+      if (request.hasSilentNodeId()) {
+        evictStalledMembers(runtime, call);
+      } else {
+        dispatch(runtime, call);
+      }
     } catch (RuntimeException e) {
       call.respondWithError(e);
     }
@@ -116,6 +120,18 @@ final class CoordinatorHost implements Leadership.Listener {
     isClosed = true;
     tickTimer.cancel();
     List.copyOf(leaderships.keySet()).forEach(this::onLeadershipLost);
+  }
+
+  private void evictStalledMembers(ShardRuntime runtime, ShardCall call) {
+    ShardRequest request = call.getRequest();
+    var finder =
+        new StalledMemberFinder(runtime.getShard(), metadata.getImage(), request.getSilentNodeId());
+    evictedMemberCount +=
+        runtime
+            .getMemberRegions()
+            .evictStalledMembers(
+                call.getGatewayRegion(), finder, finder.isOnSilentBroker(request.getRaftGroupId()));
+    call.respondWithStatus(ShardStatus.SHARD_STATUS_OK);
   }
 
   private void dispatch(ShardRuntime runtime, ShardCall call) {

@@ -63,7 +63,9 @@ final class FindCoordinatorHandler implements RequestHandler {
       return createError(key, Errors.GROUP_AUTHORIZATION_FAILED, null);
     }
     Node node =
-        gateway.listShards().isEmpty() ? null : gateway.findGateway(client, gateway.getShard(key));
+        gateway.listShards().isEmpty()
+            ? null
+            : gateway.findGateway(client.getClientRegion(), gateway.getShard(key));
     if (node == null) {
       return createError(key, Errors.COORDINATOR_NOT_AVAILABLE, null);
     }

@@ -58,12 +58,10 @@ final class GroupGateway {
     return shards.get(Utils.abs(groupId.hashCode()) % shards.size());
   }
 
-  /** Returns the broker that the client's region uses for a shard, or null if it has none. */
-  @Nullable Node findGateway(KafkaRequest client, long raftGroupId) {
+  /** Returns the broker that a region's clients use for a shard, or null if it has none. */
+  @Nullable Node findGateway(String region, long raftGroupId) {
     return routing.findGateway(
-        client.getClientRegion(),
-        raftGroupId,
-        metadata.getImage().getPartition(raftGroupId).getReplicaNodeIds());
+        region, raftGroupId, metadata.getImage().getPartition(raftGroupId).getReplicaNodeIds());
   }
 
   /** Returns why this broker does not forward the client's request for a group, or NONE. */

@@ -75,6 +75,9 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     router = new ShardRouter(loop, transport, groups, metadata, host);
     gateway = new GroupGateway(metadata, routing, router);
     metadata.addListener(host::updateTopics);
+    var reporter =
+        new SilentBrokerReporter(transport, groups.getHealth(), metadata, gateway, router);
+    groups.getHealth().addListener(() -> loop.execute(reporter::reportSilentBrokers));
   }
 
   /** Registers FindCoordinator and every group and offset API. */

@@ -120,14 +120,41 @@ final class MemberRegions {
         findMembers(member -> isPresent(member) && regions.isExcluded(member.getRegion()))
             .entrySet()) {
       if (hasMemberInHealthyRegion(group.getKey())) {
-        LOG.info(
-            "Evicting {} members of group {}: their region is unreachable or degraded",
-            group.getValue().size(),
-            group.getKey());
-        evictedCount += removeFromGroup(group.getKey(), group.getValue(), "region is impaired");
-        group.getValue().forEach(memberId -> recordDeparture(group.getKey(), memberId));
+        evictedCount +=
+            evictFromGroup(
+                group.getKey(), group.getValue(), "their region is unreachable or degraded");
       }
     }
+    return evictedCount;
+  }
+
+  /**
+   * Evicts the members that a silent broker of {@code region} stalls, and returns their number.
+   *
+   * @param wasGateway whether that broker was the region's gateway for this shard, so that the
+   *     group's other members in the region would not learn of the rebalance and must leave too
+   */
+  int evictStalledMembers(String region, StalledMemberFinder finder, boolean wasGateway) {
+    int evictedCount = 0;
+    for (var group :
+        findMembers(member -> isPresent(member) && member.getRegion().equals(region)).entrySet()) {
+      Set<String> stalledIds = finder.findStalledMemberIds(group.getKey());
+      List<String> memberIds = group.getValue().stream().filter(stalledIds::contains).toList();
+      List<String> evictedIds = wasGateway ? group.getValue() : memberIds;
+      if (!memberIds.isEmpty()
+          && !Set.copyOf(evictedIds).containsAll(listMemberIds(group.getKey()))) {
+        evictedCount +=
+            evictFromGroup(
+                group.getKey(), evictedIds, "broker " + finder.silentNodeId() + " is silent");
+      }
+    }
+    return evictedCount;
+  }
+
+  private int evictFromGroup(String groupId, List<String> memberIds, String reason) {
+    LOG.info("Evicting {} members of group {}: {}", memberIds.size(), groupId, reason);
+    int evictedCount = removeFromGroup(groupId, memberIds, reason);
+    memberIds.forEach(memberId -> recordDeparture(groupId, memberId));
     return evictedCount;
   }
 

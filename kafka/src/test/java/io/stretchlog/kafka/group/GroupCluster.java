@@ -8,6 +8,8 @@ import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.MetadataListener;
 import io.stretchlog.metadata.MetadataSource;
+import io.stretchlog.metadata.Node.Role;
+import io.stretchlog.metadata.Node.State;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.TopicConfig;
@@ -17,6 +19,7 @@ import io.stretchlog.replication.ReplicationHost;
 import io.stretchlog.replication.TestCluster;
 import io.stretchlog.replication.TestNode;
 import io.stretchlog.transport.FeatureLevel;
+import io.stretchlog.transport.PeerAddress;
 import io.stretchlog.transport.PeerInterest;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SimulatedLoop;
@@ -77,6 +80,7 @@ final class GroupCluster {
     scheduler = nodes.scheduler;
     network = nodes.network;
     replicas = nodes.defineGroup(0, 1, 2, 3);
+    IntStream.range(0, BROKER_COUNT).forEach(this::registerBroker);
     putTopic(Topic.CONSUMER_OFFSETS, SHARD_COUNT);
     putTopic(TOPIC, PARTITION_COUNT);
     nodes.startAll(this::startService);
@@ -237,6 +241,14 @@ final class GroupCluster {
               shard.preferredLeaderNodeId(),
               TopicConfig.DEFAULT));
     }
+  }
+
+  private void registerBroker(int brokerIndex) {
+    PeerAddress address =
+        SimulatedNetwork.getAddress(brokerIndex + 1, REGIONS.get(brokerIndex % 3));
+    var node =
+        new io.stretchlog.metadata.Node(Role.BROKER, address, "broker", 9092, 1, 1, State.ACTIVE);
+    applyDelta(new MetadataDelta.Builder(image).putNode(node).build());
   }
 
   private void applyDelta(MetadataDelta delta) {

@@ -92,6 +92,21 @@ class TakeoverTest {
     cluster.startMembers(protocol, GROUP_ID, 1);
   }
 
+  /** Broker 2 has all of region c's replicas, and broker 5 keeps the region healthy. */
+  @ParameterizedTest
+  @EnumSource(names = {"CLASSIC", "CONSUMER"})
+  void memberWhosePartitionsAreAllOnASilentBrokerIsEvicted(Protocol protocol) {
+    GroupCluster.Broker neighbor = cluster.getBroker(5);
+    neighbor
+        .node()
+        .getLoop()
+        .execute(() -> neighbor.groups().getHealth().watchBrokers(List.of(1, 2, 3)));
+    List<TestMember> members = startMembers(protocol, 5_000);
+
+    cluster.powerOff(2);
+    cluster.awaitBalance(members.subList(0, 2), 4_500);
+  }
+
   @Test
   void commitEndsAWaitingHeartbeatWithAtMostOneErrorInARow() {
     HeartbeatRequestData heartbeat = joinAndCreateHeartbeat();
