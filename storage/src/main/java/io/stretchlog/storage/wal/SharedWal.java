@@ -185,7 +185,8 @@ public final class SharedWal implements WriteAheadLog {
     writeStartNanos = startNanos;
     writeQueue.submit(
         () -> {
-          WalWriter.Result result = writer.write(frame.build());
+          WalWriter.Result result =
+              writer.write(PayloadPlacement.writePayloads(io.disk(), frame.build()));
           writeStartNanos = NOT_WRITING;
           return result;
         },
