@@ -113,6 +113,7 @@ final class SegmentedLog implements PartitionLog {
   private void addBatch(long fromOffset, StoredBatch batch) {
     Segment segment = getSegmentEndingAt(fromOffset);
     segment.add(batch, context.config.indexIntervalBytes());
+    context.writeBuffer.append(segment.getFile(), batch);
   }
 
   /** Returns a dirty segment that can grow from the uncovered {@code offset}. */

@@ -185,8 +185,7 @@ public final class SharedWal implements WriteAheadLog {
     writeStartNanos = startNanos;
     writeQueue.submit(
         () -> {
-          WalWriter.Result result =
-              writer.write(PayloadPlacement.writePayloads(io.disk(), frame.build()));
+          WalWriter.Result result = writer.write(frame.build());
           writeStartNanos = NOT_WRITING;
           return result;
         },
