@@ -3,9 +3,12 @@ package io.stretchlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
-/** After any damage to segment files, each offset is either read correctly or reported as a gap. */
+/**
+ * After any damage to files of batches, each offset is either read correctly or reported as a gap.
+ */
 public final class SegmentFuzzer {
   private static final int BATCH_COUNT = 100;
 
@@ -24,7 +27,9 @@ public final class SegmentFuzzer {
     }
     node.awaitCompletion(node.storage::close);
     node.disk.losePower();
-    DiskEdits.applyEdits(node.disk, node.disk.getPaths("segments/"), input);
+    List<String> paths = new ArrayList<>(node.disk.getPaths("segments/"));
+    paths.addAll(node.disk.getPaths("extents/"));
+    DiskEdits.applyEdits(node.disk, paths, input);
 
     node.open();
     log = node.openLog(1);

@@ -26,7 +26,8 @@ final class ThreadedNode implements AutoCloseable {
     Disk disk = new FileSystemDisk(directory);
     Random random = new Random();
     DataDirectory.initialize(disk, "cluster", 1, "a", random);
-    TestDirectories.raiseFormatVersion(disk, DataDirectory.MAX_FORMAT_VERSION);
+    TestDirectories.raiseFormatVersion(
+        disk, Integer.getInteger("formatVersion", DataDirectory.MAX_FORMAT_VERSION));
     storage = Storage.open(disk, config, threads.getExecutors(loop), System::nanoTime, random);
   }
 

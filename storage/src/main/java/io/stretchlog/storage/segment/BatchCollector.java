@@ -3,10 +3,15 @@ package io.stretchlog.storage.segment;
 import io.stretchlog.storage.ReadResult;
 import io.stretchlog.storage.StoredBatch;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /** Applies the offset and size limits of one read to ascending batches. */
 final class BatchCollector {
+  private static final Comparator<StoredBatch> BY_BASE_OFFSET =
+      Comparator.comparingLong(StoredBatch::baseOffset);
+
   private final long offset;
   private final int maxBytes;
   private final List<StoredBatch> batches = new ArrayList<>();
@@ -44,8 +49,11 @@ final class BatchCollector {
     byteCount += batch.bytes().length;
   }
 
-  ReadResult collect(Iterable<StoredBatch> source) {
-    for (StoredBatch batch : source) {
+  ReadResult collect(List<StoredBatch> source) {
+    int index =
+        Collections.binarySearch(source, new StoredBatch(offset, new byte[0]), BY_BASE_OFFSET);
+    int firstIndex = index >= 0 ? index : Math.max(0, -index - 2);
+    for (StoredBatch batch : source.subList(firstIndex, source.size())) {
       if (!isSkipped(batch.getEndOffset())) {
         if (!admit(batch.baseOffset(), batch.bytes().length)) {
           break;
