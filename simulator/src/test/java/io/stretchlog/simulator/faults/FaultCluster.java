@@ -7,6 +7,7 @@ import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.Partition;
+import io.stretchlog.metadata.Topic;
 import io.stretchlog.replication.partition.PartitionHost;
 import io.stretchlog.simulator.SimulatedCluster;
 import io.stretchlog.simulator.clients.SimulatedClient;
@@ -71,13 +72,14 @@ final class FaultCluster {
     scheduler.setAfterStep(this::notifyStepListeners);
   }
 
-  /** Starts all nodes, and runs until every broker serves. */
+  /** Starts all nodes, and runs until every broker serves and knows the offsets topic. */
   void start() {
     restartStoppedNodes();
     waitUntil(
         "all brokers serve",
         15_000,
         () -> brokers.stream().allMatch(ClusterNode::isServingClients));
+    waitForTopic(Topic.CONSUMER_OFFSETS);
   }
 
   /** Sets round trips of 20, 30 and 40 ms without loss or a bandwidth cap. Cuts remain. */
@@ -216,18 +218,26 @@ final class FaultCluster {
 
   /** Creates a topic, waits until every broker knows it, and returns its group ids. */
   List<Long> createTopic(NewTopic topic) {
-    ControllerError error =
-        base.callController(1, (client, callback) -> client.createTopic(topic, false, callback));
-    Invariant.CONVERGENCE.check(
-        error == ControllerError.NONE, "creating %s returned %s", topic, error);
+    // A change of the controller leader fails the request with an unknown outcome.
     waitUntil(
-        "topic " + topic.name() + " exists",
+        "topic " + topic.name() + " is created",
+        15_000,
+        () ->
+            image.findTopic(topic.name()) != null
+                || base.callController(
+                        1, (client, callback) -> client.createTopic(topic, false, callback))
+                    == ControllerError.NONE);
+    waitForTopic(topic.name());
+    return image.findTopic(topic.name()).groupIds();
+  }
+
+  private void waitForTopic(String name) {
+    waitUntil(
+        "every broker knows topic " + name,
         15_000,
         () ->
             brokers.stream()
-                .allMatch(
-                    broker -> broker.getProcess().getImage().findTopic(topic.name()) != null));
-    return image.findTopic(topic.name()).groupIds();
+                .allMatch(broker -> broker.getProcess().getImage().findTopic(name) != null));
   }
 
   /** Runs until {@code condition} holds, which is polled every 20 ms. */
