@@ -3,6 +3,8 @@
 **Problem.** A checkpoint syncs one file per dirty partition, and each write is small. Sorted files that
 partitions share need one sequential write and one sync, but scatter a partition's history.
 
+The next section is the first decision, which was wrong. [The cliff](#the-cliff) has the present design.
+
 ## The two layouts
 
 The prototype (04a4ed8, removed by the next commit) writes the buffered batches of all logs, sorted by
@@ -27,6 +29,114 @@ storage's CPU. Retention deletes its files whole, and its index has an entry per
 and partition for as long as the data is kept. Shared files win where a broker has 5,000 partitions that
 are *all* written, at three times the target rate: there the serial syncs push back. The targets ask for
 each of those, but not for both at once.
+
+## The cliff
+
+**Wrong guess:** that many partitions and a high rate never coincide. Every returning region has both. On
+6a85a4c the survivors of `dense-return` waited 10 s at the return, and `triple` at 40,000 messages/s collapsed.
+A checkpoint synced 5,000 files in turn, released no WAL before the last, and at 512 MiB all writes stopped.
+
+**Roofline.** Memory M for P partitions gives writes of about 2M/P: 50 KB at 5,000. A disk of 125 MiB/s and 3,000
+IOPS breaks even at 43 KB per operation, and a write with a sync takes three or more. Larger writes need either
+more memory or another pass over the data, as in an external sort.
+
+### Six designs
+
+All but the first have the continuous checkpoint of 5cfaedb, so the second row is about that commit's own gain; its write
+buffer is also half as large again. Commit 9ea6f0e has them behind a system property; the next commit removes the losers.
+
+| Design | Batches of a slow partition |
+| --- | --- |
+| 6a85a4c | Its own file; syncs in turn |
+| Concurrent syncs | Its own file; up to 64 syncs at once |
+| `syncfs` | Its own file, through the page cache; one `syncfs` per slice |
+| Extents | A shared file, for ever |
+| WAL as data | Stay in the WAL file, which is never reused. The prototype recovers only from a clean shutdown. |
+| **Merged extents** | A shared file, then copied to its own at about 512 KiB |
+
+Each cell is the range of three 4-core virtual machines, each of which ran all designs, in a rotated order. They have
+ext4 without a journal and a 6 GiB heap. `StorageBenchmark` wrote 1 KB batches from a cold JVM.
+`ReplayBenchmark D 16` followed with an empty page cache. `CleanupBenchmark` ran once: it expires nine logs of ten and
+compacts the tenth. Its file sizes include the WAL, about 500 MB where that is reused.
+
+| 5,000 partitions, 40,000/s for 30 s; 125 MiB/s, 3,000 IOPS | MB/s | Commit p99, ms | Device GB | Replay, MB/s | Cleanup, s | MB left for 60 live |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6a85a4c | 33.5 | 3,687 to 4,037 | 2.8 | 121 to 123 | 10.8 | 772, for 50 |
+| Concurrent syncs | 40 | 85 to 89 | 3.3 | 113 | 13.1 | 639 |
+| `syncfs` | 40 | 231 to 296 | 3.2 | 95 to 97 | | |
+| Extents | 40 | 11 to 19 | 3.0 | 128 to 130 | 4.8 | 1,291 |
+| WAL as data | 40 | 18 to 38 | 1.6 | Unfinished in 25 s | Unfinished in 25 s | |
+| **Merged extents** | 40 | 13 to 16 | 3.2 | 126 | 5.4 | 1,052 |
+
+| 5,000 partitions, 133,000/s for 20 s; no cap | MB/s | Commit p99, ms | Device writes, thousands | Replay, MB/s | Cleanup, s | MB left for 133 live |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6a85a4c | 67 to 102 | 6,472 to 11,430 | 97 to 145 | 322 to 1,717 | 6.9 | 858, for 74 |
+| Concurrent syncs | 131 to 133 | 96 to 360 | 138 to 295 | 1,163 to 1,592 | Unfinished in 25 s | |
+| `syncfs` | 131 to 133 | 32 to 408 | 71 to 141 | 1,165 to 1,727 | | |
+| Extents | 116 to 133 | 83 to 2,968 | 19 to 46 | 377 to 478 | 3.1 | 2,205 |
+| WAL as data | 133 | 106 to 207 | 36 to 47 | Unfinished in 25 s | 5.6 | 2,910 |
+| **Merged extents** | 133 | 44 to 209 | 32 to 69 | 400 to 543 | 4.5 | 1,711 |
+
+The limit of 25 s includes 8 to 25 s of JVM start, so a single unfinished run says little. At 33,000 partitions and 40,000/s
+without a cap, 6a85a4c stopped after 12 s and did not resume within the run; all others held the rate, and WAL as data
+replayed at 94 to 144 MB/s against 160 to 337.
+
+- **WAL as data** halves the bytes, but replay takes a read per batch, the index an entry per batch, and retention
+  frees nothing while one topic keeps its records.
+- **Extents** that stay replay at a third of the speed, need 160 million index entries for 8 TB, and also need a
+  garbage collector. That collector would be the merge.
+- **`syncfs`** flushes a slice in one burst, which the WAL waits behind. It also syncs other programs' files.
+
+These runs end while most of the merged design's data is still in extents. That flatters its writes, and understates its
+replay and cleanup; no maintenance step ran to merge the rest. So the two finalists ran longer, on 100c693:
+
+| Load | Concurrent syncs: p50; p99, ms | Merged extents | Device GB | Device writes, thousands |
+| --- | --- | --- | --- | --- |
+| 5,000 partitions, 133,000/s, 100 s, no cap | 1.3 to 1.7; 7, 98, 224 | 1.2 to 1.3; 6, 8, 8 | 31; 38 | 1,125 to 1,578; 342 to 350 |
+| 5,000, 40,000/s, 150 s, capped | 27 to 34; 110 to 136 | 1.0 to 1.3; 19 to 24 | 13.8; 17.1 | 447; 346 to 362 |
+| 33,000, 25,000/s, 50 s, capped | 38 to 40; 303 to 334 | 1.1 to 1.4; 8 to 10 | 3.7; 3.6 | 135; 125 to 136 |
+
+The first row's 13 GB replayed at 2,031 to 2,396 and at 1,663 to 1,978 MB/s; eight `dd` read 1,942 to 3,096.
+
+**Decision: merged extents.** They cost 23% more bytes and, while a tenth of the data is in extents, a fifth of the
+replay speed. In return the latency no longer depends on partitions or IOPS, and history, retention, compaction and
+the index stay per partition. An extent is only a byte range of a segment file that is stored elsewhere, so a merge is a
+copy and changes no index. Concurrent syncs remain as format version 1, which 6a85a4c can open.
+
+Merges read from the page cache in all these runs; with too little of it, each extent would cost a read. The storage
+threads, the loop and the collector took 6.4 µs per scheduled batch together, in one profile on a busy machine.
+
+### Pushing back
+
+A slice now advances the replay start, so WAL is released continuously. From an idle start, though, all groups begin
+in the same few megabytes, and nothing is released until the last of them. So at the limit each slice admits half of its
+share of the interval, whatever it released.
+
+**A bug of the first version:** the share assumed full slices. At saturation, large unapplied entries made slices of one
+group, which admitted the share of twenty, and the WAL grew to about six intervals. The count of checkpoints in the bulk
+runs showed it. The share is now that of the groups captured.
+
+Group states are the other cost per partition. With 30 KB each, about 15,000 producers over 50 topics, a checkpoint is
+150 MB. The interval now grows with that size. At 30,000/s on the capped disk the p99 was 4,846 to 10,882 ms on 6a85a4c
+and is 41 to 44 ms; the longer interval was not timed apart from the extents.
+
+### Writing large batches once
+
+Large batches bypass extents and are still written twice. With 500 KB batches on 36 partitions, 6a85a4c took 686 to 842
+MB/s, 9ea6f0e 593 to 824 in nine runs, and WAL as data 947 to 1,152. But after the cleanup the latter kept
+8,041 MB for 416 live, against 850 for 344.
+
+The alternative keeps a file per partition: a commit appends each payload to its partition's file and syncs those
+concurrently, and the WAL holds only references. f61f2c3 prototypes just that I/O. Three benchmarks shared the disk of an
+idle 32-core machine, alternately; MB/s of each:
+
+| Batch | Written twice | Written once |
+| --- | --- | --- |
+| 500 KB | 425, 330, 288 | 274, 423, 437 |
+| 50 KB | 366, 309, 330 | 181, 187, 192 |
+
+The ranges overlap at 500 KB, and at 50 KB the syncs cost more than the bytes save.
+**Neither is built**, so on a disk that limits bandwidth, bulk stays at half of it.
 
 ## When a segment ends
 
