@@ -35,6 +35,8 @@ public final class StorageBenchmark implements WalListener {
   private final LongArrayList latencies = new LongArrayList();
   private final Random random = new Random();
   private long scheduledCount;
+  private long lastCommitNanos = Long.MAX_VALUE;
+  private long maxPauseNanos;
   private long lastMaintenanceNanos = System.nanoTime();
 
   private record Write(long position, int groupId, long scheduledNanos) {}
@@ -107,6 +109,8 @@ public final class StorageBenchmark implements WalListener {
   @Override
   public void onDurable(long position) {
     long nowNanos = System.nanoTime();
+    maxPauseNanos = Math.max(maxPauseNanos, nowNanos - Math.min(nowNanos, lastCommitNanos));
+    lastCommitNanos = nowNanos;
     while (!writes.isEmpty() && writes.element().position() <= position) {
       Write write = writes.remove();
       latencies.addLong(nowNanos - write.scheduledNanos());
@@ -135,13 +139,13 @@ public final class StorageBenchmark implements WalListener {
     long[] sorted = latencies.toLongArray();
     Arrays.sort(sorted);
     StorageStats stats = storage.getStats();
-    return "%.1f MB/s, commit p50 %.1f p99 %.1f max %.1f ms, %d WAL writes, %d checkpoints"
+    return "%.1f MB/s, commit p50 %.1f p99 %.1f max %.1f ms, longest pause %.1f ms, %d checkpoints"
         .formatted(
             1e-6 * sorted.length * batchBytes / seconds,
             1e-6 * sorted[sorted.length / 2],
             1e-6 * sorted[(int) (0.99 * sorted.length)],
             1e-6 * sorted[sorted.length - 1],
-            stats.walWriteCount(),
+            1e-6 * maxPauseNanos,
             stats.checkpointCount());
   }
 }
