@@ -70,7 +70,7 @@ class CheckpointPacingTest {
     for (int sliceCount = 0; sliceCount < 30; sliceCount++) {
       int previousCount = captureCount;
       while (node.wal.isBackpressured()) {
-        node.runHeldBackgroundTask();
+        node.runHeldTask();
       }
       assertThat(captureCount - previousCount).isLessThanOrEqualTo(SLICE_GROUP_COUNT);
       while (!node.wal.isBackpressured()) {

@@ -69,6 +69,27 @@ class ExtentTest {
   }
 
   @Test
+  void readAndRewriteThatAMergeOvertakesFindNoDamage() {
+    PartitionLog log = node.openLog(logCount - 1);
+    List<Runnable> operations =
+        List.of(
+            () -> log.read(0, endOffset, MERGE_BYTES, result -> {}),
+            () -> log.rewrite(endOffset, batch -> batch, isFinished -> {}));
+    for (Runnable operation : operations) {
+      appendToAllLogs(1);
+      node.isReadHeld = true;
+      operation.run();
+      node.runUntilIdle();
+      node.isReadHeld = false;
+      mergeAllExtents();
+      node.runHeldTask();
+
+      assertThat(node.storage.getStats().damagedRangeCount()).isZero();
+      assertThat(node.disk.getPaths("extents/")).isEmpty();
+    }
+  }
+
+  @Test
   void mergesWaitWhileTheWalHasABacklog() {
     appendToAllLogs(3);
     long extentBytes = node.storage.getStats().extentBytes();

@@ -28,11 +28,12 @@ final class TestNode implements WalListener {
   boolean isWalHeld;
 
   boolean isBackgroundHeld;
+  boolean isReadHeld;
 
   private final Random random;
   private final ArrayDeque<Runnable> loopTasks = new ArrayDeque<>();
   private final List<Runnable> ioTasks = new ArrayList<>();
-  private final ArrayDeque<Runnable> heldBackgroundTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> heldTasks = new ArrayDeque<>();
 
   TestNode(long seed) {
     disk = new SimulatedDisk(seed);
@@ -60,7 +61,7 @@ final class TestNode implements WalListener {
   private StorageExecutors createExecutors() {
     isWalHeld = false;
     isBackgroundHeld = false;
-    heldBackgroundTasks.clear();
+    heldTasks.clear();
     Executor io = disk.wrapExecutor(ioTasks::add);
     Executor walExecutor =
         task -> {
@@ -68,13 +69,16 @@ final class TestNode implements WalListener {
             io.execute(task);
           }
         };
-    Executor held = heldBackgroundTasks::add;
+    Executor held = heldTasks::add;
     return new StorageExecutors(
-        loopTasks::add, walExecutor, task -> (isBackgroundHeld ? held : io).execute(task), io);
+        loopTasks::add,
+        walExecutor,
+        task -> (isBackgroundHeld ? held : io).execute(task),
+        task -> (isReadHeld ? held : io).execute(task));
   }
 
-  void runHeldBackgroundTask() {
-    heldBackgroundTasks.remove().run();
+  void runHeldTask() {
+    heldTasks.remove().run();
     runUntilIdle();
   }
 
