@@ -1,5 +1,6 @@
 package io.stretchlog.replication;
 
+import io.stretchlog.replication.congestion.BacklogShaper;
 import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.replication.proto.DiskPosition;
@@ -161,10 +162,27 @@ final class PeerLinks implements SessionListener {
     if (link == null || !link.isConnected()) {
       return;
     }
+    BacklogShaper shaper = congestion.getShaper();
+    if (message instanceof PeerMessage.Forward && shaper.isActive()) {
+      shaper.enqueueSend(message.getMaxSize(), () -> enqueueIfCurrent(link, message));
+    } else {
+      enqueueMessage(link, message);
+    }
+  }
+
+  /** No message may cross from one session into another. */
+  private void enqueueIfCurrent(Link link, PeerMessage message) {
+    if (link.equals(links.get(link.peer.nodeId()))) {
+      enqueueMessage(link, message);
+    }
+  }
+
+  private void enqueueMessage(Link link, PeerMessage message) {
     link.outbox.add(message);
     link.outboxBytes += message.getMaxSize();
     if (link.outboxBytes > MAX_OUTBOX_BYTES) {
-      transport.endSession(nodeId, link.outboxBytes + " bytes of replication messages are queued");
+      transport.endSession(
+          link.peer.nodeId(), link.outboxBytes + " bytes of replication messages are queued");
     }
     scheduleFlush(link);
   }

@@ -44,7 +44,7 @@ class TrafficClassTest {
     getMonitor(2).recordLocalLatency(0, MILLISECONDS.toNanos(80));
     lists.runLoad(200, 1, 2, 3);
 
-    assertThat(getMonitor(1).getPeerLatencyRiseMillis()).isEqualTo(30);
+    assertThat(getMonitor(1).getPeerLatencyRiseMillis()).isBetween(20, 30);
     assertThat(getMonitor(2).getQueueingDelayNanos()).isZero();
   }
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sets the size and the rate of the {@link ProduceWindow}. The size follows FAST TCP: towards that
- * at which the gateway's rate times the queueing delay equals {@code baseBytes}. That fills the
+ * at which the gateway's rate times the queueing delay is twice {@code baseBytes}. That fills the
  * round trip at any rate and keeps the queue short. Gateways that share a queue see the same delay,
  * so they converge to equal rates. Confined to the node's event loop.
  */
@@ -16,6 +16,12 @@ final class WindowSizer {
 
   /** The window stays within this factor of {@code baseBytes}, in both directions. */
   private static final int MAX_BASE_RATIO = 16;
+
+  /**
+   * The queue to aim for, in multiples of {@code baseBytes}. Busy event loops add 100 ms before
+   * they are overloaded, and that must not throttle a gateway with less than 40 MB/s.
+   */
+  private static final int QUEUE_FACTOR = 2;
 
   /** The largest share that an interval removes. */
   private static final double MAX_DECREASE = 1.0 / 8;
@@ -115,6 +121,9 @@ final class WindowSizer {
       congestion.decayLocalLatency();
     }
     updatePacer(answeredBytes);
+    congestion
+        .getShaper()
+        .setAdmissionRate(isPaced() ? getBytesPerSecond() : Double.POSITIVE_INFINITY);
     wasLimiting = false;
     if (idleIntervalCount < IDLE_INTERVAL_COUNT || congestion.hasBacklog()) {
       startInterval();
@@ -133,7 +142,9 @@ final class WindowSizer {
     double minBytes = Math.max(baseBytes / MAX_BASE_RATIO, (1 - MAX_DECREASE) * limitBytes);
     double maxBytes =
         wasLimiting ? MAX_BASE_RATIO * baseBytes : Math.max(baseBytes, (1 - DECAY) * limitBytes);
-    limitBytes = Math.clamp(limitBytes + GAIN * (baseBytes - queuedBytes), minBytes, maxBytes);
+    limitBytes =
+        Math.clamp(
+            limitBytes + GAIN * (QUEUE_FACTOR * baseBytes - queuedBytes), minBytes, maxBytes);
   }
 
   private void updatePacer(long answeredBytes) {

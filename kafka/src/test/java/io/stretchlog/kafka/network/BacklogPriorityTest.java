@@ -7,6 +7,7 @@ import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,7 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Region a returns with a backlog, while b and c have live traffic and all leaders. */
 class BacklogPriorityTest {
   private static final int LIVE_BATCH_BYTES = 4_000;
-  private static final int BACKLOG_BATCH_BYTES = 125_000;
+  private static final int BACKLOG_BATCH_BYTES = 16_000;
+  private static final int BATCHES_PER_REQUEST = 32;
 
   private final GatewaySimulation simulation = new GatewaySimulation();
   private final EventLoop loop = simulation.loop;
@@ -49,9 +51,11 @@ class BacklogPriorityTest {
 
   /** Returns the MB/s at which the backlog drained, and sets {@link #worstP99Millis}. */
   private double drainBacklog(int megabytes) {
-    pendingBacklogCount = megabytes * (1_000_000 / BACKLOG_BATCH_BYTES / survivors.size());
+    List<Gateway> leaders =
+        IntStream.range(0, BATCHES_PER_REQUEST).mapToObj(i -> survivors.get(i % 2)).toList();
+    pendingBacklogCount = (int) (megabytes * 1e6 / BACKLOG_BATCH_BYTES / BATCHES_PER_REQUEST);
     for (int i = pendingBacklogCount; i > 0; i--) {
-      returning.submitRequest(survivors, BACKLOG_BATCH_BYTES, () -> pendingBacklogCount--);
+      returning.submitRequest(leaders, BACKLOG_BATCH_BYTES, () -> pendingBacklogCount--);
     }
     int seconds = 0;
     for (; pendingBacklogCount > 0 && seconds < 120; seconds++) {

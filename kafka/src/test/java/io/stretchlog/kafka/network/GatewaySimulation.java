@@ -6,9 +6,8 @@ import io.stretchlog.replication.proto.PeerBatch;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.SimulatedScheduler;
 import java.util.ArrayDeque;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** One gateway per region, with default limits, on links with FIFO queues. */
@@ -34,7 +33,7 @@ final class GatewaySimulation {
     }
   }
 
-  /** Has one batch of {@code batchBytes} for each leader. */
+  /** Has one batch of {@code batchBytes} for each element of {@code leaders}. */
   private record Request(List<Gateway> leaders, int batchBytes, Runnable onResponse) {
     int getSizeBytes() {
       return leaders.size() * batchBytes;
@@ -90,7 +89,7 @@ final class GatewaySimulation {
           && flow.tryAcquireBytes(waitingRequests.element().getSizeBytes())) {
         Request request = waitingRequests.remove();
         ProduceWindow.Admission admission = window.createAdmission(request.getSizeBytes());
-        Set<Gateway> pendingLeaders = new HashSet<>(request.leaders());
+        List<Gateway> pendingLeaders = new ArrayList<>(request.leaders());
         for (Gateway leader : request.leaders()) {
           replicateBatch(
               leader,
@@ -114,7 +113,11 @@ final class GatewaySimulation {
       if (leader.equals(this)) {
         appendBatch(leader, bytes, onCommit);
       } else {
-        sendMessage(leader, bytes, () -> appendBatch(leader, bytes, onCommit));
+        congestion
+            .getShaper()
+            .enqueueSend(
+                bytes,
+                () -> sendMessage(leader, bytes, () -> appendBatch(leader, bytes, onCommit)));
       }
     }
 

@@ -73,6 +73,12 @@ class WindowSizerTest {
   }
 
   @Test
+  void busyEventLoopsDoNotThrottleABurst() {
+    gateways.forEach(gateway -> gateway.responseDelayMillis = 100);
+    assertThat(measureRates()).allSatisfy(rate -> assertThat(rate).isGreaterThan(40.0));
+  }
+
+  @Test
   void oneStarvedPeerDoesNotSlowTheOthers() {
     gatewayC.responseDelayMillis = 300;
     assertThat(measureRates().subList(0, 2))

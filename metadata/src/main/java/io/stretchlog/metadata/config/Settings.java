@@ -164,8 +164,8 @@ public final class Settings {
               2L << 20,
               1024,
               Long.MAX_VALUE,
-              "Produce bytes that a broker keeps queued in replication, beyond the round trip, and"
-                  + " its initial window."));
+              "A broker's initial window of Produce bytes. Under overload it keeps twice as many"
+                  + " queued in replication, beyond the round trip."));
 
   public static final Setting<Long> KAFKA_RESPONSE_BUFFER_BYTES =
       register(

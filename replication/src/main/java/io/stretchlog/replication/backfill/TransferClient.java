@@ -5,6 +5,7 @@ import io.stretchlog.replication.backfill.BackfillProto.CopyResponse;
 import io.stretchlog.replication.backfill.BackfillProto.SliceRequest;
 import io.stretchlog.replication.backfill.BackfillProto.TransferRequest;
 import io.stretchlog.replication.backfill.BackfillProto.TransferResponse;
+import io.stretchlog.replication.congestion.RateLimiter;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.Rpc;

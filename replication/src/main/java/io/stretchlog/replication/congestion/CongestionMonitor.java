@@ -37,6 +37,7 @@ public final class CongestionMonitor {
   private static final long BACKLOG_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
   private static final long REPORT_TIMEOUT_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_NOISE_NANOS = MILLISECONDS.toNanos(15);
   private static final int SMOOTHING_SAMPLE_COUNT = 16;
 
   /**
@@ -54,6 +55,7 @@ public final class CongestionMonitor {
   private final EventLoop loop;
   private final int localNodeId;
   private final Signals signals;
+  private final BacklogShaper shaper;
   private final Int2ObjectHashMap<PeerReport> reports = new Int2ObjectHashMap<>();
   private final WindowedMinimum usualLatency = new WindowedMinimum(SECONDS.toNanos(60));
   private long smoothedLatencyNanos;
@@ -67,7 +69,12 @@ public final class CongestionMonitor {
     this.loop = loop;
     this.localNodeId = localNodeId;
     this.signals = signals;
+    shaper = new BacklogShaper(loop);
     backlogDeadlineNanos = loop.nanoTime();
+  }
+
+  public BacklogShaper getShaper() {
+    return shaper;
   }
 
   /**
@@ -83,7 +90,10 @@ public final class CongestionMonitor {
             / (smoothedLatencyNanos == 0 ? 1 : SMOOTHING_SAMPLE_COUNT);
     long usualNanos = usualLatency.addSample(loop.nanoTime(), smoothedLatencyNanos);
     localDelayMillis = convertToMillis(standingNanos - roundTripNanos);
-    localRiseMillis = convertToMillis(recentNanos - Math.max(usualNanos, roundTripNanos));
+    // The machines' own share of the latency varies by about its size, without any congestion.
+    long overheadNanos = Math.max(0, usualNanos - roundTripNanos);
+    long noiseNanos = Math.min(overheadNanos, MAX_NOISE_NANOS);
+    localRiseMillis = convertToMillis(recentNanos - roundTripNanos - overheadNanos - noiseNanos);
   }
 
   /** Records an interval without a response, so that one slow write is not reported for long. */

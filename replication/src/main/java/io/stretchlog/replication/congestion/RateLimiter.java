@@ -1,24 +1,24 @@
-package io.stretchlog.replication.backfill;
+package io.stretchlog.replication.congestion;
 
 import java.util.concurrent.TimeUnit;
 
 /** Spaces events in time. It allows a short burst, so that a late timer does not lower the rate. */
-final class RateLimiter {
+public final class RateLimiter {
   private static final long MIN_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private long nextNanos;
 
-  RateLimiter(long nowNanos) {
+  public RateLimiter(long nowNanos) {
     nextNanos = nowNanos;
   }
 
   /** Returns the time until the next event may happen; zero or less if it may happen now. */
-  long getWaitNanos(long nowNanos) {
+  public long getWaitNanos(long nowNanos) {
     return nextNanos - nowNanos;
   }
 
   /** Records an event. Later events make up for at most {@code burstNanos} of its lateness. */
-  void recordEvent(long nowNanos, long spacingNanos, long burstNanos) {
+  public void recordEvent(long nowNanos, long spacingNanos, long burstNanos) {
     long latenessNanos = Math.min(nowNanos - nextNanos, Math.max(burstNanos, MIN_BURST_NANOS));
     nextNanos = nowNanos - latenessNanos + spacingNanos;
   }
