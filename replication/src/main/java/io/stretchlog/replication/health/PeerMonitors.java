@@ -34,6 +34,9 @@ final class PeerMonitors {
   /** By suspect, and then by the region of the nodes that suspect it. */
   private final Map<Integer, Map<String, Reason>> suspicions = new HashMap<>();
 
+  /** Until then, a neighbor's silence may be a fault of this node's own network. */
+  private long ownSuspicionEndNanos;
+
   PeerMonitors(Transport transport, HealthTimeouts timeouts) {
     this.transport = transport;
     this.timeouts = timeouts;
@@ -78,13 +81,16 @@ final class PeerMonitors {
     for (List<PeerMonitor> candidates : referencesByRegion.values()) {
       references.add(selectMedian(candidates, peer -> peer.getPeakLagNanos(nowNanos)));
     }
+    if (isSuspectedByAnotherRegion()) {
+      ownSuspicionEndNanos = nowNanos + timeouts.holdNanos();
+    }
     references.sort(Comparator.comparingLong(peer -> peer.getPeakLagNanos(nowNanos)));
     for (PeerMonitor peer : peers.values()) {
       PeerMonitor reference = findOutsideRegion(references, peer.region);
-      if (reference != null && isLocal(peer)) {
-        peer.checkResponsiveness(reference, nowNanos);
-      } else if (reference != null) {
+      if (reference != null && !isLocal(peer)) {
         peer.compareWith(reference, nowNanos);
+      } else if (reference != null && nowNanos >= ownSuspicionEndNanos) {
+        peer.checkResponsiveness(reference, nowNanos);
       }
     }
   }
@@ -101,7 +107,7 @@ final class PeerMonitors {
 
   /**
    * Returns the brokers of this region that this one probes. They form a ring by node id, in which
-   * each probes its successors up to the first that it does not suspect.
+   * each probes its successors up to the first that is neither suspected nor degraded.
    */
   List<PeerMonitor> listRingSuccessors(long nowNanos) {
     List<PeerMonitor> ring = new ArrayList<>(peers.tailMap(self.nodeId()).values());
@@ -110,7 +116,7 @@ final class PeerMonitors {
     for (PeerMonitor peer : ring) {
       if (isLocal(peer) && peer.hasFlag(PeerFlags.SERVING_CLIENTS)) {
         successors.add(peer);
-        if (peer.getSuspicion(nowNanos) == Reason.NONE) {
+        if (peer.getSuspicion(nowNanos) == Reason.NONE && !peer.hasFlag(PeerFlags.DEGRADED)) {
           break;
         }
       }
@@ -175,6 +181,12 @@ final class PeerMonitors {
     return remoteReasons.size() < 2 || remoteReasons.getFirst() == Reason.NO_SESSION
         ? Reason.NONE
         : remoteReasons.getFirst();
+  }
+
+  private boolean isSuspectedByAnotherRegion() {
+    return suspicions.getOrDefault(self.nodeId(), Map.of()).entrySet().stream()
+        .anyMatch(entry ->
+            !entry.getKey().equals(self.region()) && entry.getValue() != Reason.NO_SESSION);
   }
 
   private void addSuspicion(int nodeId, String observerRegion, Reason reason) {

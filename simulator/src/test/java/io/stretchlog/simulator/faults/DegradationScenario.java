@@ -6,6 +6,7 @@ import io.stretchlog.simulator.clients.SimulatedClient;
 import io.stretchlog.simulator.clients.SimulatedClient.Library;
 import io.stretchlog.simulator.faults.FaultInjector.Kind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -37,13 +38,20 @@ final class DegradationScenario implements Scenario {
 
   private static final long MAX_REMOTE_WAIT_MILLIS = 1_000;
   private static final long MAX_DELIVERY_DELAY_MILLIS = 5_000;
-  private static final long FAULT_MILLIS = 20_000;
+  private static final long FAULT_MILLIS = 60_000;
+  private static final long RECOVERY_MILLIS = 3_000;
+  private static final long MAX_RECOVERED_P99_MILLIS = 100;
   private static final int PARTITION_COUNT = 9;
   private static final int MEAN_MESSAGE_INTERVAL_MILLIS = 50;
 
   private final FaultCluster cluster;
   private final Fault fault;
   private final ClusterNode faultyNode;
+
+  /** The waits in the other regions, from {@link #RECOVERY_MILLIS} into the fault until its end. */
+  private final List<Long> recoveredWaitMillis = new ArrayList<>();
+
+  private long faultStartMillis = Long.MAX_VALUE;
 
   DegradationScenario(long seed, boolean isTracePrinted) {
     cluster =
@@ -77,9 +85,11 @@ final class DegradationScenario implements Scenario {
           new OffsetCommitter(checked, createClient(Library.JAVA, region), committers));
     }
     cluster.scheduler.runForMillis(cluster.random.nextInt(3_000, 4_000));
+    faultStartMillis = cluster.scheduler.getNowMillis();
     checked.faults.injectFault(fault.kind(), faultyNode, FAULT_MILLIS);
     cluster.scheduler.runForMillis(FAULT_MILLIS + 15_000);
     checked.healAndVerify();
+    checkRecoveredLatency();
   }
 
   private ProtocolProducer createProducer(CheckedCluster checked, Library library, String region) {
@@ -91,8 +101,15 @@ final class DegradationScenario implements Scenario {
             MEAN_MESSAGE_INTERVAL_MILLIS);
     long maxWaitMillis =
         region.equals(faultyNode.region) ? fault.maxLocalWaitMillis() : MAX_REMOTE_WAIT_MILLIS;
-    producer.setAcknowledgementListener(
-        sendMillis -> checkWait(producer, sendMillis, maxWaitMillis));
+    producer.setAcknowledgementListener(sendMillis -> {
+      checkWait(producer, sendMillis, maxWaitMillis);
+      long faultAgeMillis = sendMillis - faultStartMillis;
+      if (!region.equals(faultyNode.region)
+          && faultAgeMillis >= RECOVERY_MILLIS
+          && faultAgeMillis < FAULT_MILLIS) {
+        recoveredWaitMillis.add(cluster.scheduler.getNowMillis() - sendMillis);
+      }
+    });
     return producer;
   }
 
@@ -108,6 +125,17 @@ final class DegradationScenario implements Scenario {
 
   private SimulatedClient createClient(Library library, String region) {
     return cluster.createClient(library, region, library.requestTimeoutMillis);
+  }
+
+  private void checkRecoveredLatency() {
+    Collections.sort(recoveredWaitMillis);
+    long p99Millis = recoveredWaitMillis.get(recoveredWaitMillis.size() * 99 / 100);
+    Invariant.BOUNDED_WAIT.check(
+        p99Millis < MAX_RECOVERED_P99_MILLIS,
+        "%s on %s: the other regions have a p99 of %d ms",
+        fault.kind(),
+        faultyNode,
+        p99Millis);
   }
 
   private void checkWait(ProtocolClient client, long startMillis, long maxWaitMillis) {
