@@ -12,8 +12,6 @@ import java.util.List;
 import java.util.Set;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
-import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 
 /**
@@ -56,30 +54,13 @@ public final class ClientFailover {
   }
 
   private void handleRequest(KafkaRequest request, RequestHandler handler) {
-    if ((view.mayBeAbandoned(request.getConnection()) && isHarmfulToRepeat(request))
-        || isJoinWithOldMetadata(request)) {
+    if (view.mayBeAbandoned(request.getConnection()) && isHarmfulToRepeat(request)) {
       request.getConnection().closeWhenIdle();
       request.completeWithoutResponse();
     } else {
       handler.handle(request);
       rebootstrap.observeRequest(request);
     }
-  }
-
-  /**
-   * A member that was evicted for a silent broker must not get partitions while it would still
-   * fetch them there. A disconnection makes the Java client refresh its metadata first.
-   */
-  private boolean isJoinWithOldMetadata(KafkaRequest request) {
-    if (!failedBrokers.hasFailedSince(request.getConnection().getOpenNanos())
-        || !ClientSoftware.isJavaClient(request.getConnection())) {
-      return false;
-    }
-    return switch (request.getBody()) {
-      case JoinGroupRequest join -> join.data().memberId().isEmpty();
-      case ConsumerGroupHeartbeatRequest heartbeat -> heartbeat.data().memberEpoch() == 0;
-      default -> false;
-    };
   }
 
   private static boolean isHarmfulToRepeat(KafkaRequest request) {

@@ -2,8 +2,10 @@ package io.stretchlog.kafka.group;
 
 import io.stretchlog.kafka.group.proto.MemberRecord;
 import io.stretchlog.kafka.group.proto.MemberState;
+import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +35,12 @@ import org.slf4j.LoggerFactory;
 final class MemberRegions {
   private static final Logger LOG = LoggerFactory.getLogger(MemberRegions.class);
 
+  /**
+   * librdkafka waits 60 s for a response from a silent broker, and keeps its metadata meanwhile.
+   */
+  private static final long STALL_MILLIS = 65_000;
+
+  private final EventLoop loop;
   private final GroupCoordinatorShard shard;
   private final ShardWriter writer;
   private final ImpairedRegions regions;
@@ -43,7 +51,11 @@ final class MemberRegions {
   /** The members that had departed at the last {@link #sweep} and have not returned since. */
   private final Set<MemberKey> expiringMembers = new LinkedHashSet<>();
 
+  /** By group id, the region whose evicted members would still fetch from a silent broker. */
+  private final Map<String, String> stalledRegions = new HashMap<>();
+
   MemberRegions(
+      EventLoop loop,
       GroupCoordinatorShard shard,
       ShardWriter writer,
       Consumer<CoordinatorResult<?, CoordinatorRecord>> resultWriter,
@@ -51,6 +63,7 @@ final class MemberRegions {
       RebalanceWatches watches) {
     this.regions = regions;
     this.watches = watches;
+    this.loop = loop;
     this.shard = shard;
     this.writer = writer;
     this.resultWriter = resultWriter;
@@ -102,9 +115,14 @@ final class MemberRegions {
     return regions.isEvictionPending();
   }
 
-  /** Throws a retriable error if a member that joins through {@code region} would be evicted. */
-  void checkJoin(String groupId, String region) {
-    if (regions.isExcluded(region) && hasMemberInHealthyRegion(groupId)) {
+  /**
+   * Throws a retriable error if a member that joins through {@code region} would delay the group.
+   */
+  void checkJoin(String groupId, String memberId, String region) {
+    MemberRecord known = members.get(new MemberKey(groupId, memberId));
+    boolean mayBeStalled =
+        region.equals(stalledRegions.get(groupId)) && (known == null || !isPresent(known));
+    if ((mayBeStalled || regions.isExcluded(region)) && hasMemberInHealthyRegion(groupId)) {
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
           "region " + region + " is degraded; its members can join when it has recovered");
     }
@@ -146,6 +164,9 @@ final class MemberRegions {
         evictedCount +=
             evictFromGroup(
                 group.getKey(), evictedIds, "broker " + finder.silentNodeId() + " is silent");
+        String groupId = group.getKey();
+        stalledRegions.put(groupId, region);
+        loop.scheduleMillis(STALL_MILLIS, () -> stalledRegions.remove(groupId, region));
       }
     }
     return evictedCount;

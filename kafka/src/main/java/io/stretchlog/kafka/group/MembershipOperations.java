@@ -29,7 +29,9 @@ final class MembershipOperations {
 
   static void joinGroup(ShardRuntime runtime, ShardCall call) {
     JoinGroupRequestData request = call.decodeBody(new JoinGroupRequestData());
-    runtime.getMemberRegions().checkJoin(request.groupId(), call.getGatewayRegion());
+    runtime
+        .getMemberRegions()
+        .checkJoin(request.groupId(), request.memberId(), call.getGatewayRegion());
     int requestBytes = call.getRequest().getSerializedSize();
     runtime.getMemberQuota().checkGrowth(requestBytes);
     if (call.getClientVersion() == 0) {
@@ -102,7 +104,9 @@ final class MembershipOperations {
     ConsumerGroupHeartbeatRequestData request =
         call.decodeBody(new ConsumerGroupHeartbeatRequestData());
     if (request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH) {
-      runtime.getMemberRegions().checkJoin(request.groupId(), call.getGatewayRegion());
+      runtime
+          .getMemberRegions()
+          .checkJoin(request.groupId(), request.memberId(), call.getGatewayRegion());
     }
     if (isRepeatedStaticJoin(runtime, request)) {
       // The library would refuse the member's own instance id as unreleased. Without the field, it

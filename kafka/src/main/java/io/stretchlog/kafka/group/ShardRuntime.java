@@ -69,7 +69,7 @@ final class ShardRuntime {
     rebalanceWatches = new RebalanceWatches(loop);
     timers = new ShardTimers(loop, library.getClock(), this::writeTimerResult);
     shard = library.createShard(leadership.raftGroupId(), timers);
-    memberRegions = new MemberRegions(shard, writer, this::write, regions, rebalanceWatches);
+    memberRegions = new MemberRegions(loop, shard, writer, this::write, regions, rebalanceWatches);
     joinSizes = new JoinSizes(getMemberQuota());
     unusedMemberIds = new UnusedMemberIds(loop, memberRegions::removeUnusedId);
   }

@@ -105,6 +105,10 @@ class TakeoverTest {
 
     cluster.powerOff(2);
     cluster.awaitBalance(members.subList(0, 2), 4_500);
+
+    TestMember rejoining = TestMember.start(cluster, protocol, 5, GROUP_ID);
+    assertThat(cluster.scheduler.runUntil(() -> !rejoining.partitions.isEmpty(), 70_000))
+        .isGreaterThan(60_000);
   }
 
   @Test
