@@ -20,7 +20,6 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Records what one group member receives, and checks the offsets at which it resumes. */
 final class DeliveryRecorder implements ConsumerRebalanceListener {
-  private static final long LATE_MICROS = 2_000_000;
 
   private final ShardContext context;
   private final int group;
@@ -66,12 +65,10 @@ final class DeliveryRecorder implements ConsumerRebalanceListener {
     return Stream.concat(closedRanges.stream(), openRanges.values().stream()).toList();
   }
 
-  /** Records the late deliveries that none of the group's {@code ranges} had made on time. */
+  /** Records the late deliveries that none of the group's {@code ranges} had made earlier. */
   synchronized void recordLateFirstDeliveries(List<DeliveredRange> ranges) {
     lateDeliveries.recordFirstDeliveries(
-        ranges.stream()
-            .filter(range -> !range.isLate())
-            .collect(Collectors.groupingBy(DeliveredRange::partitionIndex)),
+        ranges.stream().collect(Collectors.groupingBy(DeliveredRange::partitionIndex)),
         context.metrics());
   }
 
@@ -89,32 +86,33 @@ final class DeliveryRecorder implements ConsumerRebalanceListener {
     int partitionIndex =
         context.topology().getPartitionIndex(partition.topic(), partition.partition());
     long[] ids = new long[records.size()];
-    boolean isLate = false;
+    int delayLevel = 0;
     for (int index = 0; index < ids.length; index++) {
       ConsumerRecord<byte[], byte[]> record = records.get(index);
       ids[index] = Payload.readId(record.key(), record.value());
       if (ids[index] != Payload.CORRUPT_ID) {
         boolean isNew = !isReplay && record.offset() >= firstNewOffset;
-        isLate |= recordDelay(partitionIndex, record, ids[index], isNew, nowMicros);
+        delayLevel =
+            Math.max(delayLevel, recordDelay(partitionIndex, record, ids[index], isNew, nowMicros));
       }
     }
     DeliveredRange range = openRanges.get(partitionIndex);
     for (int index = 0; index < ids.length; index++) {
       long offset = records.get(index).offset();
-      if (range != null && (range.endOffset() != offset || range.isLate() != isLate)) {
+      if (range != null && (range.endOffset() != offset || range.delayLevel() != delayLevel)) {
         closedRanges.add(range);
         range = null;
       }
       if (range == null) {
-        range = DeliveredRange.createEmpty(group, partitionIndex, offset, isLate);
+        range = DeliveredRange.createEmpty(group, partitionIndex, offset, delayLevel);
       }
       range = range.withNextRecord(ids[index]);
     }
     openRanges.put(partitionIndex, Objects.requireNonNull(range));
   }
 
-  /** Returns whether the delivery is late. */
-  private boolean recordDelay(
+  /** Returns the delivery's delay level. */
+  private int recordDelay(
       int partitionIndex,
       ConsumerRecord<byte[], byte[]> record,
       long id,
@@ -125,13 +123,13 @@ final class DeliveryRecorder implements ConsumerRebalanceListener {
     long scheduledMicros =
         Payload.readScheduledEpochMicros(record.value()) - context.clock().getStartEpochMs() * 1000;
     seriesBySourceRegion.get(sourceIndex).recordLatency(scheduledMicros, nowMicros);
-    boolean isLate = nowMicros - scheduledMicros > LATE_MICROS;
-    if (isNew && !isLate) {
+    int delayLevel = DeliveredRange.computeDelayLevel(nowMicros - scheduledMicros);
+    if (isNew && delayLevel == 0) {
       context.metrics().recordFirstDelivery(sourceRegion, scheduledMicros, nowMicros);
     } else if (isNew && context.clock().isInWindow(scheduledMicros)) {
       lateDeliveries.addDelivery(
           partitionIndex, record.offset(), sourceRegion, scheduledMicros, nowMicros);
     }
-    return isLate;
+    return delayLevel;
   }
 }

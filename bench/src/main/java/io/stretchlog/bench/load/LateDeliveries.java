@@ -2,13 +2,14 @@ package io.stretchlog.bench.load;
 
 import io.stretchlog.bench.check.DeliveredRange;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
  * One member's late deliveries. They count as first deliveries only once all shards have reported,
- * because a member of another shard may have received the same records on time.
+ * because a member of another shard may have received the same records earlier.
  */
 final class LateDeliveries {
   /** Deliveries whose delays differ by less share one entry. */
@@ -23,8 +24,15 @@ final class LateDeliveries {
       return deliveryMicros - scheduledMicros;
     }
 
-    boolean isWithin(DeliveredRange range) {
-      return range.startOffset() <= firstOffset && lastOffset < range.endOffset();
+    boolean wasDeliveredEarlier(List<DeliveredRange> sortedRanges) {
+      int delayLevel = DeliveredRange.computeDelayLevel(getDelayMicros());
+      long offset = firstOffset;
+      for (DeliveredRange range : sortedRanges) {
+        if (range.delayLevel() < delayLevel && range.startOffset() <= offset) {
+          offset = Math.max(offset, range.endOffset());
+        }
+      }
+      return offset > lastOffset;
     }
   }
 
@@ -53,12 +61,15 @@ final class LateDeliveries {
     spans.add(span);
   }
 
-  /** {@code timelyRanges} are those of all members of the group, by partition index. */
-  void recordFirstDeliveries(Map<Integer, List<DeliveredRange>> timelyRanges, Metrics metrics) {
+  /** {@code groupRanges} are those of all members of the group, by partition index. */
+  void recordFirstDeliveries(Map<Integer, List<DeliveredRange>> groupRanges, Metrics metrics) {
     spansBySource.forEach((source, spans) -> {
-      List<DeliveredRange> ranges = timelyRanges.getOrDefault(source.partitionIndex(), List.of());
+      List<DeliveredRange> ranges =
+          groupRanges.getOrDefault(source.partitionIndex(), List.of()).stream()
+              .sorted(Comparator.comparingLong(DeliveredRange::startOffset))
+              .toList();
       for (Span span : spans) {
-        if (ranges.stream().noneMatch(span::isWithin)) {
+        if (!span.wasDeliveredEarlier(ranges)) {
           metrics.recordFirstDelivery(
               source.region(), span.scheduledMicros(), span.deliveryMicros());
         }

@@ -156,7 +156,7 @@ class LogCheckerTest {
     for (int index = 0; index < stored.size(); index++) {
       log.appendRecord(index < offsetGapIndex ? index : index + 1, stored.get(index));
     }
-    DeliveredRange range = DeliveredRange.createEmpty(0, 0, 0, false);
+    DeliveredRange range = DeliveredRange.createEmpty(0, 0, 0, 0);
     for (long id : consumed) {
       range = range.withNextRecord(id);
     }

@@ -89,15 +89,20 @@ class DeliveryRecorderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5, false, 6000000", "4, false, 9000000", "5, true, 9000000"})
-  void lateDeliveryCountsUnlessAnotherShardHadItOnTime(
-      long otherEndOffset, boolean isOtherLate, long expectedMicros) {
+  @CsvSource({"5, 0, 6000000", "4, 0, 9000000", "5, 3000000, 6000000", "5, 9000000, 9000000"})
+  void lateDeliveryCountsUnlessAnotherShardHadItEarlier(
+      long otherEndOffset, long otherDelayMicros, long expectedMicros) {
     deliverOffsets(0, 5, 9_000_000);
     deliverOffsets(5, 8, 6_000_000);
     List<DeliveredRange> ranges = new ArrayList<>(recorder.listRanges());
     ranges.add(
         new DeliveredRange(
-            0, ranges.getFirst().partitionIndex(), 0, otherEndOffset, 0, isOtherLate));
+            0,
+            ranges.getFirst().partitionIndex(),
+            0,
+            otherEndOffset,
+            0,
+            DeliveredRange.computeDelayLevel(otherDelayMicros)));
     recorder.recordLateFirstDeliveries(ranges);
     assertThat(
             context
