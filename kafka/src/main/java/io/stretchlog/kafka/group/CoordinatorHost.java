@@ -126,11 +126,10 @@ final class CoordinatorHost implements Leadership.Listener {
     ShardRequest request = call.getRequest();
     var finder =
         new StalledMemberFinder(runtime.getShard(), metadata.getImage(), request.getSilentNodeId());
-    evictedMemberCount +=
-        runtime
-            .getMemberRegions()
-            .evictStalledMembers(
-                call.getGatewayRegion(), finder, finder.isOnSilentBroker(request.getRaftGroupId()));
+    runtime
+        .getMemberRegions()
+        .evictStalledMembers(
+            call.getGatewayRegion(), finder, finder.isOnSilentBroker(request.getRaftGroupId()));
     call.respondWithStatus(ShardStatus.SHARD_STATUS_OK);
   }
 
@@ -236,7 +235,8 @@ final class CoordinatorHost implements Leadership.Listener {
     regions.sampleStatuses();
     boolean isSweepDue = ++tickCount % SWEEP_INTERVAL_TICKS == 0;
     forEachRuntime(runtime -> {
-      evictedMemberCount += runtime.getMemberRegions().evictMembers();
+      runtime.getMemberRegions().evictMembers();
+      evictedMemberCount += runtime.getMemberRegions().takeEvictedCount();
       if (isSweepDue) {
         runtime.sweep();
       }

@@ -51,8 +51,13 @@ final class MemberRegions {
   /** The members that had departed at the last {@link #sweep} and have not returned since. */
   private final Set<MemberKey> expiringMembers = new LinkedHashSet<>();
 
+  /** The members whose gateway is silent, and that have sent no heartbeat through another. */
+  private final Set<MemberKey> disconnectedMembers = new LinkedHashSet<>();
+
   /** By group id, the region whose evicted members would still fetch from a silent broker. */
   private final Map<String, String> stalledRegions = new HashMap<>();
+
+  private int evictedCount;
 
   MemberRegions(
       EventLoop loop,
@@ -83,6 +88,7 @@ final class MemberRegions {
   /** Records that a valid member has sent a request through {@code region}. */
   void recordRegion(String groupId, String memberId, String region) {
     MemberKey key = new MemberKey(groupId, memberId);
+    disconnectedMembers.remove(key);
     MemberRecord known = members.get(key);
     if (known == null || !isPresent(known) || !known.getRegion().equals(region)) {
       expiringMembers.remove(key);
@@ -128,55 +134,66 @@ final class MemberRegions {
     }
   }
 
-  /** Evicts the members of excluded regions, and returns their number. */
-  int evictMembers() {
+  /** Evicts the members of excluded regions. */
+  void evictMembers() {
     if (!regions.hasExcludedRegion()) {
-      return 0;
+      return;
     }
-    int evictedCount = 0;
     for (var group :
         findMembers(member -> isPresent(member) && regions.isExcluded(member.getRegion()))
             .entrySet()) {
       if (hasMemberInHealthyRegion(group.getKey())) {
-        evictedCount +=
-            evictFromGroup(
-                group.getKey(), group.getValue(), "their region is unreachable or degraded");
+        evictFromGroup(group.getKey(), group.getValue(), "their region is unreachable or degraded");
       }
     }
-    return evictedCount;
   }
 
   /**
-   * Evicts the members that a silent broker of {@code region} stalls, and returns their number.
+   * Evicts the members that a silent broker of {@code region} stalls.
    *
-   * @param wasGateway whether that broker was the region's gateway for this shard, so that the
-   *     group's other members in the region would not learn of the rebalance and must leave too
+   * @param wasGateway whether that broker was the region's gateway for this shard
    */
-  int evictStalledMembers(String region, StalledMemberFinder finder, boolean wasGateway) {
-    int evictedCount = 0;
+  void evictStalledMembers(String region, StalledMemberFinder finder, boolean wasGateway) {
     for (var group :
         findMembers(member -> isPresent(member) && member.getRegion().equals(region)).entrySet()) {
-      Set<String> stalledIds = finder.findStalledMemberIds(group.getKey());
-      List<String> memberIds = group.getValue().stream().filter(stalledIds::contains).toList();
-      List<String> evictedIds = wasGateway ? group.getValue() : memberIds;
-      if (!memberIds.isEmpty()
-          && !Set.copyOf(evictedIds).containsAll(listMemberIds(group.getKey()))) {
-        evictedCount +=
-            evictFromGroup(
-                group.getKey(), evictedIds, "broker " + finder.silentNodeId() + " is silent");
-        String groupId = group.getKey();
+      String groupId = group.getKey();
+      if (wasGateway) {
+        group.getValue().forEach(id -> disconnectedMembers.add(new MemberKey(groupId, id)));
+      }
+      Set<String> stalledIds = finder.findStalledMemberIds(groupId);
+      stalledIds.retainAll(Set.copyOf(group.getValue()));
+      if (!stalledIds.isEmpty() && !stalledIds.containsAll(listMemberIds(groupId))) {
+        evictFromGroup(
+            groupId, List.copyOf(stalledIds), "broker " + finder.silentNodeId() + " is silent");
         stalledRegions.put(groupId, region);
         loop.scheduleMillis(STALL_MILLIS, () -> stalledRegions.remove(groupId, region));
       }
     }
-    return evictedCount;
   }
 
-  private int evictFromGroup(String groupId, List<String> memberIds, String reason) {
+  /** Keeps a classic rebalance from waiting for members that cannot learn of it. */
+  void evictDisconnectedMembers(String groupId) {
+    List<String> memberIds =
+        disconnectedMembers.stream()
+            .filter(key -> key.groupId().equals(groupId))
+            .map(MemberKey::memberId)
+            .toList();
+    if (!memberIds.isEmpty()) {
+      evictFromGroup(groupId, memberIds, "their gateway is silent");
+    }
+  }
+
+  /** Returns the number of evictions since the previous call. */
+  int takeEvictedCount() {
+    int count = evictedCount;
+    evictedCount = 0;
+    return count;
+  }
+
+  private void evictFromGroup(String groupId, List<String> memberIds, String reason) {
     LOG.info("Evicting {} members of group {}: {}", memberIds.size(), groupId, reason);
-    int evictedCount = removeFromGroup(groupId, memberIds, reason);
+    evictedCount += removeFromGroup(groupId, memberIds, reason);
     memberIds.forEach(memberId -> recordDeparture(groupId, memberId));
-    return evictedCount;
   }
 
   private boolean hasMemberInHealthyRegion(String groupId) {
@@ -218,6 +235,7 @@ final class MemberRegions {
     } else {
       members.put(key, record);
     }
+    disconnectedMembers.remove(key);
     writer.appendMember(record);
   }
 

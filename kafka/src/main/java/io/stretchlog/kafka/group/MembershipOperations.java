@@ -68,6 +68,9 @@ final class MembershipOperations {
     } else if (error == Errors.MEMBER_ID_REQUIRED) {
       runtime.getUnusedMemberIds().recordIssue(new MemberKey(request.groupId(), memberId));
     }
+    if (!future.isDone()) {
+      runtime.getMemberRegions().evictDisconnectedMembers(request.groupId());
+    }
     future.thenAccept(
         response -> call.respond(new JoinGroupResponse(response, call.getClientVersion()).data()));
   }

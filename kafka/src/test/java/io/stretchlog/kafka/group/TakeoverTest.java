@@ -96,11 +96,7 @@ class TakeoverTest {
   @ParameterizedTest
   @EnumSource(names = {"CLASSIC", "CONSUMER"})
   void memberWhosePartitionsAreAllOnASilentBrokerIsEvicted(Protocol protocol) {
-    GroupCluster.Broker neighbor = cluster.getBroker(5);
-    neighbor
-        .node()
-        .getLoop()
-        .execute(() -> neighbor.groups().getHealth().watchBrokers(List.of(1, 2, 3)));
+    connectSubstituteGateway();
     List<TestMember> members = startMembers(protocol, 5_000);
 
     cluster.powerOff(2);
@@ -133,6 +129,29 @@ class TakeoverTest {
     cluster.scheduler.runForMillis(100);
 
     assertThat(response).isCompletedWithValue(new HeartbeatResponseData());
+  }
+
+  /** The second member has no partitions on the silent broker, so it is not evicted at once. */
+  @Test
+  void rebalanceDoesNotWaitForAMemberWhoseGatewayIsSilent() {
+    connectSubstituteGateway();
+    List<TestMember> members =
+        new ArrayList<>(cluster.startMembers(Protocol.CLASSIC, GROUP_ID, 0, 2));
+    cluster.deleteTopic(GroupCluster.TOPIC);
+    cluster.powerOff(2);
+    cluster.scheduler.runForMillis(10_000);
+    cluster.awaitBalance(members, 0);
+
+    members.set(1, TestMember.start(cluster, Protocol.CLASSIC, 5, GROUP_ID));
+    cluster.awaitBalance(members, TAKEOVER_LIMIT_MILLIS);
+  }
+
+  private void connectSubstituteGateway() {
+    GroupCluster.Broker broker = cluster.getBroker(5);
+    broker
+        .node()
+        .getLoop()
+        .execute(() -> broker.groups().getHealth().watchBrokers(List.of(1, 2, 3)));
   }
 
   private HeartbeatRequestData joinAndCreateHeartbeat() {
