@@ -118,6 +118,10 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
         "rejected_client_connections",
         "Kafka connections that were rejected.",
         stats.listener().rejectedConnectionCount());
+    writer.addCounter(
+        "refused_topic_auto_creations",
+        "Requests to create a missing topic on first use while kafka.auto_create_topics is off.",
+        stats.refusedAutoCreationCount());
     String bufferHelp = "Memory held by Kafka requests and responses.";
     writer.addGauge(
         "client_buffer_bytes",

@@ -46,6 +46,7 @@ public final class Main {
           RecoverCommand.class,
           RecoverControllersCommand.class,
           SupervisorCommand.class,
+          MigrationCommand.class,
           BenchCommand.class,
           RunCommand.class,
           InitCommand.class,

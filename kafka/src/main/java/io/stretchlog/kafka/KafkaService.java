@@ -53,13 +53,17 @@ public final class KafkaService {
 
   /** Counters and gauges of the listener and of the two data APIs. */
   public record Stats(
-      KafkaListener.Stats listener, ProduceHandler.Stats produce, FetchHandler.Stats fetch) {}
+      KafkaListener.Stats listener,
+      ProduceHandler.Stats produce,
+      FetchHandler.Stats fetch,
+      long refusedAutoCreationCount) {}
 
   private final ApiRegistry registry = new ApiRegistry();
   private final ClusterView view;
   private final KafkaListener listener;
   private final ProduceHandler produceHandler;
   private final FetchHandler fetchHandler;
+  private final TopicAutoCreator autoCreator;
 
   public KafkaService(ClusterConfig config, int nodeId, Backend backend, ClientSecurity security) {
     String region = config.getRegionOf(nodeId);
@@ -103,10 +107,7 @@ public final class KafkaService {
     fetchHandler = new FetchHandler(loop, view, backend.partitions(), responseBudget, tuning);
     fetchHandler.registerHandlers(registry);
     ControllerClient controller = backend.controller();
-    TopicAutoCreator autoCreator =
-        tuning.get(Settings.KAFKA_AUTO_CREATE_TOPICS)
-            ? new TopicAutoCreator(controller, tuning.get(Settings.KAFKA_AUTO_CREATE_RETENTION_MS))
-            : null;
+    autoCreator = new TopicAutoCreator(loop, controller, tuning);
     new MetadataHandlers(view, config.getClusterId(), autoCreator, failover::rewriteMetadata)
         .registerHandlers(registry);
     new OffsetHandlers(view, backend.partitions()).registerHandlers(registry);
@@ -146,6 +147,10 @@ public final class KafkaService {
   }
 
   public Stats getStats() {
-    return new Stats(listener.getStats(), produceHandler.getStats(), fetchHandler.getStats());
+    return new Stats(
+        listener.getStats(),
+        produceHandler.getStats(),
+        fetchHandler.getStats(),
+        autoCreator.getRefusalCount());
   }
 }

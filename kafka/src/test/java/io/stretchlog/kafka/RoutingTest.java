@@ -3,6 +3,10 @@ package io.stretchlog.kafka;
 import static io.stretchlog.kafka.RawClient.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
+import io.stretchlog.kafka.routing.TopicAutoCreator;
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.config.Cidr;
@@ -32,6 +36,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 
 /** The region-local view: which brokers and gateways clients see, and when they are moved. */
 class RoutingTest {
@@ -300,6 +305,34 @@ class RoutingTest {
                     .overrides())
             .isEqualTo(Map.of("retention.ms", "-1"));
       }
+    }
+  }
+
+  @Test
+  void countsEveryRefusedAutoCreationAndLogsTenTopicsOnce() {
+    var logger = (Logger) LoggerFactory.getLogger(TopicAutoCreator.class);
+    var appender = new ListAppender<ILoggingEvent>();
+    appender.start();
+    logger.addAppender(appender);
+    try {
+      for (int index = 0; index < 60; index++) {
+        var topic = new MetadataRequestTopic().setName("absent-" + index / 3);
+        client.exchange(
+            new MetadataRequestData()
+                .setTopics(List.of(topic))
+                .setAllowAutoTopicCreation(index % 3 != 0),
+            12);
+      }
+      assertThat(broker.callOnLoop(broker.service::getStats).refusedAutoCreationCount())
+          .isEqualTo(40);
+      assertThat(appender.list)
+          .map(ILoggingEvent::getFormattedMessage)
+          .filteredOn(message -> message.contains("absent-"))
+          .hasSize(10)
+          .doesNotHaveDuplicates()
+          .allMatch(message -> message.contains("auto_create_topics"));
+    } finally {
+      logger.detachAppender(appender);
     }
   }
 

@@ -50,7 +50,7 @@ public enum TopicConfigKey {
   /** How many brokers of each region the topic is placed on; 0 means all. */
   BROKERS_PER_REGION("stretchlog.brokers.per.region", 0, ofInt(0, Integer.MAX_VALUE)),
 
-  // Only stored.
+  // All the following settings are only stored.
   COMPRESSION_GZIP_LEVEL("compression.gzip.level", -1, ofInt(-1, 9)),
   COMPRESSION_LZ4_LEVEL("compression.lz4.level", 9, ofInt(1, 17)),
   COMPRESSION_ZSTD_LEVEL("compression.zstd.level", 3, ofInt(-131_072, 22)),
@@ -109,6 +109,11 @@ public enum TopicConfigKey {
 
   public String getDefaultValue() {
     return defaultValue;
+  }
+
+  /** Returns whether the setting is accepted and described, but has no effect. */
+  public boolean isOnlyStored() {
+    return compareTo(COMPRESSION_GZIP_LEVEL) >= 0;
   }
 
   /** Returns the name of the value's type in Kafka's DescribeConfigs. */

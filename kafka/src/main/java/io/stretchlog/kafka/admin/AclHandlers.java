@@ -101,7 +101,8 @@ public final class AclHandlers {
     assembler.startParts();
   }
 
-  private static String formatValidKey(AclBinding binding) {
+  /** Returns the settings key of {@code binding}, or throws {@link IllegalArgumentException}. */
+  public static String formatValidKey(AclBinding binding) {
     ResourcePattern pattern = binding.pattern();
     if (pattern.name().isEmpty()
         || (pattern.resourceType() == ResourceType.CLUSTER

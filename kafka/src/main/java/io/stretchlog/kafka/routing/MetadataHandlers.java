@@ -42,20 +42,19 @@ public final class MetadataHandlers {
 
   private final ClusterView view;
   private final String clusterId;
-  private final @Nullable TopicAutoCreator autoCreator;
+  private final TopicAutoCreator autoCreator;
   private final PartitionDescriptions descriptions;
   private final BiConsumer<KafkaRequest, MetadataResponseData> rewriter;
 
   /**
    * Creates the handlers.
    *
-   * @param autoCreator null if unknown topics are not created
    * @param rewriter may change each Metadata response before it is sent
    */
   public MetadataHandlers(
       ClusterView view,
       String clusterId,
-      @Nullable TopicAutoCreator autoCreator,
+      TopicAutoCreator autoCreator,
       BiConsumer<KafkaRequest, MetadataResponseData> rewriter) {
     this.rewriter = rewriter;
     this.view = view;
@@ -126,7 +125,6 @@ public final class MetadataHandlers {
       return describeTopic(request, route);
     }
     if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION
-        && autoCreator != null
         && ((MetadataRequest) request.getBody()).allowAutoTopicCreation()) {
       error = autoCreator.startCreation(request, name);
     }

@@ -1,6 +1,7 @@
 package io.stretchlog.system.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -11,6 +12,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.awaitility.core.ConditionTimeoutException;
+import org.awaitility.core.TerminalFailureException;
+import org.awaitility.core.ThrowingRunnable;
 
 /** A client, tool or Apache Kafka process whose output goes to files. */
 final class ClientProcess implements AutoCloseable {
@@ -57,6 +62,29 @@ final class ClientProcess implements AutoCloseable {
                 mainClass));
     command.addAll(List.of(arguments));
     return command;
+  }
+
+  /** Writes {@code settings} to a new properties file in {@code directory}. */
+  static Path writeProperties(Path directory, Map<String, Object> settings) throws IOException {
+    return Files.write(
+        Files.createTempFile(directory, "settings", ".properties"),
+        settings.entrySet().stream()
+            .map(entry -> entry.getKey() + "=" + entry.getValue())
+            .toList());
+  }
+
+  /** Retries {@code assertion} while the process runs. A failure includes the process's output. */
+  void awaitAssertion(ThrowingRunnable assertion) {
+    try {
+      await()
+          .atMost(TIMEOUT)
+          .pollInterval(Duration.ofMillis(500))
+          .failFast(() -> !isAlive())
+          .ignoreExceptions()
+          .untilAsserted(assertion);
+    } catch (ConditionTimeoutException | TerminalFailureException e) {
+      throw new AssertionError(toString(), e);
+    }
   }
 
   void writeLine(String line) {

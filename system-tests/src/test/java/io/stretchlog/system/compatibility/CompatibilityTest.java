@@ -1,7 +1,6 @@
 package io.stretchlog.system.compatibility;
 
 import static io.stretchlog.system.compatibility.ClientProcess.TIMEOUT;
-import static io.stretchlog.system.compatibility.ClientProcess.buildJavaCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -15,7 +14,6 @@ import io.stretchlog.metadata.config.RegionConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -201,61 +199,8 @@ class CompatibilityTest {
   @Test
   @Order(5)
   void differencesFromApacheKafkaAreExactlyTheDocumentedOnes() throws Exception {
-    InetAddress host = getAddress("a").getAddress();
-    int port;
-    int controllerPort;
-    try (var first = new ServerSocket(0, 1, host);
-        var second = new ServerSocket(0, 1, host)) {
-      port = first.getLocalPort();
-      controllerPort = second.getLocalPort();
-    }
-    String settingsFile =
-        Files.writeString(
-                directory.resolve("kafka.properties"),
-                """
-                process.roles=broker,controller
-                node.id=1
-                listeners=PLAINTEXT://%s:%d,CONTROLLER://%1$s:%d
-                controller.listener.names=CONTROLLER
-                controller.quorum.voters=1@%1$s:%3$d
-                log.dirs=%s
-                log.retention.ms=604800000
-                log.initial.task.delay.ms=3600000
-                log.cleaner.dedupe.buffer.size=8388608
-                broker.session.timeout.ms=120000
-                offsets.topic.replication.factor=1
-                transaction.state.log.replication.factor=1
-                transaction.state.log.min.isr=1
-                transaction.state.log.num.partitions=1
-                offsets.topic.num.partitions=1
-                group.initial.rebalance.delay.ms=0
-                """
-                    .formatted(
-                        host.getHostAddress(), port, controllerPort, directory.resolve("kafka")))
-            .toString();
-    List<String> format =
-        buildJavaCommand(
-            "kafka",
-            "kafka.tools.StorageTool",
-            "format",
-            "-t",
-            "ZGlmZmVyZW50aWFsLTAwMQ",
-            "-c",
-            settingsFile);
-    try (ClientProcess formatter = new ClientProcess(directory, format)) {
-      formatter.awaitSuccess();
-    }
-    try (var kafka =
-        new ClientProcess(directory, buildJavaCommand("kafka", "kafka.Kafka", settingsFile))) {
-      InetSocketAddress address = new InetSocketAddress(host, port);
-      try (var client = new WireClient(address, null)) {
-        await()
-            .atMost(TIMEOUT)
-            .failFast(() -> assertThat(kafka.isAlive()).as(kafka::toString).isTrue())
-            .ignoreExceptions()
-            .until(() -> !client.exchange("METADATA", 12, "{}").path("brokers").isEmpty());
-      }
-      compareResponses(address, getAddress("a"));
+    try (var kafka = ApacheKafka.start(directory, getAddress("a").getAddress(), "")) {
+      compareResponses(kafka.address(), getAddress("a"));
     }
   }
 

@@ -1,0 +1,384 @@
+package io.stretchlog.system.compatibility;
+
+import static io.stretchlog.system.compatibility.ClientProcess.TIMEOUT;
+import static io.stretchlog.system.compatibility.ClientProcess.buildJavaCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stretchlog.cli.Main;
+import io.stretchlog.cli.migration.Finding.Severity;
+import io.stretchlog.cli.migration.MigrationCheck.Report;
+import io.stretchlog.local.LocalCluster;
+import io.stretchlog.local.LocalOptions;
+import io.stretchlog.metadata.config.ClientSecurityConfig;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.ScramCredentialInfo;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/migration.md from Apache Kafka to a local cluster, both with SCRAM and ACLs. */
+@EnabledIfSystemProperty(
+    named = "compatibility",
+    matches = ".*",
+    disabledReason = "needs system-tests/clients/install and -Dcompatibility")
+@Timeout(value = 15, unit = TimeUnit.MINUTES)
+class MigrationTest {
+  private static final TopicPartition ORDERS = new TopicPartition("orders", 1);
+  private static final Map<String, String> ORDERS_SETTINGS =
+      Map.of("retention.ms", "-1", "compression.type", "zstd", "flush.ms", "1000");
+  private static final long OLD_TIMESTAMP =
+      System.currentTimeMillis() - Duration.ofDays(90).toMillis();
+  private static final AclBinding READ_ACL =
+      createAcl(ResourceType.TOPIC, "orders", AclOperation.READ);
+  private static final AclBinding WRITE_ACL =
+      createAcl(ResourceType.TOPIC, "orders", AclOperation.WRITE);
+  private static final AclBinding GROUP_ACL = createAcl(ResourceType.GROUP, "*", AclOperation.READ);
+
+  @TempDir private static Path directory;
+  private static LocalCluster cluster;
+  private static ApacheKafka kafka;
+  private static String sourceAddress;
+  private static String targetAddress;
+
+  @BeforeAll
+  static void startClusters() throws Exception {
+    var root =
+        new ClientSecurityConfig.BootstrapUser(
+            "root", Files.writeString(directory.resolve("password"), "secret"));
+    var security = new ClientSecurityConfig(null, true, root, List.of());
+    cluster =
+        LocalCluster.start(
+            directory.resolve("cluster"),
+            new LocalOptions()
+                .setBrokersPerRegion(1)
+                .changeConfig(config -> config.withClientSecurity(security)));
+    targetAddress = cluster.getBootstrapServers("a");
+    kafka =
+        ApacheKafka.start(
+            directory,
+            InetAddress.getByName(Utils.getHost(targetAddress)),
+            """
+            authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+            super.users=User:ANONYMOUS;User:root
+            log.retention.ms=2592000000
+            """);
+    sourceAddress = formatAddress(kafka.saslAddress());
+    populateSource(Map.of("bootstrap.servers", formatAddress(kafka.address())));
+  }
+
+  private static void populateSource(Map<String, Object> settings) throws Exception {
+    try (Admin admin = Admin.create(settings)) {
+      createUser(admin, "root");
+      createUser(admin, "alice");
+      admin.createAcls(List.of(READ_ACL, WRITE_ACL, GROUP_ACL)).all().get();
+      admin
+          .createTopics(
+              List.of(
+                  new NewTopic("orders", 2, (short) 1).configs(ORDERS_SETTINGS),
+                  new NewTopic("audit", 1, (short) 1)
+                      .configs(Map.of("unclean.leader.election.enable", "true"))))
+          .all()
+          .get();
+      produceValues(settings, 0, 1_000);
+      // The mirror starts at offset 0, so a group offset that is not translated skips 100 records.
+      admin.deleteRecords(Map.of(ORDERS, RecordsToDelete.beforeOffset(100))).all().get();
+      admin
+          .alterConsumerGroupOffsets("lagging", Map.of(ORDERS, new OffsetAndMetadata(600)))
+          .all()
+          .get();
+      admin
+          .alterConsumerGroupOffsets("current", Map.of(ORDERS, new OffsetAndMetadata(1_000)))
+          .all()
+          .get();
+      admin.fenceProducers(List.of("payments")).all().get();
+    }
+  }
+
+  @AfterAll
+  static void stopClusters() throws IOException {
+    if (kafka != null) {
+      kafka.close();
+    }
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void checkListsWhatWouldDiffer() throws Exception {
+    Report report = new ObjectMapper().readValue(runFailingCheck("root", "--json"), Report.class);
+    assertThat(report)
+        .extracting(Report::topicCount, Report::partitionCount, Report::groupCount)
+        .containsExactly(2, 3, 2);
+    assertThat(report.findings())
+        .map(finding ->
+            finding.severity()
+                + " "
+                + finding.resourceNames()
+                + " "
+                + finding.message().split("[:,]", 2)[0])
+        .containsExactlyInAnyOrder(
+            "BLOCKER [audit] retention.ms=2592000000 is a broker default",
+            "BLOCKER [audit] topic setting unclean.leader.election.enable=true must be false",
+            "BLOCKER [payments] transactions are not supported",
+            "DIFFERENCE [ALLOW User:alice READ on GROUP:LITERAL:*, ALLOW User:alice WRITE on"
+                + " TOPIC:LITERAL:orders] MirrorMaker does not copy this kind of ACL",
+            "DIFFERENCE [1] auto.create.topics.enable=true",
+            "DIFFERENCE [orders] flush.ms is stored",
+            "DIFFERENCE [audit, orders] message.timestamp.after.max.ms=3600000 is a broker default",
+            "DIFFERENCE [audit, orders] segment.bytes=1073741824 is a broker default",
+            "DIFFERENCE [alice, root] SCRAM passwords cannot be copied");
+  }
+
+  @Test
+  void checkReportsWhatItCannotRead() throws Exception {
+    assertThat(runFailingCheck("alice"))
+        .contains(Severity.UNCHECKED + ": cannot read the ACLs", "Read 1 topics");
+    assertThat(runFailingCheck("unknown"))
+        .contains("cannot read the Kafka cluster", "Authentication failed")
+        .doesNotContain("\tat ");
+  }
+
+  private static String runFailingCheck(String userName, String... options) throws IOException {
+    Path settingsFile =
+        ClientProcess.writeProperties(directory, createSettings(sourceAddress, userName));
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "migration",
+                "check",
+                "--source=" + sourceAddress,
+                "--command-config=" + settingsFile,
+                "--timeout=2m"));
+    arguments.addAll(List.of(options));
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output, true);
+    assertThat(Main.execute(writer, writer, arguments.toArray(String[]::new)))
+        .as(output::toString)
+        .isOne();
+    return output.toString();
+  }
+
+  @Test
+  void consumersContinueWithoutAGapAfterMirroring() throws Exception {
+    Map<String, Object> settings =
+        Utils.propsToMap(Utils.loadProps("../docs/examples/mirror-maker.properties"));
+    createSettings(sourceAddress, "root")
+        .forEach((key, value) -> settings.put("kafka." + key, value));
+    createSettings(targetAddress, "root")
+        .forEach((key, value) -> settings.put("stretchlog." + key, value));
+    List<String> command =
+        buildJavaCommand(
+            "kafka",
+            "org.apache.kafka.connect.mirror.MirrorMaker",
+            ClientProcess.writeProperties(directory, settings).toString());
+    // The applications move to another region than the one that MirrorMaker writes to.
+    String applicationAddress = cluster.getBootstrapServers("b");
+    try (Admin target = Admin.create(createSettings(applicationAddress, "root"))) {
+      try (ClientProcess mirrorMaker = new ClientProcess(directory, command)) {
+        mirrorMaker.awaitAssertion(() -> verifyMirroredMetadata(target));
+      }
+      createUser(target, "alice");
+      target.createAcls(List.of(WRITE_ACL, GROUP_ACL)).all().get();
+    }
+    Map<String, Object> alice = createSettings(applicationAddress, "alice");
+    produceValues(alice, 1_000, 1_100);
+    assertThat(consumeRemainingValues(alice, "current", 1_100)).isEqualTo(1_000);
+    assertThat(consumeRemainingValues(alice, "lagging", 1_100)).isBetween(101, 600);
+  }
+
+  private static void verifyMirroredMetadata(Admin target) throws Exception {
+    var topics = target.describeTopics(List.of("orders", "audit")).allTopicNames().get();
+    assertThat(topics.get("orders").partitions()).hasSize(2);
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, "orders");
+    Config config = target.describeConfigs(List.of(resource)).all().get().get(resource);
+    ORDERS_SETTINGS.forEach((key, value) -> assertThat(config.get(key).value()).isEqualTo(value));
+    assertThat(target.describeAcls(AclBindingFilter.ANY).values().get()).containsExactly(READ_ACL);
+    assertThat(target.listConsumerGroupOffsets("lagging").partitionsToOffsetAndMetadata().get())
+        .containsKey(ORDERS);
+    assertThat(target.listConsumerGroupOffsets("current").partitionsToOffsetAndMetadata().get())
+        .hasEntrySatisfying(ORDERS, committed -> assertThat(committed.offset()).isEqualTo(900));
+  }
+
+  /** Verifies that the group reads every value up to {@code endValue}, and returns the first. */
+  private static int consumeRemainingValues(
+      Map<String, Object> settings, String groupId, int endValue) {
+    var records = consumeThrough(settings, groupId, ORDERS.topic(), Integer.toString(endValue - 1));
+    int firstValue = Integer.parseInt(records.getFirst().value());
+    assertThat(records)
+        .map(record -> Integer.valueOf(record.value()))
+        .isEqualTo(IntStream.range(firstValue, endValue).boxed().toList());
+    assertThat(records).map(ConsumerRecord::timestamp).containsOnly(OLD_TIMESTAMP);
+    return firstValue;
+  }
+
+  @Test
+  void aConnectSourceIsToldToCreateItsTopicAndThenDelivers() throws Exception {
+    List<String> lines = List.of("one", "two", "three");
+    Path inputFile = Files.write(directory.resolve("input.txt"), lines);
+    Path outputFile = directory.resolve("output.txt");
+    Map<String, String> source =
+        new HashMap<>(
+            Map.of(
+                "connector.class",
+                "FileStreamSource",
+                "topic",
+                "lines",
+                "file",
+                inputFile.toString()));
+    try (var worker =
+        ConnectWorker.start(
+            directory, kafka.address().getAddress(), createSettings(targetAddress, "root"))) {
+      worker.putConnector("source", source);
+      Path brokerLog =
+          cluster
+              .getSupervisor("a")
+              .getLogDirectory()
+              .resolve(
+                  "broker-"
+                      + cluster.readConfig().getRegion("a").brokers().getFirst().id()
+                      + ".log");
+      worker
+          .process()
+          .awaitAssertion(() ->
+              assertThat(Files.readAllLines(brokerLog))
+                  .anySatisfy(line ->
+                      assertThat(line)
+                          .contains(
+                              "connector-producer-source-0",
+                              "'lines'",
+                              "topic.creation.default.partitions")));
+
+      source.put("topic.creation.default.partitions", "1");
+      source.put("topic.creation.default.replication.factor", "-1");
+      worker.putConnector("source", source);
+      worker.putConnector(
+          "sink",
+          Map.of(
+              "connector.class",
+              "FileStreamSink",
+              "topics",
+              "lines",
+              "file",
+              outputFile.toString()));
+      worker
+          .process()
+          .awaitAssertion(() -> assertThat(Files.readAllLines(outputFile)).isEqualTo(lines));
+    }
+  }
+
+  private static List<ConsumerRecord<String, String>> consumeThrough(
+      Map<String, Object> clientSettings, String groupId, String topic, String lastValue) {
+    Map<String, Object> settings = new HashMap<>(clientSettings);
+    settings.putAll(Map.of("group.id", groupId, "auto.offset.reset", "earliest"));
+    List<ConsumerRecord<String, String>> records = new ArrayList<>();
+    try (var consumer =
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+      consumer.subscribe(List.of(topic));
+      await()
+          .atMost(TIMEOUT)
+          .pollInSameThread()
+          .until(() -> {
+            consumer.poll(Duration.ofMillis(200)).forEach(records::add);
+            return !records.isEmpty() && records.getLast().value().equals(lastValue);
+          });
+    }
+    return records;
+  }
+
+  private static void produceValues(Map<String, Object> settings, int startValue, int endValue)
+      throws Exception {
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      List<ProducerRecord<String, String>> records =
+          IntStream.range(startValue, endValue)
+              .mapToObj(value ->
+                  new ProducerRecord<>(
+                      ORDERS.topic(),
+                      ORDERS.partition(),
+                      OLD_TIMESTAMP,
+                      "key",
+                      Integer.toString(value)))
+              .toList();
+      // Kafka can refuse a new partition's first batch and accept the second, which reorders them.
+      producer.send(records.getFirst()).get();
+      for (var result : records.stream().skip(1).map(producer::send).toList()) {
+        result.get();
+      }
+    }
+  }
+
+  private static Map<String, Object> createSettings(String address, String userName) {
+    return Map.of(
+        "bootstrap.servers",
+        address,
+        "security.protocol",
+        "SASL_PLAINTEXT",
+        "sasl.mechanism",
+        "SCRAM-SHA-512",
+        "sasl.jaas.config",
+        "org.apache.kafka.common.security.scram.ScramLoginModule required username=\"%s\" password=\"secret\";"
+            .formatted(userName));
+  }
+
+  private static void createUser(Admin admin, String userName) throws Exception {
+    var credential = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4096);
+    admin
+        .alterUserScramCredentials(
+            List.of(new UserScramCredentialUpsertion(userName, credential, "secret")))
+        .all()
+        .get();
+  }
+
+  private static AclBinding createAcl(ResourceType type, String name, AclOperation operation) {
+    return new AclBinding(
+        new ResourcePattern(type, name, PatternType.LITERAL),
+        new AccessControlEntry("User:alice", "*", operation, AclPermissionType.ALLOW));
+  }
+
+  private static String formatAddress(InetSocketAddress address) {
+    return address.getHostString() + ":" + address.getPort();
+  }
+}
