@@ -109,9 +109,10 @@ public final class RoutingPolicy {
     }
     boolean shouldMove =
         switch (leaderRank) {
-          case HEALTHY, RECENTLY_FAILED, CATCHING_UP -> false;
+          case HEALTHY, RECENTLY_FAILED -> false;
           case SLOW, DEGRADED -> hasFasterQuorum(leader, followers);
-          case LINK_FAULT -> bestRank == LeaderRank.HEALTHY;
+          // A node that is catching up still wins an election if it has the longest log.
+          case LINK_FAULT, CATCHING_UP -> bestRank == LeaderRank.HEALTHY;
           case UNAVAILABLE -> true;
         };
     return shouldMove && bestRank.compareTo(leaderRank) < 0
