@@ -282,7 +282,7 @@ final class Forwarder {
   /** The leader's result costs a copy of the payload and a wait for the third replica. */
   private boolean needsResult(ProposalQueue queue) {
     Replica replica = queue.isRemote ? null : replicas.get(queue.groupId);
-    return replica == null || context.health().hasSlowDisk();
+    return replica == null || context.health().hasImpairedDisk();
   }
 
   /** Tries the hinted leader, otherwise the preferred one, then connected replicas at random. */

@@ -84,7 +84,7 @@ final class LeaderBalancer {
       return false;
     }
     // Without this node's unsynced entries, the target needs the vote of the other follower.
-    return health.hasSlowDisk() && followers.size() >= 2
+    return health.hasImpairedDisk() && followers.size() >= 2
         ? replica.modifyRaft().transferLeadershipWithoutSync(targetNodeId)
         : replica.modifyRaft().transferLeadership(targetNodeId);
   }

@@ -58,7 +58,7 @@ public final class ReplicationHost implements Groups {
   private final LeaderReplacer replacer;
   private long tickCount;
   private boolean isCampaignAllowed = true;
-  private boolean hasSlowDisk;
+  private boolean hasImpairedDisk;
   private boolean isStopped;
 
   /**
@@ -362,10 +362,10 @@ public final class ReplicationHost implements Groups {
       isCampaignAllowed = !isCampaignAllowed;
       replicas.values().forEach(replica -> replica.setCampaignAllowed(isCampaignAllowed));
     }
-    if (health.hasSlowDisk() && !hasSlowDisk) {
+    if (health.hasImpairedDisk() && !hasImpairedDisk) {
       forwarder.rerouteAll();
     }
-    hasSlowDisk = health.hasSlowDisk();
+    hasImpairedDisk = health.hasImpairedDisk();
     if (health.hasImpairedNode() || health.hasAnyLinkFault()) {
       // The next ticks reach the idle groups.
       balancer.handOverLeaderships(context.activeReplicas().listOpenReplicas());

@@ -3,6 +3,7 @@ package io.stretchlog.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.replication.ListCluster.Write;
+import io.stretchlog.replication.health.NodeStatus.Reason;
 import io.stretchlog.storage.DataDirectory;
 import io.stretchlog.storage.DiskIdentity;
 import io.stretchlog.storage.SimulatedDisk;
@@ -131,6 +132,19 @@ class DiskFaultTest {
     list.scheduler.runForMillis(4000);
     assertThat(list.proposeAndWait(1, 1).failure).isNull();
     list.assertConsistent(1, 2, 3);
+  }
+
+  @Test
+  void writesInFlightAreAnsweredPromptlyWhenTheirGatewayBecomesFull() {
+    // The leader hears of the full disk while it is still storing the last writes.
+    List.of(2, 3).forEach(nodeId -> cluster.setIoDelay(nodeId, 50));
+    cluster.getDisk(1).setFreeBytes(cluster.storageConfig.minFreeBytes() - 1);
+    while (list.getHost(2).getHealth().getStatus(1).reason() != Reason.DISK_FULL) {
+      list.propose(1, 2);
+      list.scheduler.runForMillis(10);
+    }
+    list.scheduler.runForMillis(600);
+    assertThat(list.writes).allMatch(Write::isDone);
   }
 
   @Test

@@ -72,8 +72,8 @@ final class LocalMonitor {
     disk.addDelay(leaderDelayNanos, clientDelayNanos, runningNanos, nowNanos);
   }
 
-  boolean hasSlowDisk(long nowNanos) {
-    return disk.getCondition(nowNanos).reason() != Reason.NONE;
+  boolean hasImpairedDisk(long nowNanos) {
+    return lastSample.isFull() || disk.getCondition(nowNanos).reason() != Reason.NONE;
   }
 
   Condition getCondition(long nowNanos) {

@@ -62,7 +62,7 @@ public final class NodeHealth implements HealthView {
 
   private long lastRingProbeNanos;
   private long lastAbsenceNanos;
-  private boolean hasSlowDisk;
+  private boolean hasImpairedDisk;
   private boolean hasLostAllSessions;
   private boolean hasLinkFault;
   private boolean hasDrainingRemotePeer;
@@ -114,7 +114,7 @@ public final class NodeHealth implements HealthView {
         continue;
       }
       boolean isServing = peer.isHeard(nowNanos) && peer.hasFlag(PeerFlags.SERVING_CLIENTS);
-      if (isServing && !getStatus(peer.nodeId).isDegraded()) {
+      if (isServing && !getStatus(peer.nodeId).isDegraded() && !peer.isUnproven(nowNanos)) {
         return RegionStatus.HEALTHY;
       }
       status = isServing ? RegionStatus.DEGRADED : status;
@@ -156,9 +156,9 @@ public final class NodeHealth implements HealthView {
     listeners.add(listener);
   }
 
-  /** Returns whether the other replicas store an entry much sooner than this node. */
-  public boolean hasSlowDisk() {
-    return hasSlowDisk;
+  /** Returns whether this disk is slow or full, so that others store an entry much sooner. */
+  public boolean hasImpairedDisk() {
+    return hasImpairedDisk;
   }
 
   /** Returns whether the link to {@code nodeId} is cut or slow while the third region's is not. */
@@ -354,8 +354,8 @@ public final class NodeHealth implements HealthView {
     hasUnreportedChange |= hasLostAllSessions != (!hasSession && isIsolated(nowNanos));
     hasLostAllSessions = !hasSession && isIsolated(nowNanos);
     hasUnreportedChange |=
-        hasLinkFault != hadLinkFault || hasSlowDisk != local.hasSlowDisk(nowNanos);
-    hasSlowDisk = local.hasSlowDisk(nowNanos);
+        hasLinkFault != hadLinkFault || hasImpairedDisk != local.hasImpairedDisk(nowNanos);
+    hasImpairedDisk = local.hasImpairedDisk(nowNanos);
     if (hasUnreportedChange) {
       hasUnreportedChange = false;
       listeners.forEach(Runnable::run);
@@ -391,7 +391,7 @@ public final class NodeHealth implements HealthView {
 
   /** Among equally bad conditions, the node's own explains the most, unless it is out of date. */
   private Condition combineEvidence(int nodeId, String region, int flags, Condition ownCondition) {
-    Condition verdict = Condition.of(State.DEGRADED, peers.findVerdict(nodeId, region));
+    Condition verdict = peers.findVerdict(nodeId, region);
     if (verdict.reason() == Reason.UNRESPONSIVE) {
       return verdict;
     }

@@ -38,7 +38,9 @@ public record NodeStatus(
     }
   }
 
-  /** The cause of a state. The ordinals are part of the wire format. */
+  /**
+   * The cause of a state; weaker suspicions come later. The ordinals are part of the wire format.
+   */
   public enum Reason {
     NONE("it is healthy"),
     RECENT_FAILURE("it was unreachable or impaired until recently"),
@@ -49,7 +51,8 @@ public record NodeStatus(
     SLOW_LINK("the round-trip time to it is much longer than usual"),
     LATE_RESPONSES("many of its responses are late, as under packet loss"),
     UNRESPONSIVE("it has stopped responding"),
-    FLAPPING("its sessions stall or end repeatedly"),
+    FLAPPING("its sessions end repeatedly"),
+    INTERRUPTIONS("its responses stall repeatedly"),
     ISOLATED("it hears from no other region"),
     NO_SESSION("there is no working direct session with it");
 

@@ -35,6 +35,9 @@ final class PeerMonitor {
   private final Hysteresis suspicion;
   private final Hysteresis linkFault;
 
+  /** Separate from {@code suspicion}, because a healthy node can cause a few while it warms up. */
+  private final Hysteresis interruptions;
+
   // What the peer says; empty without a session.
   int flags;
   HealthReport report = HealthReport.getDefaultInstance();
@@ -67,6 +70,7 @@ final class PeerMonitor {
     this.timeouts = timeouts;
     probes = new ProbeHistory(timeouts);
     suspicion = new Hysteresis(timeouts.holdNanos());
+    interruptions = new Hysteresis(timeouts.holdNanos());
     linkFault = new Hysteresis(timeouts.holdNanos());
   }
 
@@ -75,6 +79,7 @@ final class PeerMonitor {
       incarnation = peer.incarnation();
       suspicion.reset();
       linkFault.reset();
+      interruptions.reset();
       probes.clearResponses();
       disconnectionNanos = NEVER;
       previousDisconnectionNanos = NEVER;
@@ -155,6 +160,12 @@ final class PeerMonitor {
         || hasSlowRoundTrips(2)) {
       suspicion.extend(nowNanos);
     }
+    int minInterruptionCount = lateDurationNanos > timeouts.impairmentNanos() / 2 ? 2 : 3;
+    if (isOnlyFault
+        && probes.getInterruptionCount() >= minInterruptionCount
+        && interruptionReferenceCount >= 2 * MIN_REFERENCE_MESSAGE_COUNT) {
+      interruptions.trigger(Reason.INTERRUPTIONS, nowNanos);
+    }
     if ((!hasDirectSession() || (hasSlowRoundTrips(1) && suspicion.isActive(nowNanos)))
         && reference.report.getResponsiveNodeIdsList().contains(nodeId)) {
       linkFault.trigger(Reason.SLOW_LINK, nowNanos);
@@ -177,11 +188,7 @@ final class PeerMonitor {
           disconnectionCount > 0 && nowNanos - connectionNanos < timeouts.leaderReturnNanos();
       return isReturning && !suspicion.isActive(nowNanos) ? Reason.NONE : Reason.LATE_RESPONSES;
     }
-    int minInterruptionCount = lateDurationNanos > timeouts.impairmentNanos() / 2 ? 2 : 3;
-    return probes.getInterruptionCount() >= minInterruptionCount
-            && interruptionReferenceCount >= 2 * MIN_REFERENCE_MESSAGE_COUNT
-        ? Reason.FLAPPING
-        : Reason.NONE;
+    return Reason.NONE;
   }
 
   /** Returns why this node suspects the peer or the link to it, or {@link Reason#NONE}. */
@@ -191,7 +198,7 @@ final class PeerMonitor {
     }
     return hasLinkFault(nowNanos) || (isActive && !hasDirectSession())
         ? Reason.NO_SESSION
-        : Reason.NONE;
+        : interruptions.getReason(nowNanos);
   }
 
   /** Returns whether to ask the third region now, so that its answer precedes a suspicion. */
@@ -259,6 +266,15 @@ final class PeerMonitor {
     return isConnected && nowNanos - lastHeardNanos < timeouts.silenceNanos();
   }
 
+  /** Returns whether a new session has not shown a usual round trip yet, and may be slow. */
+  boolean isUnproven(long nowNanos) {
+    return !isStable(nowNanos)
+        && !isRelayed
+        && !hasLinkFault(nowNanos)
+        && (roundTripTime.sampleCount() == 0
+            || roundTripTime.minNanos() - baselineNanos > getMaxExcessNanos());
+  }
+
   long getLastHeardNanos() {
     return lastHeardNanos;
   }
@@ -295,8 +311,11 @@ final class PeerMonitor {
 
   /** A {@code sensitivity} of 1 requires at least twice the usual round trip. */
   private boolean hasSlowRoundTrips(int sensitivity) {
-    return getExcessRoundTripNanos() * sensitivity
-        > Math.max(baselineNanos, 2 * timeouts.lateResponseNanos());
+    return getExcessRoundTripNanos() * sensitivity > getMaxExcessNanos();
+  }
+
+  private long getMaxExcessNanos() {
+    return Math.max(baselineNanos, 2 * timeouts.lateResponseNanos());
   }
 
   /** The first samples of a session include the delays of a starting process. */

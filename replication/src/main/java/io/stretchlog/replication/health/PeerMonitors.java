@@ -1,6 +1,7 @@
 package io.stretchlog.replication.health;
 
 import io.stretchlog.replication.health.NodeStatus.Reason;
+import io.stretchlog.replication.health.NodeStatus.State;
 import io.stretchlog.replication.proto.HealthReport;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.PeerFlags;
@@ -12,7 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class PeerMonitors {
   /** A level that no node's delay exceeds. */
   private static final int INCOMPARABLE_LEVEL = 1_000;
+
+  private static final Comparator<Reason> STRONGEST_FIRST =
+      Comparator.comparing((Reason reason) -> reason == Reason.NONE)
+          .thenComparing(Comparator.naturalOrder());
 
   private final Transport transport;
   private final HealthTimeouts timeouts;
@@ -33,9 +40,6 @@ final class PeerMonitors {
 
   /** By suspect, and then by the region of the nodes that suspect it. */
   private final Map<Integer, Map<String, Reason>> suspicions = new HashMap<>();
-
-  /** Until then, a neighbor's silence may be a fault of this node's own network. */
-  private long ownSuspicionEndNanos;
 
   PeerMonitors(Transport transport, HealthTimeouts timeouts) {
     this.transport = transport;
@@ -81,15 +85,14 @@ final class PeerMonitors {
     for (List<PeerMonitor> candidates : referencesByRegion.values()) {
       references.add(selectMedian(candidates, peer -> peer.getPeakLagNanos(nowNanos)));
     }
-    if (isSuspectedByAnotherRegion()) {
-      ownSuspicionEndNanos = nowNanos + timeouts.holdNanos();
-    }
     references.sort(Comparator.comparingLong(peer -> peer.getPeakLagNanos(nowNanos)));
     for (PeerMonitor peer : peers.values()) {
       PeerMonitor reference = findOutsideRegion(references, peer.region);
       if (reference != null && !isLocal(peer)) {
         peer.compareWith(reference, nowNanos);
-      } else if (reference != null && nowNanos >= ownSuspicionEndNanos) {
+      } else if (reference != null
+          && listAccusingRegions(peer).stream().anyMatch(region -> !region.equals(peer.region))) {
+        // Without a second region, the fault could be this node's own packet loss.
         peer.checkResponsiveness(reference, nowNanos);
       }
     }
@@ -149,7 +152,9 @@ final class PeerMonitors {
         report.addResponsiveNodeIds(peer.nodeId);
       }
       Reason reason = peer.getSuspicion(nowNanos);
-      if (reason != Reason.NONE || peer.isResponseOverdue(nowNanos)) {
+      boolean confirmsSilence =
+          !peer.isConnected() && !isLocal(peer) && listAccusingRegions(peer).contains(peer.region);
+      if (reason != Reason.NONE || peer.isResponseOverdue(nowNanos) || confirmsSilence) {
         report.putSuspicions(peer.nodeId, reason.ordinal());
         addSuspicion(peer.nodeId, self.region(), reason);
       }
@@ -161,40 +166,43 @@ final class PeerMonitors {
   }
 
   /**
-   * Returns why the node is degraded in the judgement of others, or {@link Reason#NONE}. That takes
-   * either both other regions, or the broker of its own region that probes it.
+   * Returns the node's condition in the judgement of others. An impairment takes either both other
+   * regions, or the broker of its own region that probes it.
    */
-  Reason findVerdict(int nodeId, String region) {
+  Condition findVerdict(int nodeId, String region) {
     Map<String, Reason> reasons = suspicions.get(nodeId);
     if (reasons == null) {
-      return Reason.NONE;
+      return Condition.HEALTHY;
     }
     if (reasons.get(region) == Reason.UNRESPONSIVE) {
-      return Reason.UNRESPONSIVE;
+      return Condition.of(State.DEGRADED, Reason.UNRESPONSIVE);
     }
     List<Reason> remoteReasons =
         reasons.entrySet().stream()
-            .filter(entry -> !entry.getKey().equals(region))
+            .filter(entry -> !entry.getKey().equals(region) && entry.getValue() != Reason.NONE)
             .map(Map.Entry::getValue)
-            .sorted()
+            .sorted(STRONGEST_FIRST)
             .toList();
-    return remoteReasons.size() < 2 || remoteReasons.getFirst() == Reason.NO_SESSION
-        ? Reason.NONE
-        : remoteReasons.getFirst();
+    Reason reason = remoteReasons.size() < 2 ? Reason.NONE : remoteReasons.getFirst();
+    return switch (reason) {
+      case NO_SESSION -> Condition.HEALTHY;
+      case INTERRUPTIONS ->
+          remoteReasons.contains(Reason.NO_SESSION)
+              ? Condition.HEALTHY
+              : Condition.of(State.SLOW, reason);
+      default -> Condition.of(State.DEGRADED, reason);
+    };
   }
 
-  private boolean isSuspectedByAnotherRegion() {
-    return suspicions.getOrDefault(self.nodeId(), Map.of()).entrySet().stream()
-        .anyMatch(entry ->
-            !entry.getKey().equals(self.region()) && entry.getValue() != Reason.NO_SESSION);
+  /** Includes the regions that only wait for an overdue response. */
+  private Set<String> listAccusingRegions(PeerMonitor peer) {
+    return suspicions.getOrDefault(peer.nodeId, Map.of()).keySet();
   }
 
   private void addSuspicion(int nodeId, String observerRegion, Reason reason) {
-    Map<String, Reason> reasons = suspicions.computeIfAbsent(nodeId, _ -> new TreeMap<>());
-    if (reason != Reason.NONE) {
-      reasons.merge(
-          observerRegion, reason, (first, next) -> first == Reason.NO_SESSION ? next : first);
-    }
+    suspicions
+        .computeIfAbsent(nodeId, _ -> new TreeMap<>())
+        .merge(observerRegion, reason, BinaryOperator.minBy(STRONGEST_FIRST));
   }
 
   private static @Nullable PeerMonitor findOutsideRegion(List<PeerMonitor> peers, String region) {

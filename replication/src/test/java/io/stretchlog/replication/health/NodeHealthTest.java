@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.metadata.Node;
 import io.stretchlog.replication.health.NodeStatus.Reason;
+import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.SimulatedNetwork;
 import io.stretchlog.transport.SimulatedNode;
@@ -120,6 +121,20 @@ class NodeHealthTest {
       scheduler.runForMillis(50);
       assertThat(getReason(1, 2)).isNotEqualTo(Reason.UNRESPONSIVE);
     }
+  }
+
+  @Test
+  void aBrokerWithAStalledConnectionDoesNotDisplaceAHealthyOne() {
+    network.stallChannel(1, 2, Channel.LIVE);
+    scheduler.runForMillis(2_000);
+    assertThat(views.values()).noneMatch(NodeHealth::hasImpairedNode);
+  }
+
+  @Test
+  void aBrokerWhoseCoreLoopHangsIsUnresponsive() {
+    nodes.get(2).getLoop().pauseThread();
+    scheduler.runForMillis(1_700);
+    assertThat(getReason(3, 2)).isEqualTo(Reason.UNRESPONSIVE);
   }
 
   @Test
