@@ -360,6 +360,24 @@ class ProduceTest {
     }
   }
 
+  @Test
+  void successOfAnEarlierBatchDoesNotLetAProducerResumePastAFailure() {
+    broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
+    client.sendBatch("t", 0, createIdempotentBatch(0, 0));
+    broker.waitUntil(() -> !broker.partitions.heldAppends.isEmpty());
+    broker.runOnLoop(() -> broker.partitions.refusesAppends = true);
+    client.sendBatch("t", 0, createIdempotentBatch(0, 1));
+    broker.waitUntil(() -> broker.service.getStats().produce().failedBatchCount() == 1);
+    broker.runOnLoop(() -> {
+      broker.partitions.refusesAppends = false;
+      broker.partitions.commitAppend(broker.partitions.heldAppends.removeFirst());
+    });
+    assertThat(client.receiveProduceResult().errorCode()).isZero();
+    assertFailure(client.receiveProduceResult(), Errors.NOT_ENOUGH_REPLICAS);
+
+    assertThat(isResumable(client, "t", 0, 2)).isFalse();
+  }
+
   /** Five batches fail with an unknown outcome, and the first two were stored. */
   @Test
   void javaProducerWithoutIdempotenceNeitherDuplicatesNorReordersAcrossAnOutage() throws Exception {

@@ -24,6 +24,12 @@ final class FailedSequences implements Connection.Attachment {
       return batchEpoch < epoch
           || (batchEpoch == epoch && BatchHeader.isAfterSequence(batch, sequence));
     }
+
+    boolean followsBatch(byte[] batch) {
+      return BatchHeader.getProducerEpoch(batch) == epoch
+          && BatchHeader.getFirstSequence(batch) != sequence
+          && !BatchHeader.isAfterSequence(batch, sequence);
+    }
   }
 
   private final Map<ProducerKey, Failure> failures = new HashMap<>();
@@ -58,9 +64,12 @@ final class FailedSequences implements Connection.Attachment {
     }
   }
 
+  /** A batch can succeed after its successor has been refused, and that failure must remain. */
   void recordSuccess(Object topicKey, int partitionIndex, byte[] batch) {
     if (!failures.isEmpty()) {
-      failures.remove(createKey(topicKey, partitionIndex, batch));
+      failures.computeIfPresent(
+          createKey(topicKey, partitionIndex, batch),
+          (_, failure) -> failure.followsBatch(batch) ? failure : null);
     }
   }
 
