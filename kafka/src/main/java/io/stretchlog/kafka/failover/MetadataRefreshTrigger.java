@@ -6,7 +6,10 @@ import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.replication.partition.BatchHeader;
+import io.stretchlog.storage.StoredBatch;
 import io.stretchlog.transport.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -14,11 +17,12 @@ import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.internals.Crc32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the clients of this broker refresh their metadata after another broker has failed, by
- * answering one request with NOT_LEADER_OR_FOLLOWER. The protocol has no other way to ask for that.
+ * answering one request with an error. The protocol has no other way to ask for that.
  */
 public final class MetadataRefreshTrigger {
   /** The client may ask any broker, so all must have noticed the failure. */
@@ -51,7 +55,20 @@ public final class MetadataRefreshTrigger {
     }
   }
 
+  /** The CRC covers only the records, because LogAppendTime changes the header of each attempt. */
+  private record BatchKey(long groupId, long baseTimestamp, long recordsCrc) {
+    static BatchKey of(long groupId, byte[] batch) {
+      return new BatchKey(
+          groupId,
+          BatchHeader.getBaseTimestamp(batch),
+          Crc32C.compute(batch, StoredBatch.HEADER_BYTES, batch.length - StoredBatch.HEADER_BYTES));
+    }
+  }
+
   private static final class State implements Connection.Attachment {
+    /** At most one for each failure of a broker. */
+    final Map<BatchKey, Long> withheldOffsets = new HashMap<>();
+
     long failureNanos;
     int remainingRefusalCount;
     long nextRefusalNanos;
@@ -69,9 +86,6 @@ public final class MetadataRefreshTrigger {
   /** Returns whether a batch of a Produce request that expects a response must be refused. */
   public boolean shouldRefuseBatch(
       Connection connection, TopicRoute route, int partitionIndex, byte[] batch) {
-    if (failedBrokers.isEmpty()) {
-      return false;
-    }
     State state = getState(connection);
     long groupId = route.getGroupId(partitionIndex);
     RefusedBatch refused = state.refusedBatch;
@@ -80,6 +94,9 @@ public final class MetadataRefreshTrigger {
         return true;
       }
       state.refusedBatch = null;
+      return false;
+    }
+    if (failedBrokers.isEmpty()) {
       return false;
     }
     if (failedBrokers.getNodeIds().contains(route.getLocalReplicaNodeId(partitionIndex))) {
@@ -95,6 +112,28 @@ public final class MetadataRefreshTrigger {
           new RefusedBatch(groupId, BatchHeader.getBaseTimestamp(batch), loop.nanoTime());
     }
     return true;
+  }
+
+  /**
+   * The alternative to {@link #shouldRefuseBatch} for a client that retries refused batches out of
+   * order. Returns whether a stored batch must be answered with NETWORK_EXCEPTION, which causes a
+   * refresh too, and leaves the outcome open.
+   */
+  public boolean shouldWithholdOffset(
+      Connection connection, long groupId, byte[] batch, long baseOffset) {
+    State state = getState(connection);
+    if (failedBrokers.isEmpty() || !isRefusalDue(state, HANDOVER_NANOS)) {
+      return false;
+    }
+    countRefusal(state);
+    state.withheldOffsets.put(BatchKey.of(groupId, batch), baseOffset);
+    return true;
+  }
+
+  /** Returns the withheld offset if {@code batch} is the retry of such a batch, otherwise null. */
+  public @Nullable Long removeWithheldOffset(Connection connection, long groupId, byte[] batch) {
+    Map<BatchKey, Long> offsets = getState(connection).withheldOffsets;
+    return offsets.isEmpty() ? null : offsets.remove(BatchKey.of(groupId, batch));
   }
 
   void handleFetch(KafkaRequest request, RequestHandler handler) {

@@ -264,13 +264,22 @@ public final class ProduceHandler {
       // A refusal would lose a batch with acks=0, and reorder one that is retried out of order.
       boolean isRefused =
           body.acks() != 0
-              && ((!isRetriedOutOfOrder && shouldRedirectBatch(groupId, isRedirectDue))
+              && !isRetriedOutOfOrder
+              && (shouldRedirectBatch(groupId, isRedirectDue)
                   || refreshTrigger.shouldRefuseBatch(
                       request.getConnection(), route, partition.index(), bytes));
       Batch batch = new Batch(groupId, bytes, topicKey, route.usesLogAppendTime(), result);
+      Long withheldOffset =
+          isRetriedOutOfOrder
+              ? refreshTrigger.removeWithheldOffset(request.getConnection(), groupId, bytes)
+              : null;
       if (isRefused) {
         batch.onComplete(PartitionError.UNKNOWN_PARTITION, Partitions.UNKNOWN);
+      } else if (withheldOffset != null) {
+        batch.onComplete(PartitionError.NONE, withheldOffset);
       } else {
+        // After its refresh, the client retries at the gateway.
+        batch.mayWithholdOffset = isRetriedOutOfOrder && isGateway;
         BatchHeader.setResumable(
             bytes, failedSequences.isResumable(topicKey, result.index(), bytes));
         appendBatch(groupId, bytes, batch);
@@ -359,6 +368,7 @@ public final class ProduceHandler {
       private final Object topicKey;
       private final boolean usesLogAppendTime;
       private final PartitionProduceResponse result;
+      private boolean mayWithholdOffset;
 
       Batch(
           long groupId,
@@ -376,12 +386,17 @@ public final class ProduceHandler {
       @Override
       public void onComplete(PartitionError appendError, long baseOffset) {
         PartitionError error = sequenceErrors.filterError(groupId, appendError);
-        if (error == PartitionError.NONE) {
-          acknowledge(baseOffset);
-        } else {
+        if (error != PartitionError.NONE) {
           failedSequences.recordFailure(topicKey, result.index(), bytes);
           failBatch(result, convertError(error));
           finishBatch();
+        } else if (mayWithholdOffset
+            && refreshTrigger.shouldWithholdOffset(
+                request.getConnection(), groupId, bytes, baseOffset)) {
+          failBatch(result, Errors.NETWORK_EXCEPTION);
+          finishBatch();
+        } else {
+          acknowledge(baseOffset);
         }
       }
 
