@@ -75,14 +75,18 @@ class SlowDiskTest {
   @Test
   void occasionalShortStallsChangeNoLeader() {
     long term = getTerm();
-    for (int round = 0; round < 10; round++) {
-      cluster.getDisk(1).setStalled(true);
-      list.runLoad(300, 1, 2, 3);
-      cluster.getDisk(1).setStalled(false);
-      list.runLoad(5000, 1, 2, 3);
-    }
+    runLoadWithStalls(300, 5000);
 
     assertThat(getTerm()).isEqualTo(term);
+    list.assertConsistent(1, 2, 3);
+  }
+
+  @Test
+  void repeatedLongStallsChangeTheLeaderOnce() {
+    long term = getTerm();
+    runLoadWithStalls(1500, 3000);
+
+    assertThat(getTerm()).isEqualTo(term + 1);
     list.assertConsistent(1, 2, 3);
   }
 
@@ -113,6 +117,15 @@ class SlowDiskTest {
       list.assertConsistent(1, otherNodeId);
       cluster.start(failedNodeId);
       list.assertConsistent(1, 2, 3);
+    }
+  }
+
+  private void runLoadWithStalls(long stallMillis, long intervalMillis) {
+    for (int round = 0; round < 10; round++) {
+      cluster.getDisk(1).setStalled(true);
+      list.runLoad(stallMillis, 1, 2, 3);
+      cluster.getDisk(1).setStalled(false);
+      list.runLoad(intervalMillis, 1, 2, 3);
     }
   }
 

@@ -30,7 +30,7 @@ public final class SessionRecorder implements SessionListener, MessageHandler {
   public final AtomicInteger downCount = new AtomicInteger();
   public final AtomicInteger writableCount = new AtomicInteger();
   public final AtomicLong receivedCount = new AtomicLong();
-  public final List<NodeInfo> statusChanges = new CopyOnWriteArrayList<>();
+  public final List<Integer> statusChanges = new CopyOnWriteArrayList<>();
   private final Transport transport;
   private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
 
@@ -73,7 +73,7 @@ public final class SessionRecorder implements SessionListener, MessageHandler {
 
   @Override
   public void onStatusChanged(NodeInfo peer) {
-    statusChanges.add(peer);
+    statusChanges.add(transport.getPeerFlags(peer.nodeId()));
   }
 
   @Override

@@ -113,8 +113,7 @@ class SessionTest {
     mesh.getTransport(1).setLocalStatus(PeerFlags.DISK_FULL, ByteString.EMPTY);
     mesh.getTransport(1).setLocalStatus(PeerFlags.DRAINING, ByteString.copyFromUtf8("report"));
     mesh.scheduler.runForMillis(25);
-    assertThat(mesh.recorders[0].statusChanges).isNotEmpty();
-    assertThat(mesh.getTransport(0).getPeerFlags(1)).isEqualTo(PeerFlags.DRAINING);
+    assertThat(mesh.recorders[0].statusChanges).endsWith(PeerFlags.DRAINING);
     assertThat(mesh.getTransport(0).getPeerHealthReport(1).toStringUtf8()).isEqualTo("report");
   }
 

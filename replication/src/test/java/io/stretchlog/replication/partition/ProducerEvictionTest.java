@@ -48,6 +48,8 @@ class ProducerEvictionTest {
     assertRetryIsRecognized(2, 3_000);
     assertThat(fixture.append(2, 2, createIdempotentBatch(2_999, 0, 1, 1)).error())
         .isEqualTo(PartitionError.UNKNOWN_PRODUCER_ID);
+    assertThat(fixture.append(2, 2, createIdempotentBatch(2_999, 1, 0, 1)).error())
+        .isEqualTo(PartitionError.NONE);
   }
 
   private void startCluster(long heapBytes) {

@@ -28,8 +28,8 @@ final class ModelBatch {
   /** Whether the producer was told that the batch will not be written. */
   boolean isRefused;
 
-  /** Whether it is sent again, without idempotence, after an unknown outcome. */
-  boolean hasUnsafeRetry;
+  /** How often it is sent again, without idempotence, after an unknown outcome. */
+  int unsafeRetryCount;
 
   /** One bit for each region in which a synchronous write of the batch has completed. */
   int durableRegionBits;

@@ -26,6 +26,7 @@ final class ModelLog {
   private final Map<ByteBuffer, Long> latestOffsetsByKey = new HashMap<>();
   private final Map<Long, Long> lastBaseOffsetsByProducerId = new HashMap<>();
   private final Set<Long> evictedProducerIds = new HashSet<>();
+  private long maxEvictionOffset;
   private boolean isDiscarded;
   private long startOffset;
   private long requestedStartOffset;
@@ -59,6 +60,7 @@ final class ModelLog {
 
   /** Records a proposed eviction, and returns whether it affects a further producer. */
   boolean evictProducersBelow(long offset) {
+    maxEvictionOffset = Math.max(maxEvictionOffset, offset);
     return evictedProducerIds.addAll(
         lastBaseOffsetsByProducerId.keySet().stream()
             .filter(id -> id >= 0 && lastBaseOffsetsByProducerId.get(id) < offset)
@@ -69,8 +71,16 @@ final class ModelLog {
     return evictedProducerIds.contains(producerId);
   }
 
+  /** Each copy needs its own unsafe retry, or an eviction after the preceding copy. */
+  private boolean mayStoreAgain(ModelBatch batch) {
+    List<Long> offsets = batch.duplicateOffsets;
+    long lastOffset = offsets.isEmpty() ? batch.baseOffset : offsets.getLast();
+    return offsets.size() < batch.unsafeRetryCount
+        || (mayHaveEvicted(batch.getProducerId()) && lastOffset < maxEvictionOffset);
+  }
+
   void appendBatch(ModelBatch batch, long nowMillis) {
-    if (batch.isCommitted() && (batch.hasUnsafeRetry || mayHaveEvicted(batch.getProducerId()))) {
+    if (batch.isCommitted() && mayStoreAgain(batch)) {
       batch.duplicateOffsets.add(getEndOffset());
       storeBatch(new ModelBatch(batch.id, groupId, batch.bytes, batch.records), nowMillis);
       return;
@@ -84,7 +94,7 @@ final class ModelLog {
         batch,
         batch.durableRegionBits);
     Invariant.PRODUCER_ORDER.check(
-        !batch.hasCommittedSuccessor || batch.hasUnsafeRetry,
+        !batch.hasCommittedSuccessor || batch.unsafeRetryCount > 0,
         "%s is appended after a later batch of its producer",
         batch);
     Invariant.PRODUCER_ORDER.check(

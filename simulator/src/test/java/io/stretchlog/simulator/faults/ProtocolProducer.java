@@ -190,7 +190,7 @@ final class ProtocolProducer extends ProtocolClient {
       case NOT_LEADER_OR_FOLLOWER, NOT_ENOUGH_REPLICAS -> prepareRetry(error);
       default -> {
         prepareRetry(error);
-        batch.hasUnsafeRetry = !isIdempotent;
+        batch.unsafeRetryCount += isIdempotent ? 0 : 1;
       }
     }
   }
