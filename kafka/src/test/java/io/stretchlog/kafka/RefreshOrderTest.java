@@ -81,14 +81,16 @@ class RefreshOrderTest {
   }
 
   @Test
-  void successorCannotOvertakeARefusedBatchAfterTheFailedBrokerHasRecovered() throws Exception {
+  void lateSuccessorCannotOvertakeARefusedBatchAfterTheFailedBrokerHasRecovered() throws Exception {
     try (RawClient client = broker.connect()) {
       client.identifyAs("librdkafka", "2.13.2");
       failSecondBroker();
       assertThat(client.produceBatch("t", 0, createBatch(1)).errorCode()).isNotZero();
       broker.runOnLoop(() -> broker.health.setDegraded(Reason.UNRESPONSIVE));
+      Thread.sleep(2_050);
 
       assertThat(client.produceBatch("t", 0, createSuccessor()).errorCode()).isNotZero();
+      assertThat(client.isClosedByBroker()).isTrue();
     }
   }
 

@@ -49,9 +49,8 @@ public final class MetadataRefreshTrigger {
   private record RefusedBatch(long groupId, long baseTimestamp, long refusalNanos) {
     /** A retry starts with the same record, even if the client has rebuilt the batch. */
     boolean isOvertakenBy(byte[] batch, long nowNanos) {
-      long ageNanos = nowNanos - refusalNanos;
-      return ageNanos < MIN_RETRY_NANOS
-          || (ageNanos < MAX_RETRY_NANOS && BatchHeader.getBaseTimestamp(batch) != baseTimestamp);
+      return nowNanos - refusalNanos < MIN_RETRY_NANOS
+          || BatchHeader.getBaseTimestamp(batch) != baseTimestamp;
     }
   }
 
@@ -91,6 +90,11 @@ public final class MetadataRefreshTrigger {
     RefusedBatch refused = state.refusedBatch;
     if (refused != null && refused.groupId() == groupId) {
       if (refused.isOvertakenBy(batch, loop.nanoTime())) {
+        if (loop.nanoTime() - refused.refusalNanos() >= MAX_RETRY_NANOS) {
+          // The refusal is delayed, or the client has dropped the batch. On its next connection, it
+          // starts with its oldest one.
+          connection.closeWhenIdle();
+        }
         return true;
       }
       state.refusedBatch = null;
