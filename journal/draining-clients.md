@@ -16,6 +16,27 @@ The long waits probably come from the restarted broker taking its clients back, 
 
 Loading Kafka's protocol classes at startup removed 400 of those classes but gave only 223 to 507 ms, within the noise, so it was dropped. The rest is Netty, lambdas and our own handlers. A class data archive trained on a serving broker has not been tried.
 
+## Producers that cannot be refused
+
+A planned restart lost 3 to 4% of kafka-go's messages, which use `acks=0`. There were four ways to lose such a batch:
+
+| Cause | Change |
+| --- | --- |
+| A former gateway refused it, and dropped its successors by closing the connection. | It forwards the batch, and only half-closes. |
+| The client disconnected while requests were queued at the broker. | They are executed first. |
+| The broker stopped 0.5 s after it had redirected, but kafka-go refreshes its metadata only every 6 s, whatever the errors. | The drain waits for the grace period if such a producer is connected. |
+| A client that never reads writes once more into a closed connection without an error. | The broker closes with a reset, so that write fails and is retried. |
+
+franz-go waited 4.8 s, because it refreshes at most every 5 s and a restart refuses it twice. Leader hints would avoid the refresh, but need a leader epoch, and franz-go resists metadata whose epoch is lower than a hint's. The same grace period solves it without hints: a client that still sends here after 6.2 s has not refreshed for that long, so it may do so at once. Both libraries were read, not run; `GoProducerModel` reproduces these rules.
+
+Netty's epoll transport throws if reading is enabled after the end of the input. That closed 2 of 6 test connections with 15 requests unread.
+
+## Idempotent librdkafka
+
+We expected its 6 to 8 s to be a stall at the handover. Its longest wait per second, with 90 partitions on three brokers and 250 messages/s, was 145 ms before a restart, then 2.0, 1.8, 2.6, 3.8, 3.2, 1.5 and 1.3 s for as long as the broker was away (2.0.2; up to 1.3 s with 2.13.2). With `linger.ms=600` the longest wait of both was 1.1 s. So it is throughput: the client has five one-partition requests in flight per broker, a third of the brokers is missing, and a substitute needs two round trips.
+
+Only more broker ids would give it more requests. Releases before 2.10 merge ids that share an address, and a broker cannot tell an idempotent producer from a Metadata request, so we did not build that.
+
 ## Consumers
 
 A consumer waits 0.5 to 1 s at a gateway change. By reading, not measured: the Java consumer has one Fetch in flight per broker, so its Metadata request, and then its first Fetch of the moved partitions, can each wait behind a long poll of 500 ms. Ending a long poll when another request arrives, and shortening long polls for some seconds after a change, would remove both. Neither was built, because the second adds Fetch requests just when a broker is missing.

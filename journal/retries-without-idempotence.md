@@ -107,3 +107,26 @@ A gateway change while the producer has *failed* batches still reorders them. Th
 86 messages, when a broker finished its restart during a 5 s cut of its region. A fix must move the fence,
 and the unknown outcomes that only the old gateway can resolve, to the new gateway. We did not build that.
 Clients that rebuild their batches get no deduplication.
+
+## Retrying at the gateway instead
+
+The fence above left two violations. A retry waited up to 8 rounds, 12 s, for a predecessor that another gateway had
+stored, and a gateway change with failed batches reordered them. It also did nothing for librdkafka, whose default has no
+idempotence: with 961 ms links, 30 messages were duplicated and 1,914 reordered.
+
+All of it guessed what a client does after an error. "Never fail a batch", rejected in the first table, needs no guess.
+The gateway has the bytes and their order, and can learn each outcome, so `GatewayRetries` retries until the request's own
+timeout and starts no later request meanwhile. Kafka also blocks a connection while a Produce waits. The same run then had
+no duplicate, and 181 messages reordered by a gateway change of 340 ms.
+
+| Part | Verdict |
+| --- | --- |
+| The no-op that finds out an outcome | Kept. It now answers the original request. |
+| Recognizing retries by digest or timestamp, holding them, throttled rounds, the 200 ms guard | Deleted, five classes. Each had a timer after which it assumed. |
+| `ProducerHandover` | Kept, without its wait for failed batches |
+| `OvertakingGuard`, now `WriteOrderBarrier` | Kept. Without it a metadata refresh could reorder writes that never failed, which Kafka does not do. |
+| `SequenceErrorFilter` | Kept; it concerns idempotent producers. |
+
+**The cost:** the fence kept a Java producer in order through a cut of up to 120 s. Now it is `request.timeout.ms`, 30 s,
+after which the client reconnects and reverses its five requests, as on Kafka. Keeping the batches across connections would
+restore that, but means recognizing retries again. `harness/region_loss.py` cuts for 45 s, so it raises that timeout.

@@ -103,7 +103,9 @@ class ClientFailoverTest {
     assertThat(produceBatch()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     assertThat(requestMetadata().brokers())
         .hasSize(expectedBrokerCount)
-        .allMatch(listed -> listed.port() == (listed.nodeId() == 1 ? broker.address.getPort() : 0));
+        .allMatch(listed -> listed.port() == broker.address.getPort())
+        .extracting(listed -> listed.host())
+        .doesNotHaveDuplicates();
     Thread.sleep(400);
     assertThat(produceBatch()).isEqualTo(Errors.NONE);
   }

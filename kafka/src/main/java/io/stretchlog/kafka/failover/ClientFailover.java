@@ -9,6 +9,7 @@ import io.stretchlog.replication.health.HealthView;
 import io.stretchlog.transport.EventLoop;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -75,15 +76,22 @@ public final class ClientFailover {
     rebootstrap.rewriteMetadata(request, response);
     ClientSoftware software = ClientSoftware.of(request.getConnection());
     // Since 2.10 it disconnects from a broker that is not listed; before, only from one that moves.
-    // It would take a healthy broker's port to mean that this broker's id has changed.
     if (software.getLibrary() == ClientSoftware.Library.LIBRDKAFKA
         && software.isOlderThan(2, 10)
         && failedBrokers.hasFailedSince(request.getConnection().getOpenNanos())) {
       var listed = List.copyOf(response.brokers()).getFirst();
       failedBrokers.getNodeIds().stream()
           .filter(nodeId -> response.brokers().find(nodeId) == null)
-          .forEach(
-              nodeId -> response.brokers().add(listed.duplicate().setNodeId(nodeId).setPort(0)));
+          .forEach(nodeId ->
+              response
+                  .brokers()
+                  .add(listed.duplicate().setNodeId(nodeId).setHost(respellHost(listed.host()))));
     }
+  }
+
+  /** A client that sees an unknown id at a known address would renumber that broker. */
+  private static String respellHost(String host) {
+    String upperCaseHost = host.toUpperCase(Locale.ROOT);
+    return upperCaseHost.equals(host) ? "[" + host + "]" : upperCaseHost;
   }
 }

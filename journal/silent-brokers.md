@@ -1,0 +1,55 @@
+# Moving the clients of a silent or degraded broker
+
+## Problem
+
+A broker that loses power sends no reset. Its clients waited for their own timeouts, 30 s in Java and 60 s in
+librdkafka, although the other brokers of the region knew better after a second. The Kafka protocol has no
+message from a broker that a client did not ask for.
+
+## Options
+
+| Option | Finding |
+| --- | --- |
+| Refuse one request on a healthy broker, so that the client refreshes | Chosen. Enough for Java consumers and librdkafka from 2.10, which abandon a broker that is no longer listed. |
+| Close the healthy connections instead | In the prototype it helped only franz-go. With TLS it costs a handshake for every connection of the region. |
+| A plain `REBOOTSTRAP_REQUIRED` for Java producers | The prototype stalled 9 of 28 producers, which picked the silent broker from their bootstrap list. |
+| The same, after making the client connect to a healthy broker under a bootstrap id | Chosen, for Java 4.4 (`ProducerRebootstrap`). The second step lists only the failed brokers, so healthy connections survive. |
+| That error in Metadata, for Java 4.0 to 4.3 | Not built. The client must be told of the silent broker in order to close it, and then may send the next Metadata request there. |
+| A proxy that closes the connections | Built as well, because it reaches every client. It is off by default, since it must be redundant itself. |
+| Taking over the address, or forging resets | Needs privileges and a network that allows it. Not built. |
+
+The proxy's listeners fail over to other brokers. Without that, a client that keeps its metadata for 5 or 6 s
+would get refused connections for as long. Its check went from 400 ms intervals to 300 ms, which took the longest
+write wait from 3.3 s (@platformatic/kafka, which sleeps 1 s before a retry) to 2.3 s, and the others' from 2.2 to
+1.4 s. It must stay above the 650 ms after which a resumed broker discards its queued requests.
+
+## What failed
+
+- **Pairing the two Metadata steps one to one.** The steps use different connections, so the broker remembers the
+  client's address and id. Processes of one host share the default id. A producer's Metadata request *after* its
+  rebootstrap consumed another's entry, and 2 of 14 producers waited for their timeout. Entries are no longer
+  consumed: 42 of 42 producers then waited 1.3 to 1.7 s, with TLS and SASL.
+- **Listing the silent id at a healthy broker's address**, for librdkafka 2.0, as the prototype did. A client that
+  does not know the id finds the broker by address and renumbers it. A kcat that started during the failure took
+  11 s for 20 records. Port 0 avoided that, but the client's reconnect backoff grew meanwhile, and writes waited
+  6.6 s when the broker returned. The address is now the healthy broker's in another spelling.
+- **Leaving producers without idempotence to a degraded broker's own refusals.** We expected that to avoid
+  duplicates. librdkafka moves all partitions at the first refusal, with later batches still in flight. That broker
+  now closes the connection instead, and the others act 0.8 s later if it has not.
+
+  | `hot`, 3,000 messages/s, librdkafka 2.0, one run each | Refusal: wait, reordered | Disconnection |
+  | --- | --- | --- |
+  | 20% packet loss | 1.0 s, 280 | 0.8 s, 0 |
+  | 27% of the CPU time needed | 5.0 s, 708 | 2.4 s, 0 |
+  | Paused for 552 of every 658 ms | 11.4 s, 1,930, and 3 duplicates | 2.9 s, 0, and 23 duplicates |
+
+  Those duplicates were presumably committed without the pausing gateway learning of it. Only waiting for that
+  gateway could avoid them.
+- **Recognizing the Java client by its first ApiVersions request.** With SASL that one has no name, so the handover
+  of producers without idempotence had never run on such connections.
+
+## A broker that resumes
+
+Waiting briefly for the client's FIN would spare the connections whose clients have stayed. But a client can give up
+just after its request has started, so the broker closes every older connection at its first request that changes
+anything. A batch that had reached replication before the pause can still be stored after it; we saw one.
