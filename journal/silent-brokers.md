@@ -35,7 +35,8 @@ write wait from 3.3 s (@platformatic/kafka, which sleeps 1 s before a retry) to 
   6.6 s when the broker returned. The address is now the healthy broker's in another spelling.
 - **Leaving producers without idempotence to a degraded broker's own refusals.** We expected that to avoid
   duplicates. librdkafka moves all partitions at the first refusal, with later batches still in flight. That broker
-  now closes the connection instead, and the others act 0.8 s later if it has not.
+  now closes the connection instead, and the others act later if it has not: 0.8 s in these runs, and 0.5 s now,
+  because a silent broker cost up to 3.1 s.
 
   | `hot`, 3,000 messages/s, librdkafka 2.0, one run each | Refusal: wait, reordered | Disconnection |
   | --- | --- | --- |

@@ -31,7 +31,7 @@ class ClientFailoverTest {
       new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21), List.of(11, 2, 21)), Map.of());
 
   /** Longer than the delay between a failure and the first refusal. */
-  private static final Duration TRIGGER_DELAY = Duration.ofMillis(1_050);
+  private static final Duration TRIGGER_DELAY = Duration.ofMillis(750);
 
   @AutoClose private final TestBroker broker = new TestBroker();
   @AutoClose private final RawClient client = broker.connect();

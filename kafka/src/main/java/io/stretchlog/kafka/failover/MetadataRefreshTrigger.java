@@ -39,7 +39,7 @@ public final class MetadataRefreshTrigger {
    * A degraded broker gets this much longer to hand over a producer without idempotence itself,
    * because abandoning requests can duplicate them.
    */
-  private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+  private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** The range in which the clients retry a refused batch, by default. */
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
