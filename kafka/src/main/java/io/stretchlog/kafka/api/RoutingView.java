@@ -19,4 +19,10 @@ public interface RoutingView {
    * client's region, and another broker can take the client.
    */
   boolean shouldRedirect(String clientRegion);
+
+  /**
+   * Returns whether this broker has been silent since {@code connection} was opened, so that its
+   * client may have repeated its unanswered requests at another broker of the region.
+   */
+  boolean mayBeAbandoned(Connection connection);
 }

@@ -1,6 +1,7 @@
 package io.stretchlog.kafka.group;
 
 import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.kafka.api.RoutingView;
 import io.stretchlog.kafka.group.proto.ShardRequest;
 import io.stretchlog.kafka.group.proto.ShardResponse;
 import io.stretchlog.kafka.group.proto.ShardStatus;
@@ -51,8 +52,12 @@ final class CommitBatch {
     return commits.add(commit);
   }
 
-  boolean isAwaitedByAll() {
-    return commits.stream().allMatch(commit -> commit.client().isConnected());
+  /** A client's close does not reach a broker that is cut off. */
+  boolean isAwaitedByAll(RoutingView routing) {
+    return commits.stream()
+        .map(Commit::client)
+        .allMatch(
+            client -> client.isConnected() && !routing.mayBeAbandoned(client.getConnection()));
   }
 
   boolean isAwaitedByAny() {

@@ -1,5 +1,6 @@
 package io.stretchlog.kafka.group;
 
+import io.stretchlog.kafka.api.RoutingView;
 import io.stretchlog.kafka.group.proto.ShardRequest;
 import io.stretchlog.kafka.group.proto.ShardResponse;
 import io.stretchlog.kafka.group.proto.ShardStatus;
@@ -31,11 +32,13 @@ final class CommitQueue {
 
   private final EventLoop loop;
   private final ShardRouter router;
+  private final RoutingView routing;
 
   /** The batches that wait behind each member's batch in flight; absent if none is in flight. */
   private final Map<MemberKey, Deque<CommitBatch>> waitingBatches = new HashMap<>();
 
-  CommitQueue(EventLoop loop, ShardRouter router) {
+  CommitQueue(EventLoop loop, ShardRouter router, RoutingView routing) {
+    this.routing = routing;
     this.loop = loop;
     this.router = router;
   }
@@ -86,13 +89,13 @@ final class CommitQueue {
 
   private void confirmRewind(
       MemberKey member, CommitBatch batch, ShardRequest request, ShardResponse refusal) {
-    if (!batch.isAwaitedByAll()) {
+    if (!batch.isAwaitedByAll(routing)) {
       complete(member, batch, refusal);
       return;
     }
     router.send(
         request.toBuilder().addAllReplacedOffsets(refusal.getReplacedOffsetsList()).build(),
-        batch::isAwaitedByAll,
+        () -> batch.isAwaitedByAll(routing),
         response -> complete(member, batch, response));
   }
 

@@ -44,6 +44,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
   private final CoordinatorLibrary library;
   private final CoordinatorHost host;
   private final ShardRouter router;
+  private final CommitQueue commits;
   private final GroupGateway gateway;
   private final StateQuota.Pair quotas;
   private final Map<Long, OffsetsStateMachine> statesByGroupId = new HashMap<>();
@@ -73,6 +74,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
             groups.getHealth(), transport, tuning.get(Settings.GROUPS_REGION_EVICTION_TIMEOUT_MS));
     host = new CoordinatorHost(loop, groups, metadata, library, regions);
     router = new ShardRouter(loop, transport, groups, metadata, host);
+    commits = new CommitQueue(loop, router, routing);
     gateway = new GroupGateway(metadata, routing, router);
     metadata.addListener(host::updateTopics);
     var reporter =
@@ -95,7 +97,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     registry.register(
         ApiKeys.OFFSET_COMMIT,
         ApiRegistry.Ordering.PIPELINED,
-        new OffsetCommitHandler(gateway, new CommitQueue(loop, router)));
+        new OffsetCommitHandler(gateway, commits));
     registry.register(ApiKeys.OFFSET_FETCH, new OffsetFetchHandler(gateway));
     AdminHandlers admin = new AdminHandlers(gateway, nodeId);
     registry.register(ApiKeys.DESCRIBE_GROUPS, admin::describeClassicGroups);

@@ -108,10 +108,7 @@ public final class ClusterView implements RoutingView {
     return isDraining;
   }
 
-  /**
-   * Returns whether this broker has been silent since {@code connection} was opened, so that its
-   * client may have repeated its unanswered requests at another broker of the region.
-   */
+  @Override
   public boolean mayBeAbandoned(Connection connection) {
     return connection.getOpenNanos() - health.getLastAbsenceNanos() < ACCEPT_BACKLOG_NANOS
         && getImage().getBrokers(localRegion).size() > 1;

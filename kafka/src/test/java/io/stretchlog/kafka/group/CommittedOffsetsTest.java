@@ -97,6 +97,21 @@ class CommittedOffsetsTest {
   }
 
   @Test
+  void commitOfAGatewayThatMissedTheClientsCloseDoesNotLowerTheOffset() {
+    TestConnection abandoned = cluster.connect(4);
+    abandoned.commit(GROUP_ID, 1);
+    cluster.network.isolateNode(5);
+    cluster.scheduler.runForMillis(4_000);
+    var delayed = abandoned.sendCommit(GROUP_ID, 100);
+    cluster.connect(1).commit(GROUP_ID, 200);
+    cluster.haveGatewaysBeenSilent = true;
+    cluster.network.heal();
+
+    assertThat(abandoned.await(delayed)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(cluster.connect(2).fetchOffset(GROUP_ID)).isEqualTo(200);
+  }
+
+  @Test
   void resentCommitDoesNotLowerTheOffset() {
     TestConnection first = cluster.connect(4);
     first.commit(GROUP_ID, 1);

@@ -3,6 +3,7 @@ package io.stretchlog.kafka.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.kafka.api.ApiRegistry;
+import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.RoutingView;
 import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
@@ -59,6 +60,7 @@ final class GroupCluster {
 
   final SimulatedScheduler scheduler;
   final SimulatedNetwork network;
+  boolean haveGatewaysBeenSilent;
   private final Tuning tuning;
   private final Broker[] brokers = new Broker[BROKER_COUNT];
   private final TestCluster nodes;
@@ -277,6 +279,11 @@ final class GroupCluster {
           brokers[brokerIndex].node().isAlive() ? brokerIndex + 1 : brokerIndex + 4,
           clientRegion,
           9092);
+    }
+
+    @Override
+    public boolean mayBeAbandoned(Connection connection) {
+      return haveGatewaysBeenSilent;
     }
 
     @Override

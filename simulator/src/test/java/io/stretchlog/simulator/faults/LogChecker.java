@@ -48,6 +48,11 @@ final class LogChecker {
     return logs;
   }
 
+  void discardLogs() {
+    logs.forEach(ModelLog::discard);
+    logs.clear();
+  }
+
   private void removeDeletedLogs() {
     for (ModelLog log : logs) {
       if (cluster.getImage().findPartition(log.groupId) == null) {

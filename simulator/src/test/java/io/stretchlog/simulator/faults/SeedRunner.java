@@ -54,7 +54,10 @@ public final class SeedRunner {
     long startNanos = System.nanoTime();
     Summary summary =
         runSeeds(
-            factory, firstSeed, Integer.parseInt(arguments[1]), threadCount, System.out::println);
+            factory,
+            LongStream.range(firstSeed, firstSeed + Integer.parseInt(arguments[1])),
+            threadCount,
+            System.out::println);
     System.out.printf(
         "%s%n%s seeds, %d failures, %.0f s%n",
         summary.eventCounts(),
@@ -64,34 +67,36 @@ public final class SeedRunner {
     System.exit(summary.failures().isEmpty() ? 0 : 1);
   }
 
-  static Summary runSeeds(
+  static Summary runTestSeeds(Scenario.Factory factory, LongStream seeds) {
+    int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
+    return runSeeds(factory, seeds, threadCount, failure -> {});
+  }
+
+  private static Summary runSeeds(
       Scenario.Factory factory,
-      long firstSeed,
-      int seedCount,
+      LongStream seeds,
       int threadCount,
       Consumer<Failure> failureListener) {
     Map<Long, Failure> failures = new ConcurrentSkipListMap<>();
     SortedMap<String, Long> eventCounts = new ConcurrentSkipListMap<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
-      LongStream.range(firstSeed, firstSeed + seedCount)
-          .forEach(seed ->
-              executor.execute(() -> {
-                try {
-                  Scenario simulation = factory.create(seed, false);
-                  simulation.run();
-                  FaultCluster cluster = simulation.getCluster();
-                  cluster
-                      .trace
-                      .getEventCounts()
-                      .forEach((kind, count) -> eventCounts.merge(kind, count, Long::sum));
-                  eventCounts.merge("steps", cluster.scheduler.getStepCount(), Long::sum);
-                  eventCounts.merge(
-                      "simulated-millis", cluster.scheduler.getNowMillis(), Long::sum);
-                } catch (RuntimeException | Error e) {
-                  failures.put(seed, new Failure(seed, e));
-                  failureListener.accept(failures.get(seed));
-                }
-              }));
+      seeds.forEach(seed ->
+          executor.execute(() -> {
+            try {
+              Scenario simulation = factory.create(seed, false);
+              simulation.run();
+              FaultCluster cluster = simulation.getCluster();
+              cluster
+                  .trace
+                  .getEventCounts()
+                  .forEach((kind, count) -> eventCounts.merge(kind, count, Long::sum));
+              eventCounts.merge("steps", cluster.scheduler.getStepCount(), Long::sum);
+              eventCounts.merge("simulated-millis", cluster.scheduler.getNowMillis(), Long::sum);
+            } catch (RuntimeException | Error e) {
+              failures.put(seed, new Failure(seed, e));
+              failureListener.accept(failures.get(seed));
+            }
+          }));
     }
     return new Summary(List.copyOf(failures.values()), eventCounts);
   }

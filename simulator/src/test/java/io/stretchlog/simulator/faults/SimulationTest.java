@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.simulator.faults.FaultInjector.Kind;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,12 +19,7 @@ final class SimulationTest {
   @Test
   void invariantsHoldAndEveryKindOfFaultOccurs() {
     SeedRunner.Summary summary =
-        SeedRunner.runSeeds(
-            Simulation::new,
-            1,
-            SEED_COUNT,
-            Math.min(4, Runtime.getRuntime().availableProcessors()),
-            failure -> {});
+        SeedRunner.runTestSeeds(Simulation::new, LongStream.rangeClosed(1, SEED_COUNT));
     assertThat(summary.failures()).isEmpty();
     assertThat(summary.eventCounts())
         .containsKeys(

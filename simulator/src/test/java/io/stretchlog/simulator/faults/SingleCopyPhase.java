@@ -44,7 +44,7 @@ final class SingleCopyPhase {
 
     cluster.removeListeners();
     cluster.closeClients();
-    checked.logs.getLogs().forEach(ModelLog::discard);
+    checked.logs.discardLogs();
     cluster.brokers.stream()
         .filter(node -> !survivors.contains(node))
         .forEach(node -> checked.faults.injectFault(Kind.WIPE_DISK, node, 0));
