@@ -49,6 +49,11 @@ write wait from 3.3 s (@platformatic/kafka, which sleeps 1 s before a retry) to 
 - **Recognizing the Java client by its first ApiVersions request.** With SASL that one has no name, so the handover
   of producers without idempotence had never run on such connections.
 
+- **Consumers with one broker.** Our test's consumers read all partitions. On `small`, each of 24 members fetched from
+  exactly one broker, because placement keeps ranges together, so no step reached 10 of them for 30 s. Dealing every topic
+  into six ranges gave 1.9 s. We did not keep that: ranges save the clients 22% of their CPU time, and
+  coordinators now evict such members.
+
 ## A broker that resumes
 
 Waiting briefly for the client's FIN would spare the connections whose clients have stayed. But a client can give up

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
 /** The {@code --config} option of the commands that need no running cluster. */
-final class ConfigOption {
+class ConfigOption {
   @Option(
       names = "--config",
       paramLabel = "FILE",

@@ -2,9 +2,7 @@ package io.stretchlog.cli;
 
 import io.stretchlog.local.HaproxyConfig;
 import io.stretchlog.local.HaproxyConfig.Route;
-import io.stretchlog.metadata.config.ConfigFile;
 import io.stretchlog.metadata.config.HostPort;
-import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -20,14 +18,7 @@ import picocli.CommandLine.TypeConversionException;
     name = "load-balancer-config",
     description = "Print an HAProxy configuration for one region's clients.")
 final class LoadBalancerConfigCommand implements Runnable {
-  static final class ConfiguredRegion {
-    @Option(
-        names = "--config",
-        paramLabel = "FILE",
-        required = true,
-        description = "The cluster's configuration file.")
-    private Path file;
-
+  static final class ConfiguredRegion extends ConfigOption {
     @Option(
         names = "--region",
         paramLabel = "NAME",
@@ -36,7 +27,7 @@ final class LoadBalancerConfigCommand implements Runnable {
     private String name;
 
     List<Route> readRoutes() {
-      return ConfigFile.read(file).getRegion(name).brokers().stream().map(Route::of).toList();
+      return read().getRegion(name).brokers().stream().map(Route::of).toList();
     }
   }
 

@@ -62,8 +62,7 @@ class GatewayChangeTest {
               KAFKAJS,
               PLATFORMATIC,
               SARAMA,
-              FRANZ_GO_MODEL,
-              KAFKA_GO_MODEL)
+              FRANZ_GO_MODEL)
           .map(Definition::of)
           .toList();
 
@@ -127,11 +126,13 @@ class GatewayChangeTest {
   void plannedRestartsLoseAndRepeatNothing() throws Throwable {
     List<Definition> clients = new ArrayList<>(DEFAULT_CLIENTS);
     clients.addAll(PRODUCER_VARIANTS);
+    // A failure may lose what was sent with acks=0, so only this test has such producers.
+    clients.add(Definition.of(KAFKA_GO_MODEL));
     clients.add(Definition.ofProducer(JAVA_4, "acks=0"));
     clients.add(Definition.ofProducer(CONFLUENT_KAFKA, "acks=0"));
     long startNanos = System.nanoTime();
     startLoad(new LocalOptions(), clients);
-    for (TimedClient client : load.runPhase("restart", this::restartBrokers, _ -> true)) {
+    for (TimedClient client : load.runPhase("restart", this::restartBrokers)) {
       assertWaits(client);
       assertThat(client.listDuplicatesSince(startNanos)).as("%s", client).isEmpty();
     }
@@ -175,17 +176,14 @@ class GatewayChangeTest {
           broker.pause();
           pauseNanos.set(System.nanoTime());
         };
-    // What was sent with acks=0 is stored only when the broker resumes.
-    load.runPhase("silence", pause, client -> client.producer() != KAFKA_GO_MODEL)
-        .forEach(GatewayChangeTest::assertWaits);
+    load.runPhase("silence", pause).forEach(GatewayChangeTest::assertWaits);
     List<TimedClient> clients =
         load.runPhase(
             "resumption",
             () -> {
               broker.resume();
               cluster.awaitInSync(ClientProcess.TIMEOUT);
-            },
-            _ -> true);
+            });
     for (TimedClient client : clients) {
       assertWaits(client);
       assertThat(client.listDuplicatesSince(pauseNanos.get())).as("%s", client).isEmpty();

@@ -42,6 +42,7 @@ final class TimedClient implements AutoCloseable {
   private final Map<Integer, Long> storeNanosByValue = new HashMap<>();
   private final Map<Integer, Long> deliveryNanosByValue = new HashMap<>();
   private final Map<Integer, Integer> highestValuesByPartition = new HashMap<>();
+  private final Map<Integer, Integer> partitionsByValue = new HashMap<>();
   private int deliveredLineCount;
   private int phaseStartValue;
   private int phaseEndValue;
@@ -81,6 +82,7 @@ final class TimedClient implements AutoCloseable {
   }
 
   synchronized void recordStored(int partition, int value) {
+    partitionsByValue.put(value, partition);
     if (storeNanosByValue.putIfAbsent(value, System.nanoTime()) != null) {
       duplicatedValues.add(value);
     } else if (highestValuesByPartition.merge(partition, value, Math::max) != value) {
@@ -98,7 +100,13 @@ final class TimedClient implements AutoCloseable {
 
   synchronized boolean hasStarted() {
     assertAlive();
-    return !storeNanosByValue.isEmpty() && (consumer == null || deliveredLineCount > 0);
+    // A consumer starts at the end of each partition, which it looks up at different times.
+    return partitionsByValue.entrySet().stream()
+            .filter(entry -> consumer == null || deliveryNanosByValue.containsKey(entry.getKey()))
+            .map(Map.Entry::getValue)
+            .distinct()
+            .count()
+        == TimedLoad.PARTITION_COUNT;
   }
 
   void assertAlive() {

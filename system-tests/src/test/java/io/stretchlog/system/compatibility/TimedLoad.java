@@ -24,7 +24,7 @@ import org.junit.jupiter.api.function.Executable;
 
 /** {@link TimedClient}s in region a, side by side, and a reader of all their topics in region b. */
 final class TimedLoad implements AutoCloseable {
-  private static final int PARTITION_COUNT = Integer.getInteger("partitionCount", 6);
+  static final int PARTITION_COUNT = Integer.getInteger("partitionCount", 6);
   private static final int SEND_INTERVAL_MILLIS = 20;
 
   private final Map<String, TimedClient> clientsByTopic = new ConcurrentSkipListMap<>();
@@ -92,7 +92,7 @@ final class TimedLoad implements AutoCloseable {
       Thread.sleep(4_000 / Runtime.getRuntime().availableProcessors());
     }
     waitUntil(TimedClient::hasStarted);
-    runPhase("no fault", () -> {}, _ -> true);
+    runPhase("no fault", () -> {});
   }
 
   private void readLog() {
@@ -104,30 +104,23 @@ final class TimedLoad implements AutoCloseable {
                 .recordStored(record.partition(), Integer.parseInt(record.value())));
   }
 
-  /**
-   * Runs {@code action}, and waits until the clients that match {@code filter} have stored and
-   * received the values that were sent until 2 s after it. Returns those clients.
-   */
-  List<TimedClient> runPhase(String name, Executable action, Predicate<Definition> filter)
-      throws Throwable {
+  /** Runs {@code action}, and waits for the values that were sent until 2 s after it. */
+  List<TimedClient> runPhase(String name, Executable action) throws Throwable {
     clientsByTopic.values().forEach(TimedClient::startPhase);
     action.execute();
     Thread.sleep(2_000);
     clientsByTopic.values().forEach(TimedClient::endPhase);
     try {
-      waitUntil(client ->
-          !filter.test(client.definition) || (client.isPhaseStored() && client.isPhaseDelivered()));
+      waitUntil(client -> client.isPhaseStored() && client.isPhaseDelivered());
     } finally {
       clientsByTopic.values().forEach(client -> System.out.println(name + ": " + client));
     }
-    return clientsByTopic.values().stream()
-        .filter(client -> filter.test(client.definition))
-        .toList();
+    return List.copyOf(clientsByTopic.values());
   }
 
   private void waitUntil(Predicate<TimedClient> condition) {
     await()
-        .atMost(Duration.ofSeconds(Integer.getInteger("waitSeconds", (int) TIMEOUT.toSeconds())))
+        .atMost(TIMEOUT)
         .failFast(() -> clientsByTopic.values().forEach(TimedClient::assertAlive))
         .until(() -> clientsByTopic.values().stream().allMatch(condition));
   }
