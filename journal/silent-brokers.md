@@ -45,7 +45,8 @@ write wait from 3.3 s (@platformatic/kafka, which sleeps 1 s before a retry) to 
   | Paused for 552 of every 658 ms | 11.4 s, 1,930, and 3 duplicates | 2.9 s, 0, and 23 duplicates |
 
   Those duplicates were presumably committed without the pausing gateway learning of it. Only waiting for that
-  gateway could avoid them.
+  gateway could avoid them. With 0.5 s, on a machine with a load of 128, the CPU case took 2.1 s, with 211
+  duplicates and 41 reordered.
 - **Recognizing the Java client by its first ApiVersions request.** With SASL that one has no name, so the handover
   of producers without idempotence had never run on such connections.
 
