@@ -22,10 +22,12 @@ final class LeaderBalancer {
   /** Transfers per call. Each pauses one partition's writes for about two round trips. */
   private static final int MAX_RETURN_COUNT = 100;
 
+  private static final int MIN_RETURN_COUNT = 8;
   private static final int MAX_HANDOVER_COUNT = 1000;
 
   private final HostContext context;
   private final NodeHealth health;
+  private int lastReturnCount;
 
   LeaderBalancer(HostContext context) {
     this.context = context;
@@ -36,36 +38,62 @@ final class LeaderBalancer {
   void handOverLeaderships(Collection<Replica> replicas) {
     NodeStatus status = health.getStatus(context.nodeId());
     if (status.isImpaired() || status.isDraining() || health.hasAnyLinkFault()) {
-      startTransfers(replicas, MAX_HANDOVER_COUNT, false);
-    }
-  }
-
-  void returnLeaderships(Collection<Replica> replicas) {
-    startTransfers(replicas, MAX_RETURN_COUNT, true);
-  }
-
-  private void startTransfers(Collection<Replica> replicas, int maxCount, boolean usesPreference) {
-    int remainingCount = maxCount;
-    for (Replica replica : replicas) {
-      RaftNode raft = replica.getRaft();
-      if (raft.canPropose()
-          && raft.isLeaderReady()
-          && startTransfer(
-              replica, usesPreference ? replica.getPreferredLeaderNodeId() : NO_NODE)) {
-        context.stats().leadershipTransferCount++;
-        if (--remainingCount == 0) {
+      int remainingCount = MAX_HANDOVER_COUNT;
+      for (Replica replica : replicas) {
+        if (startTransfer(replica, NO_NODE) && --remainingCount == 0) {
           return;
         }
       }
     }
   }
 
+  /**
+   * Starts transfers to preferred leaders, spread over {@code periodMillis} so that few writes are
+   * paused at once. Their number doubles per call, because a restarted target's code is still cold.
+   */
+  void returnLeaderships(Collection<Replica> replicas, long periodMillis) {
+    List<Replica> dueReplicas =
+        replicas.stream()
+            .filter(replica -> selectTarget(replica, replica.getPreferredLeaderNodeId()) != NO_NODE)
+            .limit(Math.clamp(2L * lastReturnCount, MIN_RETURN_COUNT, MAX_RETURN_COUNT))
+            .toList();
+    lastReturnCount = dueReplicas.size();
+    for (int i = 0; i < lastReturnCount; i++) {
+      Replica replica = dueReplicas.get(i);
+      context
+          .loop()
+          .scheduleMillis(
+              periodMillis * i / lastReturnCount,
+              () -> startTransfer(replica, replica.getPreferredLeaderNodeId()));
+    }
+  }
+
   private boolean startTransfer(Replica replica, int preferredNodeId) {
-    int nodeId = context.nodeId();
-    if (preferredNodeId == nodeId) {
+    int targetNodeId = selectTarget(replica, preferredNodeId);
+    if (targetNodeId == NO_NODE) {
       return false;
     }
+    // Without this node's unsynced entries, the target needs the vote of the other follower.
+    boolean isStarted =
+        health.hasImpairedDisk() && listFollowers(replica.getRaft()).size() >= 2
+            ? replica.modifyRaft().transferLeadershipWithoutSync(targetNodeId)
+            : replica.modifyRaft().transferLeadership(targetNodeId);
+    if (isStarted) {
+      context.stats().leadershipTransferCount++;
+    }
+    return isStarted;
+  }
+
+  /** Returns the node that should replace this one as the group's leader, or {@code NO_NODE}. */
+  private int selectTarget(Replica replica, int preferredNodeId) {
+    int nodeId = context.nodeId();
     RaftNode raft = replica.getRaft();
+    if (preferredNodeId == nodeId
+        || replica.isClosed()
+        || !raft.canPropose()
+        || !raft.isLeaderReady()) {
+      return NO_NODE;
+    }
     // A large snapshot slows whichever link it takes, and at level 0 it is not known to be in
     // flight.
     boolean hasLinkFault =
@@ -80,13 +108,7 @@ final class LeaderBalancer {
             new Voter(nodeId, health.getStatus(nodeId), hasLinkFault, false),
             followers,
             preferredNodeId);
-    if (targetNodeId == nodeId) {
-      return false;
-    }
-    // Without this node's unsynced entries, the target needs the vote of the other follower.
-    return health.hasImpairedDisk() && followers.size() >= 2
-        ? replica.modifyRaft().transferLeadershipWithoutSync(targetNodeId)
-        : replica.modifyRaft().transferLeadership(targetNodeId);
+    return targetNodeId == nodeId ? NO_NODE : targetNodeId;
   }
 
   private List<Voter> listFollowers(RaftNode raft) {

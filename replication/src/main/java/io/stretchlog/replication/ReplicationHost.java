@@ -402,7 +402,7 @@ public final class ReplicationHost implements Groups {
     if (++tickCount % TICKS_PER_MAINTENANCE == 0) {
       List<Replica> activeReplicas = context.activeReplicas().listOpenReplicas();
       updateActivePeers();
-      balancer.returnLeaderships(activeReplicas);
+      balancer.returnLeaderships(activeReplicas, TICK_MILLIS * TICKS_PER_MAINTENANCE);
       context.uncommittedLimit().sampleReplicas(activeReplicas, replicas.size());
       for (Replica replica : activeReplicas) {
         replica.saveCommitHint();

@@ -61,7 +61,8 @@ class ForwardingTest {
             6000,
             ReplicationOptions.SIMULATION,
             new StorageConfig(1 << 20, 1 << 28, 8192, 1024, 16384, 16384, 1 << 18));
-    list.scheduler.runForMillis(3000);
+    // Groups that are still moving to their preferred leader would have none for a moment.
+    list.scheduler.runForMillis(20_000);
     assertThat(list.cluster.awaitLeader(5998).nodeId()).isEqualTo(1);
     list.cluster.kill(1);
     assertThat(list.proposeAndWait(gatewayNodeId, 5998).waitMillis).isLessThan(200);
