@@ -125,7 +125,7 @@ public final class ReplicationHost implements Groups {
     transport.addHealthCheck("WAL", () -> wal.getRunningWriteNanos() < stallNanos);
     links.start();
     wal.flush();
-    loop.scheduleMillis(TICK_MILLIS, this::runTick);
+    loop.scheduleAligned(TICK_MILLIS, this::runTick);
   }
 
   /** Stops all groups, and closes the storage after a checkpoint. */
@@ -387,7 +387,7 @@ public final class ReplicationHost implements Groups {
     if (isStopped) {
       return;
     }
-    context.loop().scheduleMillis(TICK_MILLIS, this::runTick);
+    context.loop().scheduleAligned(TICK_MILLIS, this::runTick);
     if (history.hasUnsavedPeers()) {
       context.scheduler().requestFlush();
     }

@@ -28,6 +28,15 @@ public interface EventLoop extends Executor {
   }
 
   /**
+   * Runs {@code task} once, at the next multiple of {@code periodMillis} on this loop's clock.
+   * Periodic tasks then share their wake-ups, which are most of an idle node's CPU time.
+   */
+  default Timer scheduleAligned(long periodMillis, Runnable task) {
+    long periodNanos = TimeUnit.MILLISECONDS.toNanos(periodMillis);
+    return scheduleNanos(periodNanos - Math.floorMod(nanoTime(), periodNanos), task);
+  }
+
+  /**
    * Runs {@code task} once, after the current batch of I/O events and tasks, and before the loop
    * waits again. Callers keep their own "already scheduled" flag. A task may register further
    * tasks; they run in the same pass.

@@ -56,7 +56,7 @@ final class CoordinatorHost implements Leadership.Listener {
     this.metadata = metadata;
     this.library = library;
     this.regions = regions;
-    tickTimer = loop.scheduleMillis(ImpairedRegions.TICK_MILLIS, this::tick);
+    tickTimer = loop.scheduleAligned(ImpairedRegions.TICK_MILLIS, this::tick);
   }
 
   @Override
@@ -231,7 +231,7 @@ final class CoordinatorHost implements Leadership.Listener {
   }
 
   private void tick() {
-    tickTimer = loop.scheduleMillis(ImpairedRegions.TICK_MILLIS, this::tick);
+    tickTimer = loop.scheduleAligned(ImpairedRegions.TICK_MILLIS, this::tick);
     regions.sampleStatuses();
     boolean isSweepDue = ++tickCount % SWEEP_INTERVAL_TICKS == 0;
     forEachRuntime(runtime -> {

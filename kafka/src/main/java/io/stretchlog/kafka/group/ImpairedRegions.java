@@ -2,6 +2,8 @@ package io.stretchlog.kafka.group;
 
 import io.stretchlog.replication.health.HealthView;
 import io.stretchlog.replication.health.RegionStatus;
+import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.SessionListener;
 import io.stretchlog.transport.Transport;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,18 +16,23 @@ final class ImpairedRegions {
   static final int TICK_MILLIS = 100;
 
   private final HealthView health;
-  private final Transport transport;
   private final int evictionTickCount;
   private final Map<String, Long> tickCountsByRegion = new HashMap<>();
 
   ImpairedRegions(HealthView health, Transport transport, int evictionTimeoutMillis) {
     this.health = health;
-    this.transport = transport;
+    transport.getPeers().forEach(peer -> addRegion(peer.region()));
+    transport.addSessionListener(
+        new SessionListener() {
+          @Override
+          public void onSessionUp(NodeInfo peer) {
+            addRegion(peer.region());
+          }
+        });
     evictionTickCount = Math.ceilDiv(evictionTimeoutMillis, TICK_MILLIS);
   }
 
   void sampleStatuses() {
-    transport.getPeers().forEach(peer -> addRegion(peer.region()));
     tickCountsByRegion.replaceAll(
         (region, count) -> health.getRegionStatus(region) == RegionStatus.HEALTHY ? 0 : count + 1);
   }

@@ -99,7 +99,10 @@ final class PeerDirectory {
     return monitoredIds.contains(broker.nodeId()) ? PeerInterest.FAST : PeerInterest.NONE;
   }
 
-  /** Selects, in each region, the broker at this broker's index and its successors. */
+  /**
+   * Selects, in each region, the broker at this broker's index and its two neighbors. That is
+   * symmetric, so each session serves both of its ends.
+   */
   private Set<Integer> selectMonitoredBrokerIds(MetadataImage image) {
     long selfIndex =
         image.getActiveBrokers(self.region()).stream()
@@ -109,7 +112,10 @@ final class PeerDirectory {
     for (String region : image.getRegions()) {
       List<Node> brokers = image.getActiveBrokers(region);
       for (int index = 0; index < Math.min(MONITORED_BROKER_COUNT, brokers.size()); index++) {
-        nodeIds.add(brokers.get(Math.floorMod(selfIndex + index, brokers.size())).nodeId());
+        nodeIds.add(
+            brokers
+                .get(Math.floorMod(selfIndex + index - MONITORED_BROKER_COUNT / 2, brokers.size()))
+                .nodeId());
       }
     }
     return nodeIds;

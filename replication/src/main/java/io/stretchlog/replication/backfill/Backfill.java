@@ -105,7 +105,7 @@ public final class Backfill {
           }
         });
     scrubber.start();
-    loop.scheduleMillis(TICK_MILLIS, this::runTick);
+    loop.scheduleAligned(TICK_MILLIS, this::runTick);
   }
 
   /** Starts to fill those gaps of {@code replica} that are not being filled yet. */
@@ -229,7 +229,7 @@ public final class Backfill {
   }
 
   private void runTick() {
-    loop.scheduleMillis(TICK_MILLIS, this::runTick);
+    loop.scheduleAligned(TICK_MILLIS, this::runTick);
     // Sampling while idle keeps the usual WAL latency known when a backfill starts.
     disk.isCongested();
     server.discardIdleResponses();

@@ -109,6 +109,8 @@ public final class NodeHealth implements HealthView {
       return RegionStatus.HEALTHY;
     }
     RegionStatus status = RegionStatus.UNREACHABLE;
+    int drainedCount = 0;
+    boolean isHeard = false;
     for (PeerMonitor peer : peers.getAll()) {
       if (!peer.region.equals(region)) {
         continue;
@@ -118,8 +120,13 @@ public final class NodeHealth implements HealthView {
         return RegionStatus.HEALTHY;
       }
       status = isServing ? RegionStatus.DEGRADED : status;
+      drainedCount += peer.hasDrained ? 1 : 0;
+      isHeard |= peer.isHeard(nowNanos);
     }
-    return status;
+    // This node has sessions with only a few brokers, and the gate never stops all of a region's.
+    return status == RegionStatus.UNREACHABLE && isHeard && drainedCount > 1
+        ? RegionStatus.HEALTHY
+        : status;
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.stretchlog.replication.health.NodeStatus.Reason;
 import io.stretchlog.replication.health.NodeStatus.State;
 import io.stretchlog.replication.proto.HealthReport;
 import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.RoundTripTime;
 import io.stretchlog.transport.Transport;
 
@@ -44,6 +45,9 @@ final class PeerMonitor {
 
   /** Whether the peer shares a group with this node that has had work in the last second. */
   boolean isActive;
+
+  /** Whether the peer has stopped as planned, and has not served clients since. */
+  boolean hasDrained;
 
   private boolean isConnected;
   private boolean isRelayed;
@@ -95,6 +99,7 @@ final class PeerMonitor {
     previousDisconnectionNanos = disconnectionNanos;
     disconnectionNanos = nowNanos;
     isConnected = false;
+    hasDrained |= hasFlag(PeerFlags.DRAINING) && hasFlag(PeerFlags.SERVING_CLIENTS);
     flags = 0;
     report = HealthReport.getDefaultInstance();
     roundTripTime = RoundTripTime.UNKNOWN;
@@ -108,6 +113,7 @@ final class PeerMonitor {
     roundTripTime = transport.getRoundTripTime(nodeId);
     isRelayed = transport.isRelayed(nodeId);
     flags = transport.getPeerFlags(nodeId);
+    hasDrained &= !hasFlag(PeerFlags.SERVING_CLIENTS);
     newMessageCount = transport.getReceivedLiveMessageCount(nodeId) - receivedMessageCount;
     receivedMessageCount += newMessageCount;
     probes.recordMessages(newMessageCount, nowNanos);

@@ -40,7 +40,7 @@ final class MaintenanceSweep {
     compactor = new Compactor(loop, worker);
     horizon = new TombstoneHorizon(clock, groups, client);
     evictor = new ProducerEvictor(groups, maxProducerCount);
-    loop.scheduleMillis(TICK_MILLIS, this::runTick);
+    loop.scheduleAligned(TICK_MILLIS, this::runTick);
   }
 
   Compactor getCompactor() {
@@ -52,7 +52,7 @@ final class MaintenanceSweep {
   }
 
   private void runTick() {
-    loop.scheduleMillis(TICK_MILLIS, this::runTick);
+    loop.scheduleAligned(TICK_MILLIS, this::runTick);
     if (remainingTickCount == 0) {
       evictor.finishSweep();
       remainingReplicas.addAll(replicas);

@@ -138,6 +138,20 @@ class NodeHealthTest {
   }
 
   @Test
+  void plannedStopsOfAllKnownBrokersDoNotMakeTheirRegionUnreachable() {
+    // Node 3 stands for the region's controller.
+    views.get(3).setServingClients(false);
+    List.of(1, 2).forEach(nodeId -> views.get(nodeId).setDraining(true));
+    scheduler.runForMillis(500);
+    List.of(1, 2).forEach(nodeId -> nodes.get(nodeId).kill());
+    scheduler.runForMillis(5_000);
+    assertThat(views.get(11).getRegionStatus("a")).isEqualTo(RegionStatus.HEALTHY);
+    network.isolateRegion("a");
+    scheduler.runForMillis(2_000);
+    assertThat(views.get(11).getRegionStatus("a")).isEqualTo(RegionStatus.UNREACHABLE);
+  }
+
+  @Test
   void aPausedBrokerKnowsOfItsAbsenceBeforeAnyTimerHasRun() {
     long startNanos = views.get(2).getLastAbsenceNanos();
     nodes.get(2).pause();

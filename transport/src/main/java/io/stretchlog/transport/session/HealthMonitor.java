@@ -47,7 +47,7 @@ final class HealthMonitor {
     }
     failedCheck = failure;
     pollCount = pollCount + 1;
-    coreLoop.scheduleMillis(options.heartbeatIntervalMillis(), this::pollChecks);
+    coreLoop.scheduleAligned(options.heartbeatIntervalMillis(), this::pollChecks);
   }
 
   void stop() {
