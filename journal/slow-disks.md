@@ -1,5 +1,7 @@
 # Slow disks
 
+The limits and filters below were replaced: see [degraded nodes](degraded-nodes.md).
+
 ## Problem
 
 A leader fsyncs before it replicates, so its disk delays the producers of all regions. A node handed over

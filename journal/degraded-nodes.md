@@ -1,0 +1,44 @@
+# Degraded nodes
+
+## Problem
+
+A dead region cost 0.5 s. One broker that shared its core with busy loops stalled the two *healthy* regions for
+20 s, a region with 400 ms links stalled them for 26 to 55 s, and a flapping or full broker failed its region's
+sends. Seven classes wrote the heartbeat flags, and four defined fitness differently. A slow node had to measure
+itself, on its starved loop, and to cooperate in the handover.
+
+## Design
+
+`NodeHealth` owns all signals and publishes one `NodeStatus` per node. `RoutingPolicy` is a pure function of them.
+
+| Question | Chosen | Not built, and why |
+| --- | --- | --- |
+| How do two followers depose a leader? | One asks the other, per group. Both then treat it as disconnected, which reuses the election after a crash. | Ignoring a node in all groups, as a prototype did, needs copyset width 1, and a follower that is alone in it blocks its clients. Pre-votes while still following race with the leader's appends, and its longer log wins. |
+| What carries suspicions? | Heartbeats, as state; empty in normal operation | Messages on the live connection queue behind the fault that they report. |
+| Mild pauses or a retransmission? | The node reports its timer lateness. Severe faults need nothing from it. | From outside, the first two pauses look like the onset of 1% loss. |
+| 5% loss on one node or 1% on all? | Late probes count only after the third link has delivered 250 messages promptly, and the limit rises with that link's own lag. | Lost heartbeats need about 340 samples, or 8 s, to tell the two apart. |
+| One slow link? | Leaders move to the third region, once it has confirmed that it reaches the suspect. | The relay takes 70 ms per write instead of 40. |
+| One threshold for leaders and clients? | Two. A leader moves in 0.1 s; moving clients can reorder a producer without idempotence. | |
+
+## What went wrong
+
+| Attempt | Result | Change |
+| --- | --- | --- |
+| Request replacements for active groups | 1.7 s: a group whose leader hangs looks idle | Groups with waiting proposals first, then all |
+| A follower agrees only if it follows the same leader | 1.1 s and failed writes at 1,000 ms links, in 7 of 12 seeds: one follower had lost its session | Having lost the leader is agreement. |
+| Transfer from a slow disk without its fsync | Sometimes two elections: the leader sent the other follower a later entry | No appends after that TimeoutNow |
+| Judge a pause when it is measured | Equal overload caused elections: the peers' levels were still in the socket | Judge it a tick later, and send large increases at once |
+| An overdue probe counts as the second region's agreement | 4 elections in 10 minutes of 1% loss | It only asks the third region to check. |
+| Wait for 250 reference messages | 1.07 s with a throttled broker: blocked producers silence the reference link too | One probe that takes 450 ms suffices. |
+| Rank successors by what they report | 1.25 s at a 467 ms link: the report crossed the slow link, so half of the leaders did too | The leader's own link fault counts. |
+| The same limits for controllers | Creating 15,000 partitions made the leader judge itself slow, and the request failed | Ten times the limits |
+| Compare round trips only at the same instant | At a return over half-full links, 8 of 9 brokers were degraded in turn, 1,318 of 1,549 leaders moved to the backfilling region, and writes waited 21 s | No new suspicion while the reference was recently slow. Slow links move no clients. |
+| Three short stalls are flapping | Warm-up pauses moved clients in at least 4 of 30 runs | They move only leaders. |
+| One neighbor judges a broker silent | A broker with 18% loss accused its healthy neighbor: 4.9 s | A second region must be waiting too. |
+| A full gateway waits for its own entries | 3.6 s, until a snapshot: its leader withholds them | It asks for the leader's results. |
+
+## Regions with fewer than three brokers
+
+Early detection of a silent region needed three fast sessions. Two suffice: a false detection takes four lost
+heartbeats, about 0.0004 times in ten minutes of 1% loss. With one broker per region, the second is the
+controller's. A 150 ms interruption can silence an idle session for 350 ms, so the timeout now includes the usual gap between messages.
