@@ -93,3 +93,5 @@ and 242 after. Its shares went from 93 + 77 + 71 to 81 + 79 + 81.
 which then waited for the window alone. A full bucket now admits it and goes into debt.
 
 The results at full size are in [full-size runs](full-size-runs.md).
+
+[Traffic priority](traffic-priority.md) replaced the exemptions.

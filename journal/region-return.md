@@ -31,3 +31,5 @@ Longest wait in region a, one run each, on seven cores of a busy machine:
 Any other gateway that is short of CPU can still reduce its peers to the minimum rate.
 
 With one broker per region, a cut is detected after 500 ms, not 250, which leaves little of the 1 s.
+
+[Traffic priority](traffic-priority.md) replaced the exemptions.
