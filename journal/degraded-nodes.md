@@ -42,3 +42,10 @@ itself, on its starved loop, and to cooperate in the handover.
 Early detection of a silent region needed three fast sessions. Two suffice: a false detection takes four lost
 heartbeats, about 0.0004 times in ten minutes of 1% loss. With one broker per region, the second is the
 controller's. A 150 ms interruption can silence an idle session for 350 ms, so the timeout now includes the usual gap between messages.
+
+## The baseline round trip
+
+It was the minimum of all time. In simulation seed 12315, two brokers had a baseline of 0 ms for a peer whose clock had
+run at a wrong rate. That peer stayed degraded, and so no node that shared a group with it got a permit. A lasting
+route change of 40 ms did the same. The baseline is now the minimum of a period: 30 s, or 10 minutes while the link
+counts as slow. The price is that leaders return to a link that stays mildly slow.

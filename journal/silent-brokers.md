@@ -60,3 +60,16 @@ write wait from 3.3 s (@platformatic/kafka, which sleeps 1 s before a retry) to 
 Waiting briefly for the client's FIN would spare the connections whose clients have stayed. But a client can give up
 just after its request has started, so the broker closes every older connection at its first request that changes
 anything. A batch that had reached replication before the pause can still be stored after it; we saw one.
+
+## The refusal on the healthy broker
+
+The refusal that triggers the refresh reordered producers without idempotence on the healthy gateway, in three ways.
+
+| Cause | Found by | Change |
+| --- | --- | --- |
+| The Java client retries the refused batch and its refused successors in reverse | A real producer, in 1 of 6 runs; 0 of 20 since | The batch is stored and answered with `NETWORK_EXCEPTION`; its retry gets the offset |
+| Successors were accepted 2 s after the refusal, whose response was still queued | Simulation seed 5080 | The connection is closed instead |
+| Successors were accepted once the failed broker had recovered | Reading | The refusal is remembered regardless |
+
+Emptying the Java client's pipeline with a throttle time was not built: a throttled connection is not ready, so the
+client would probably send its Metadata request to the silent broker.

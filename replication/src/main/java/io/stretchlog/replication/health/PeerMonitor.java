@@ -22,9 +22,6 @@ final class PeerMonitor {
    */
   private static final int MIN_REFERENCE_MESSAGE_COUNT = 250;
 
-  /** A node that starts during a fault must not take the faulty link for the usual one. */
-  private static final long MAX_BASELINE_NANOS = MILLISECONDS.toNanos(150);
-
   private static final int MAX_RETURN_DOUBLING_COUNT = 4;
   private static final long DISCONNECTION_MEMORY_NANOS = MILLISECONDS.toNanos(600_000);
   private static final long NEVER = Long.MIN_VALUE / 2;
@@ -33,6 +30,7 @@ final class PeerMonitor {
   final String region;
   final ProbeHistory probes;
   private final HealthTimeouts timeouts;
+  private final RoundTripBaseline baseline;
   private final Hysteresis suspicion;
   private final Hysteresis linkFault;
 
@@ -59,7 +57,6 @@ final class PeerMonitor {
   private long impairmentNanos = NEVER;
   private long slowRoundTripNanos = NEVER;
   private long accusationNanos = NEVER;
-  private long baselineNanos = MAX_BASELINE_NANOS;
   private RoundTripTime roundTripTime = RoundTripTime.UNKNOWN;
   private long receivedMessageCount;
   private long newMessageCount;
@@ -72,6 +69,7 @@ final class PeerMonitor {
     nodeId = peer.nodeId();
     region = peer.region();
     this.timeouts = timeouts;
+    baseline = new RoundTripBaseline(timeouts);
     probes = new ProbeHistory(timeouts);
     suspicion = new Hysteresis(timeouts.holdNanos());
     interruptions = new Hysteresis(timeouts.holdNanos());
@@ -121,7 +119,8 @@ final class PeerMonitor {
       lastHeardNanos = Math.max(lastHeardNanos, lastSampleNanos);
     }
     if (roundTripTime.sampleCount() > 0) {
-      baselineNanos = Math.min(baselineNanos, roundTripTime.minNanos());
+      baseline.addSample(
+          roundTripTime.recentNanos(), nowNanos - Math.max(lastSampleNanos, connectionNanos));
     }
     if (hasSlowRoundTrips(1)) {
       slowRoundTripNanos = nowNanos;
@@ -278,7 +277,7 @@ final class PeerMonitor {
         && !isRelayed
         && !hasLinkFault(nowNanos)
         && (roundTripTime.sampleCount() == 0
-            || roundTripTime.minNanos() - baselineNanos > getMaxExcessNanos());
+            || roundTripTime.minNanos() - baseline.getNanos() > baseline.getMaxExcessNanos());
   }
 
   long getLastHeardNanos() {
@@ -304,7 +303,9 @@ final class PeerMonitor {
   }
 
   private long getPathNanos() {
-    return isRelayed ? Math.max(baselineNanos, roundTripTime.minNanos()) : baselineNanos;
+    return isRelayed
+        ? Math.max(baseline.getNanos(), roundTripTime.minNanos())
+        : baseline.getNanos();
   }
 
   private boolean hasDirectSession() {
@@ -317,18 +318,14 @@ final class PeerMonitor {
 
   /** A {@code sensitivity} of 1 requires at least twice the usual round trip. */
   private boolean hasSlowRoundTrips(int sensitivity) {
-    return getExcessRoundTripNanos() * sensitivity > getMaxExcessNanos();
-  }
-
-  private long getMaxExcessNanos() {
-    return Math.max(baselineNanos, 2 * timeouts.lateResponseNanos());
+    return getExcessRoundTripNanos() * sensitivity > baseline.getMaxExcessNanos();
   }
 
   /** The first samples of a session include the delays of a starting process. */
   private long getExcessRoundTripNanos() {
     return roundTripTime.sampleCount() < RoundTripTime.RECENT_SAMPLE_COUNT
         ? 0
-        : roundTripTime.recentNanos() - baselineNanos;
+        : roundTripTime.recentNanos() - baseline.getNanos();
   }
 
   /** Returns the first constant for an ordinal of a later release. */
