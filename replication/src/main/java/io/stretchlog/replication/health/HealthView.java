@@ -12,8 +12,9 @@ public interface HealthView {
 
   /**
    * Returns whether an unreachable broker of this region must be advertised nevertheless: either
-   * {@link #hasLostAllSessions}, or the region is starting and that broker has not served yet. A
-   * substitute would get the whole region's backlog, and could reorder it at the handover.
+   * {@link #hasLostAllSessions}, or this node hears only controllers, or the region is starting and
+   * that broker has not served yet. A substitute would get the whole region's backlog, and could
+   * reorder it at the handover.
    */
   boolean isAssumedToServe(int nodeId);
 

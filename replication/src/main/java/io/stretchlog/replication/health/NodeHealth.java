@@ -64,6 +64,7 @@ public final class NodeHealth implements HealthView {
   private long lastAbsenceNanos;
   private boolean hasImpairedDisk;
   private boolean hasLostAllSessions;
+  private boolean hearsOnlyControllers;
   private boolean hasLinkFault;
   private boolean hasDrainingRemotePeer;
   private boolean hasUnreportedChange;
@@ -132,6 +133,7 @@ public final class NodeHealth implements HealthView {
   @Override
   public boolean isAssumedToServe(int nodeId) {
     return hasLostAllSessions
+        || (hearsOnlyControllers && startedBrokerIds.contains(nodeId))
         || ((declaredFlags & PeerFlags.REGION_STARTING) != 0 && !startedBrokerIds.contains(nodeId));
   }
 
@@ -339,11 +341,14 @@ public final class NodeHealth implements HealthView {
 
     Map<Integer, Condition> regionConditions = new TreeMap<>(Map.of(self.nodeId(), condition));
     boolean hasSession = false;
+    boolean heardOnlyControllers = hearsOnlyControllers;
+    hearsOnlyControllers = !isIsolated(nowNanos);
     boolean hadLinkFault = hasLinkFault;
     hasLinkFault = false;
     hasDrainingRemotePeer = false;
     for (PeerMonitor peer : peers.getAll()) {
       hasSession |= peer.isConnected();
+      hearsOnlyControllers &= !peer.hasFlag(PeerFlags.SERVING_CLIENTS);
       hasLinkFault |= peer.hasLinkFault(nowNanos);
       hasDrainingRemotePeer |= !peers.isLocal(peer) && peer.hasFlag(PeerFlags.DRAINING);
       if (peers.isLocal(peer) && peer.hasFlag(PeerFlags.SERVING_CLIENTS)) {
@@ -358,6 +363,7 @@ public final class NodeHealth implements HealthView {
       PeerMonitor peer = peers.find(nodeId);
       setStatus(nodeId, createStatus(nodeCondition, peer == null ? flags : peer.flags));
     });
+    hasUnreportedChange |= hearsOnlyControllers != heardOnlyControllers;
     hasUnreportedChange |= hasLostAllSessions != (!hasSession && isIsolated(nowNanos));
     hasLostAllSessions = !hasSession && isIsolated(nowNanos);
     hasUnreportedChange |=

@@ -83,6 +83,18 @@ class NodeHealthTest {
   }
 
   @Test
+  void aBrokerThatHearsNoOtherBrokerAssumesThatItsNeighborsServe() {
+    views.get(21).setServingClients(false);
+    for (int nodeId : List.of(2, 3, 11, 12)) {
+      nodes.get(1).getTransport().removePeer(nodeId);
+      nodes.get(nodeId).getTransport().removePeer(1);
+    }
+    scheduler.runForMillis(3_000);
+    assertThat(views.get(1).hasLostAllSessions()).isFalse();
+    assertThat(views.get(1).isAssumedToServe(2)).isTrue();
+  }
+
+  @Test
   void oneSlowLinkImpairsNoNode() {
     network.setRoundTripMillis("a", "b", 400);
     scheduler.runForMillis(10_000);
