@@ -42,6 +42,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
   private final Groups groups;
   private final int nodeId;
   private final CoordinatorLibrary library;
+  private final ImpairedRegions regions;
   private final CoordinatorHost host;
   private final ShardRouter router;
   private final CommitQueue commits;
@@ -69,7 +70,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     nodeId = transport.getLocalNode().nodeId();
     library =
         new CoordinatorLibrary(loop, new ClusterClock(loop, transport), tuning, regexAuthorizer);
-    ImpairedRegions regions =
+    regions =
         new ImpairedRegions(
             groups.getHealth(), transport, tuning.get(Settings.GROUPS_REGION_EVICTION_TIMEOUT_MS));
     host = new CoordinatorHost(loop, groups, metadata, library, regions);
@@ -88,7 +89,9 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
         ApiKeys.FIND_COORDINATOR,
         ApiRegistry.Ordering.DEFERRED,
         new FindCoordinatorHandler(gateway));
-    MembershipHandlers membership = new MembershipHandlers(loop, router, gateway, library);
+    MembershipHandlers membership =
+        new MembershipHandlers(
+            loop, () -> new HeartbeatLongPoll(loop, router, regions), gateway, library);
     registry.register(ApiKeys.JOIN_GROUP, membership::joinGroup);
     registry.register(ApiKeys.SYNC_GROUP, membership::syncGroup);
     registry.register(ApiKeys.HEARTBEAT, membership::handleClassicHeartbeat);

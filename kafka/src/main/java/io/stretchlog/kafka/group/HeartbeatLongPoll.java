@@ -30,36 +30,32 @@ final class HeartbeatLongPoll implements Connection.Attachment {
   /** Covers a client's default {@code retry.backoff.ms} and the round trip to the coordinator. */
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  private static final int MAX_RETRY_COUNT_BEFORE_EVICTION = 5;
+
   private final EventLoop loop;
+  private final ImpairedRegions regions;
   private final ShardRouter router;
   private @Nullable KafkaRequest waitingHeartbeat;
   private @Nullable Timer timer;
   private long deadlineNanos;
 
-  /** Whether the previous heartbeat was failed to make the client repeat it. */
-  private boolean isRetry;
+  /** How many heartbeats in a row were failed to make the client repeat them. */
+  private int retryCount;
 
-  private HeartbeatLongPoll(EventLoop loop, ShardRouter router) {
+  HeartbeatLongPoll(EventLoop loop, ShardRouter router, ImpairedRegions regions) {
     this.loop = loop;
     this.router = router;
+    this.regions = regions;
   }
 
   /**
    * Answers a heartbeat that arrived at {@code startNanos} and that the coordinator has accepted.
    */
-  static void respondToHeartbeat(
-      EventLoop loop,
-      ShardRouter router,
-      KafkaRequest heartbeat,
-      long raftGroupId,
-      long startNanos) {
-    Connection connection = heartbeat.getConnection();
-    // Other libraries may stop consuming until the response arrives, as KafkaJS does.
-    Library library = ClientSoftware.of(connection).getLibrary();
+  void respondToHeartbeat(KafkaRequest heartbeat, long raftGroupId, long startNanos) {
+    // Other libraries may stop consuming until the response arrives.
+    Library library = ClientSoftware.of(heartbeat.getConnection()).getLibrary();
     if (library == Library.JAVA || library == Library.LIBRDKAFKA) {
-      connection
-          .getAttachment(HeartbeatLongPoll.class, () -> new HeartbeatLongPoll(loop, router))
-          .startWaiting(heartbeat, library, raftGroupId, startNanos);
+      startWaiting(heartbeat, library, raftGroupId, startNanos);
     } else {
       heartbeat.respond(new HeartbeatResponseData());
     }
@@ -68,7 +64,7 @@ final class HeartbeatLongPoll implements Connection.Attachment {
   private void startWaiting(
       KafkaRequest heartbeat, Library library, long raftGroupId, long startNanos) {
     // A retry restarts the Java client's interval, but not librdkafka's.
-    if (!isRetry || library == Library.JAVA) {
+    if (retryCount == 0 || library == Library.JAVA) {
       deadlineNanos = startNanos + MAX_WAIT_NANOS;
     }
     waitingHeartbeat = heartbeat;
@@ -89,12 +85,12 @@ final class HeartbeatLongPoll implements Connection.Attachment {
   /**
    * Responses leave in order, so the next request ends the wait. After a periodic commit, a
    * retriable error brings the heartbeat back at once. Only a success renews the client's own
-   * session timer, so two errors never follow each other.
+   * session timer, so errors follow each other only just before an eviction.
    */
   private void yieldToRequest(KafkaRequest heartbeat, ApiKeys nextApi) {
     boolean needsRetry =
         nextApi == ApiKeys.OFFSET_COMMIT
-            && !isRetry
+            && retryCount < (regions.isEvictionPending() ? MAX_RETRY_COUNT_BEFORE_EVICTION : 1)
             && deadlineNanos - loop.nanoTime() > RETRY_DELAY_NANOS;
     respond(heartbeat, needsRetry ? Errors.REQUEST_TIMED_OUT : Errors.NONE);
   }
@@ -117,7 +113,7 @@ final class HeartbeatLongPoll implements Connection.Attachment {
   private void respond(KafkaRequest heartbeat, Errors error) {
     if (isWaiting(heartbeat)) {
       waitingHeartbeat = null;
-      isRetry = error == Errors.REQUEST_TIMED_OUT;
+      retryCount = error == Errors.REQUEST_TIMED_OUT ? retryCount + 1 : 0;
       Objects.requireNonNull(timer).cancel();
       heartbeat.respond(new HeartbeatResponseData().setErrorCode(error.code()));
     }

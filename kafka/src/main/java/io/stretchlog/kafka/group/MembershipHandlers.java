@@ -5,6 +5,7 @@ import io.stretchlog.transport.EventLoop;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -25,14 +26,17 @@ import org.jspecify.annotations.Nullable;
 /** Validates and authorizes the membership requests of both group protocols, and forwards them. */
 final class MembershipHandlers {
   private final EventLoop loop;
-  private final ShardRouter router;
+  private final Supplier<HeartbeatLongPoll> longPollFactory;
   private final GroupGateway gateway;
   private final CoordinatorLibrary library;
 
   MembershipHandlers(
-      EventLoop loop, ShardRouter router, GroupGateway gateway, CoordinatorLibrary library) {
+      EventLoop loop,
+      Supplier<HeartbeatLongPoll> longPollFactory,
+      GroupGateway gateway,
+      CoordinatorLibrary library) {
     this.loop = loop;
-    this.router = router;
+    this.longPollFactory = longPollFactory;
     this.gateway = gateway;
     this.library = library;
   }
@@ -64,8 +68,10 @@ final class MembershipHandlers {
             .whenComplete((response, failure) -> {
               if (response instanceof HeartbeatResponseData heartbeat
                   && heartbeat.errorCode() == Errors.NONE.code()) {
-                HeartbeatLongPoll.respondToHeartbeat(
-                    loop, router, client, gateway.getShard(groupId), startNanos);
+                client
+                    .getConnection()
+                    .getAttachment(HeartbeatLongPoll.class, longPollFactory)
+                    .respondToHeartbeat(client, gateway.getShard(groupId), startNanos);
               } else {
                 GroupGateway.respond(client, response, failure);
               }

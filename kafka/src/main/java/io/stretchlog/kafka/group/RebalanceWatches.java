@@ -14,7 +14,7 @@ import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 
 /** A shard's classic heartbeats that wait for a rebalance: see {@link HeartbeatLongPoll}. */
 final class RebalanceWatches {
-  /** Waiting can delay a client's next successful heartbeat by almost 6 s. */
+  /** Waiting can delay a client's next successful heartbeat by 6 to 9 s. */
   private static final int MIN_SESSION_TIMEOUT_MILLIS = 15_000;
 
   private record Watch(ShardCall call, Supplier<HeartbeatResponseData> heartbeat, Timer timer) {}
