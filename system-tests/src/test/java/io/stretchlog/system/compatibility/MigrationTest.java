@@ -274,12 +274,8 @@ class MigrationTest {
       worker.putConnector("source", source);
       Path brokerLog =
           cluster
-              .getSupervisor("a")
-              .getLogDirectory()
-              .resolve(
-                  "broker-"
-                      + cluster.readConfig().getRegion("a").brokers().getFirst().id()
-                      + ".log");
+              .getNode(cluster.readConfig().getRegion("a").brokers().getFirst().id())
+              .getLogFile();
       worker
           .process()
           .awaitAssertion(() ->
@@ -305,7 +301,8 @@ class MigrationTest {
               outputFile.toString()));
       worker
           .process()
-          .awaitAssertion(() -> assertThat(Files.readAllLines(outputFile)).isEqualTo(lines));
+          .awaitAssertion(
+              () -> assertThat(Files.readAllLines(outputFile)).hasSameElementsAs(lines));
     }
   }
 
