@@ -17,6 +17,7 @@ import io.stretchlog.kafka.network.ListenerLimits;
 import io.stretchlog.kafka.network.MemoryBudget;
 import io.stretchlog.kafka.network.OtherGateways;
 import io.stretchlog.kafka.produce.ProduceHandler;
+import io.stretchlog.kafka.routing.BrokerAliases;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.MetadataHandlers;
 import io.stretchlog.kafka.routing.TopicAutoCreator;
@@ -108,16 +109,19 @@ public final class KafkaService {
     fetchHandler.registerHandlers(registry);
     ControllerClient controller = backend.controller();
     autoCreator = new TopicAutoCreator(loop, controller, tuning);
-    new MetadataHandlers(view, config.getClusterId(), autoCreator, failover::rewriteMetadata)
+    BrokerAliases aliases = new BrokerAliases(loop, view);
+    new MetadataHandlers(
+            view, aliases, config.getClusterId(), autoCreator, failover::rewriteMetadata)
         .registerHandlers(registry);
     new OffsetHandlers(view, backend.partitions()).registerHandlers(registry);
     new TopicHandlers(view, controller).registerHandlers(registry);
-    new ConfigHandlers(view, controller, tuning).registerHandlers(registry);
+    new ConfigHandlers(view, controller, config::getTuning).registerHandlers(registry);
     new PlacementHandlers(view, controller).registerHandlers(registry);
     new BrokerHandlers(view, backend.partitions(), config.getBroker(nodeId).dataDirectory(), tuning)
         .registerHandlers(registry);
     new AclHandlers(security, controller).registerHandlers(registry);
     new UserHandlers(view, security, controller).registerHandlers(registry);
+    aliases.decorateHandlers(registry);
     MetadataBarrier.decorateHandlers(registry, controller);
     failover.decorateHandlers(registry);
   }

@@ -32,6 +32,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.BrokerNotAvailableException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.PolicyViolationException;
@@ -212,6 +213,41 @@ class AdminTest {
       assertThat(limitedAdmin.describeClientQuotas(filter).entities().get().values())
           .containsExactly(Map.of("consumer_byte_rate", 5.0));
     }
+  }
+
+  @Test
+  void answersForARemoteBrokerExceptAboutItsDisk() throws Exception {
+    var remote = new ConfigResource(ConfigResource.Type.BROKER, "11");
+    assertThat(
+            admin
+                .describeConfigs(List.of(remote))
+                .all()
+                .get()
+                .get(remote)
+                .get("default.replication.factor")
+                .value())
+        .isEqualTo("3");
+    var change =
+        new AlterConfigOp(new ConfigEntry("max.connections", "1"), AlterConfigOp.OpType.SET);
+    assertThatThrownBy(
+            () -> admin.incrementalAlterConfigs(Map.of(remote, List.of(change))).all().get())
+        .hasMessageContaining("configuration file");
+    assertThatThrownBy(() -> admin.describeLogDirs(List.of(11)).allDescriptions().get())
+        .hasCauseInstanceOf(BrokerNotAvailableException.class);
+    assertThat(admin.describeCluster().nodes().get())
+        .singleElement()
+        .matches(node -> node.id() == 1);
+  }
+
+  @Test
+  void aReassignmentInTheOrderOfMetadataKeepsThePreferredRaftLeader() throws Exception {
+    admin.createTopics(List.of(new NewTopic("t", Map.of(0, List.of(11, 1, 21))))).all().get();
+    var description = describeTopic("t").partitions().getFirst();
+    assertThat(description.replicas().getFirst()).isEqualTo(description.leader());
+    var target = Optional.of(new NewPartitionReassignment(List.of(2, 11, 21)));
+    admin.alterPartitionReassignments(Map.of(PARTITION, target)).all().get();
+    assertThat(admin.listPartitionReassignments().reassignments().get().get(PARTITION).replicas())
+        .containsExactly(11, 1, 21, 2);
   }
 
   @Test

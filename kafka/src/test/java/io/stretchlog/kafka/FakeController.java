@@ -217,9 +217,19 @@ final class FakeController implements MetadataSource, ControllerClient {
             ? null
             : new Move(
                 partition.findReplicaInRegion("a"),
-                image.getNode(brokerIds.getFirst()).toReplicaId(1),
+                brokerIds.stream()
+                    .map(image::getNode)
+                    .filter(node -> node.region().equals("a"))
+                    .findFirst()
+                    .orElseThrow()
+                    .toReplicaId(1),
                 Move.Phase.COPYING);
-    applyChange(delta -> delta.putPartition(partition.withMove(move)));
+    int leaderId =
+        brokerIds.isEmpty()
+            ? partition.preferredLeaderNodeId()
+            : partition.findReplicaInRegion(image.getNode(brokerIds.getFirst()).region()).nodeId();
+    applyChange(
+        delta -> delta.putPartition(partition.withMove(move).withPreferredLeader(leaderId)));
     callback.accept(ControllerResult.SUCCESS);
   }
 

@@ -86,7 +86,7 @@ class RoutingTest {
     MetadataResponsePartition partition = response.topics().find("t").partitions().getFirst();
     assertThat(partition.leaderId()).isEqualTo(2);
     assertThat(partition.leaderEpoch()).isEqualTo(-1);
-    assertThat(partition.replicaNodes()).containsExactly(11, 2, 21);
+    assertThat(partition.replicaNodes()).containsExactly(2, 11, 21);
   }
 
   @Test

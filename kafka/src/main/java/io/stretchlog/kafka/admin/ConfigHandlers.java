@@ -6,6 +6,7 @@ import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.kafka.security.AuthorizedOperations;
 import io.stretchlog.metadata.ControllerClient;
+import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.TopicConfig;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
@@ -47,24 +49,34 @@ import org.jspecify.annotations.Nullable;
 public final class ConfigHandlers {
   private final ClusterView view;
   private final ControllerClient controller;
-  private final Map<String, String> brokerConfig;
+  private final Function<String, Tuning> tuningByRegion;
 
-  public ConfigHandlers(ClusterView view, ControllerClient controller, Tuning tuning) {
+  public ConfigHandlers(
+      ClusterView view, ControllerClient controller, Function<String, Tuning> tuningByRegion) {
     this.view = view;
     this.controller = controller;
-    this.brokerConfig =
-        new TreeMap<>(
-            Map.of(
-                "auto.create.topics.enable",
-                    tuning.get(Settings.KAFKA_AUTO_CREATE_TOPICS).toString(),
-                "connections.max.idle.ms", tuning.get(Settings.KAFKA_IDLE_TIMEOUT_MS).toString(),
-                "default.replication.factor", Integer.toString(Partition.REPLICA_COUNT),
-                "fetch.max.bytes", tuning.get(Settings.KAFKA_MAX_FETCH_BYTES).toString(),
-                "max.connections", tuning.get(Settings.KAFKA_MAX_CONNECTIONS).toString(),
-                "message.max.bytes", TopicConfigKey.MAX_MESSAGE_BYTES.getDefaultValue(),
-                "min.insync.replicas", TopicConfigKey.MIN_INSYNC_REPLICAS.getDefaultValue(),
-                "socket.request.max.bytes",
-                    tuning.get(Settings.KAFKA_MAX_REQUEST_BYTES).toString()));
+    this.tuningByRegion = tuningByRegion;
+  }
+
+  /** Returns a broker's settings, as this broker's configuration file has them. */
+  private Map<String, String> getBrokerConfig(String brokerId) {
+    Tuning tuning =
+        tuningByRegion.apply(
+            view.getImage().getBrokers().stream()
+                .filter(broker -> Integer.toString(broker.nodeId()).equals(brokerId))
+                .map(Node::region)
+                .findAny()
+                .orElse(view.getSelf().rack()));
+    return new TreeMap<>(
+        Map.of(
+            "auto.create.topics.enable", tuning.get(Settings.KAFKA_AUTO_CREATE_TOPICS).toString(),
+            "connections.max.idle.ms", tuning.get(Settings.KAFKA_IDLE_TIMEOUT_MS).toString(),
+            "default.replication.factor", Integer.toString(Partition.REPLICA_COUNT),
+            "fetch.max.bytes", tuning.get(Settings.KAFKA_MAX_FETCH_BYTES).toString(),
+            "max.connections", tuning.get(Settings.KAFKA_MAX_CONNECTIONS).toString(),
+            "message.max.bytes", TopicConfigKey.MAX_MESSAGE_BYTES.getDefaultValue(),
+            "min.insync.replicas", TopicConfigKey.MIN_INSYNC_REPLICAS.getDefaultValue(),
+            "socket.request.max.bytes", tuning.get(Settings.KAFKA_MAX_REQUEST_BYTES).toString()));
   }
 
   public void registerHandlers(ApiRegistry registry) {
@@ -107,7 +119,7 @@ public final class ConfigHandlers {
       return describeTopicConfig(topic.config());
     }
     AuthorizedOperations.requireClusterOperation(request, AclOperation.DESCRIBE_CONFIGS);
-    return brokerConfig.entrySet().stream()
+    return getBrokerConfig(resource.resourceName()).entrySet().stream()
         .map(setting ->
             new DescribeConfigsResourceResult()
                 .setName(setting.getKey())
@@ -174,6 +186,12 @@ public final class ConfigHandlers {
               .setResourceType(resource.resourceType())
               .setResourceName(resource.resourceName());
       response.responses().add(result);
+      // A broker has no dynamic setting to delete. kafka-reassign-partitions deletes throttles.
+      if (resource.resourceType() == ConfigResource.Type.BROKER.id()
+          && resource.configs().stream()
+              .allMatch(config -> config.configOperation() == AlterConfigOp.OpType.DELETE.id())) {
+        continue;
+      }
       assembler.addControllerCall(
           callback -> {
             Topic topic =

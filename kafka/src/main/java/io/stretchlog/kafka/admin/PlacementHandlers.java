@@ -2,11 +2,13 @@ package io.stretchlog.kafka.admin;
 
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.kafka.routing.BrokerAliases;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.security.AuthorizedOperations;
 import io.stretchlog.metadata.ControllerClient;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Move;
+import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Topic;
 import java.util.ArrayList;
@@ -80,13 +82,34 @@ public final class PlacementHandlers {
               controller.reassignPartition(
                   topic.name(),
                   partition.partitionIndex(),
-                  replicas == null ? List.of() : replicas,
+                  replicas == null
+                      ? List.of()
+                      : convertToRaftOrder(request, topic.name(), partition),
                   callback);
             },
             error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
       }
     }
     assembler.startParts();
+  }
+
+  /**
+   * Metadata lists the replica of the client's region first. A list in that order keeps its
+   * preferred Raft leader's region, or all leaders would move to the client's.
+   */
+  private List<Integer> convertToRaftOrder(
+      KafkaRequest request, String topicName, ReassignablePartition target) {
+    MetadataImage image = view.getImage();
+    Topic topic = image.findTopic(topicName);
+    Partition partition =
+        topic == null ? null : image.findPartition(topic.getGroupId(target.partitionIndex()));
+    Node leader = partition == null ? null : image.findNode(partition.preferredLeaderNodeId());
+    if (leader == null
+        || BrokerAliases.isReassignmentTool(request)
+        || !view.isInRegion(target.replicas().getFirst(), request.getClientRegion())) {
+      return target.replicas();
+    }
+    return view.sortRegionFirst(target.replicas(), leader.region());
   }
 
   private void handleListReassignments(KafkaRequest request) {

@@ -13,6 +13,7 @@ import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.health.HealthView;
 import io.stretchlog.replication.health.RoutingPolicy;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -210,6 +211,20 @@ public final class ClusterView implements RoutingView {
     }
     var broker = getImage().getNode(nodeId);
     return new Node(nodeId, broker.clientHost(), broker.clientPort(), broker.region());
+  }
+
+  /**
+   * Returns {@code nodeIds} with those of {@code region} first, and otherwise in the same order.
+   */
+  public List<Integer> sortRegionFirst(List<Integer> nodeIds, String region) {
+    return nodeIds.stream()
+        .sorted(Comparator.comparing(nodeId -> !isInRegion(nodeId, region)))
+        .toList();
+  }
+
+  public boolean isInRegion(int nodeId, String region) {
+    var node = getImage().findNode(nodeId);
+    return node != null && node.region().equals(region);
   }
 
   /** Returns the broker that a client should send admin requests to. Any broker can serve them. */

@@ -43,6 +43,7 @@ public final class MetadataHandlers {
   private final ClusterView view;
   private final String clusterId;
   private final TopicAutoCreator autoCreator;
+  private final BrokerAliases aliases;
   private final PartitionDescriptions descriptions;
   private final BiConsumer<KafkaRequest, MetadataResponseData> rewriter;
 
@@ -53,11 +54,13 @@ public final class MetadataHandlers {
    */
   public MetadataHandlers(
       ClusterView view,
+      BrokerAliases aliases,
       String clusterId,
       TopicAutoCreator autoCreator,
       BiConsumer<KafkaRequest, MetadataResponseData> rewriter) {
     this.rewriter = rewriter;
     this.view = view;
+    this.aliases = aliases;
     this.clusterId = clusterId;
     this.autoCreator = autoCreator;
     this.descriptions = new PartitionDescriptions(view);
@@ -76,7 +79,7 @@ public final class MetadataHandlers {
         new MetadataResponseData()
             .setClusterId(clusterId)
             .setControllerId(view.getAdminBroker(region).id());
-    for (Node broker : view.getAdvertisedBrokers(region)) {
+    for (Node broker : aliases.listBrokers(request)) {
       response
           .brokers()
           .add(
@@ -136,7 +139,7 @@ public final class MetadataHandlers {
         new MetadataResponseTopic()
             .setName(route.getName())
             .setTopicId(route.getTopicId())
-            .setPartitions(descriptions.describePartitions(request.getClientRegion(), route));
+            .setPartitions(descriptions.describePartitions(request, route));
     if (((MetadataRequest) request.getBody()).data().includeTopicAuthorizedOperations()) {
       topic.setTopicAuthorizedOperations(
           AuthorizedOperations.encodeForTopic(request, route.getName()));
@@ -170,7 +173,7 @@ public final class MetadataHandlers {
         new DescribeClusterResponseData()
             .setClusterId(clusterId)
             .setControllerId(view.getAdminBroker(region).id());
-    for (Node broker : view.getAdvertisedBrokers(region)) {
+    for (Node broker : aliases.listBrokers(request)) {
       response
           .brokers()
           .add(
@@ -221,7 +224,7 @@ public final class MetadataHandlers {
         continue;
       }
       topic.setTopicId(route.getTopicId());
-      descriptions.describePartitions(request.getClientRegion(), route).stream()
+      descriptions.describePartitions(request, route).stream()
           .skip(firstIndex)
           .limit(remainingCount)
           .forEach(partition -> topic.partitions().add(convertPartition(partition)));

@@ -1,5 +1,6 @@
 package io.stretchlog.kafka.routing;
 
+import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.raft.ReplicaId;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Caches the partition lists of Metadata responses until the view or the ISR changes. */
 final class PartitionDescriptions {
-  private record Key(String clientRegion, String topicName) {}
+  private record Key(String clientRegion, String topicName, boolean hasRaftOrder) {}
 
   private final ClusterView view;
   private final Map<Key, List<MetadataResponsePartition>> cache = new HashMap<>();
@@ -24,29 +25,34 @@ final class PartitionDescriptions {
   }
 
   /** Returns the topic's partitions by index. The result is shared and must not be modified. */
-  List<MetadataResponsePartition> describePartitions(String clientRegion, TopicRoute route) {
+  List<MetadataResponsePartition> describePartitions(KafkaRequest request, TopicRoute route) {
     ReplicaSyncState previousState = syncState;
     syncState = view.getReplicaSyncState();
     if (!Objects.equals(previousState, syncState)) {
       cache.clear();
     }
     return cache.computeIfAbsent(
-        new Key(clientRegion, route.getName()),
-        _ ->
+        new Key(
+            request.getClientRegion(), route.getName(), BrokerAliases.isReassignmentTool(request)),
+        key ->
             route.getTopic().groupIds().stream()
-                .map(groupId -> describePartition(clientRegion, groupId))
+                .map(groupId -> describePartition(key, groupId))
                 .toList());
   }
 
-  private MetadataResponsePartition describePartition(String clientRegion, long groupId) {
+  private MetadataResponsePartition describePartition(Key key, long groupId) {
     Partition partition = view.getImage().getPartition(groupId);
-    List<Integer> replicas = partition.getReplicaNodeIds();
+    // Tools call a leader preferred if it is the first replica.
+    List<Integer> replicas =
+        key.hasRaftOrder()
+            ? partition.getReplicaNodeIds()
+            : view.sortRegionFirst(partition.getReplicaNodeIds(), key.clientRegion());
     List<Integer> offlineReplicas = listOfflineReplicas(partition);
     // The leader epoch stays -1: gateways change without consensus, and clients ignore metadata
     // whose epoch decreases.
     return new MetadataResponsePartition()
         .setPartitionIndex(partition.partitionIndex())
-        .setLeaderId(view.findGateway(clientRegion, groupId, replicas).id())
+        .setLeaderId(view.findGateway(key.clientRegion(), groupId, replicas).id())
         .setReplicaNodes(replicas)
         .setIsrNodes(
             replicas.stream()

@@ -167,10 +167,16 @@ class CompatibilityTest {
   @Order(3)
   void kafkaToolsAndStreamsWork() throws Exception {
     KafkaTools tools = new KafkaTools(cluster.getBootstrapServers("b"), directory);
+    ClusterConfig config = cluster.readConfig();
     List<ThrowingConsumer<KafkaTools>> checks =
         List.of(
             KafkaTools::verifyStreamsApplication,
             KafkaTools::verifyRecordTools,
+            _ ->
+                tools.verifyBrokerTools(
+                    LocalCluster.REGIONS.stream()
+                        .map(region -> config.getRegion(region).brokers().getFirst().id())
+                        .toList()),
             first -> {
               first.verifyTopicTools();
               first.verifyPerformanceTools();

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Apache Kafka's command-line tools and a Streams application, run as their scripts run them. */
 record KafkaTools(String bootstrapServers, Path directory) {
@@ -16,6 +17,7 @@ record KafkaTools(String bootstrapServers, Path directory) {
   private static final String CONFIGS = TOOLS + "ConfigCommand";
   private static final String GROUPS = TOOLS + "consumer.group.ConsumerGroupCommand";
   private static final String OFFSETS = TOOLS + "GetOffsetShell";
+  private static final String REASSIGN = TOOLS + "reassign.ReassignPartitionsCommand";
   private static final String ACLS = TOOLS + "AclCommand";
 
   void verifyTopicTools() throws Exception {
@@ -51,6 +53,44 @@ record KafkaTools(String bootstrapServers, Path directory) {
     assertThat(runTool(TOOLS + "DeleteRecordsCommand", "--offset-json-file " + offsetsFile))
         .contains("low_watermark: 2");
     assertThat(runTool(OFFSETS, "--topic console --time earliest")).isEqualTo("console:0:2");
+  }
+
+  /** {@code brokerIds} has one broker of each region, and starts with a remote one. */
+  void verifyBrokerTools(List<Integer> brokerIds) throws Exception {
+    List<Integer> initialIds = List.of(brokerIds.get(2), brokerIds.get(0), brokerIds.get(1));
+    String remoteBroker = "--describe --broker " + brokerIds.getFirst();
+    assertThat(runTool(CONFIGS, remoteBroker + " --all")).contains("default.replication.factor=3");
+    runTool(
+        TOPICS,
+        "--create --topic placed --replica-assignment " + joinIds(initialIds, ":"));
+    Path topicsFile =
+        Files.writeString(
+            directory.resolve("topics.json"),
+            "{\"version\": 1, \"topics\": [{\"topic\": \"placed\"}]}");
+    String currentPlan =
+        runTool(
+                REASSIGN,
+                "--generate --topics-to-move-json-file "
+                    + topicsFile
+                    + " --broker-list "
+                    + joinIds(brokerIds, ","))
+            .lines()
+            .filter(line -> line.startsWith("{"))
+            .findFirst()
+            .orElseThrow();
+    String currentIds = joinIds(initialIds, ",");
+    assertThat(currentPlan).contains(currentIds);
+    Path planFile =
+        Files.writeString(
+            directory.resolve("plan.json"),
+            currentPlan.replace(currentIds, joinIds(brokerIds, ",")));
+    runTool(REASSIGN, "--execute --reassignment-json-file " + planFile);
+    assertThat(runTool(REASSIGN, "--verify --reassignment-json-file " + planFile))
+        .contains("placed-0 is completed");
+  }
+
+  private static String joinIds(List<Integer> brokerIds, String separator) {
+    return brokerIds.stream().map(String::valueOf).collect(Collectors.joining(separator));
   }
 
   void verifyPerformanceTools() throws Exception {

@@ -1,0 +1,150 @@
+package io.stretchlog.kafka.routing;
+
+import io.stretchlog.kafka.api.ApiRegistry;
+import io.stretchlog.kafka.api.Connection;
+import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.kafka.api.RequestHandler;
+import io.stretchlog.transport.EventLoop;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists the brokers of other regions to Kafka's admin tools, at the address of a local broker,
+ * which answers for them. An admin client that needs a broker id which Metadata omits only repeats
+ * Metadata until its timeout. Confined to the node's event loop. See journal/admin-tools.md.
+ */
+public final class BrokerAliases {
+  private static final String REASSIGNMENT_TOOL_CLIENT_ID = "reassign-partitions-tool";
+  private static final String ADMIN_CLIENT_ID_PREFIX = "adminclient-";
+
+  /** A waiting client polls every 100 ms, and an idle one every five minutes. */
+  private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int MIN_POLL_COUNT = 4;
+
+  private record Client(InetAddress address, String clientId) {
+    Client(KafkaRequest request) {
+      this(request.getClientAddress(), request.getHeader().clientId());
+    }
+  }
+
+  private final class State implements Connection.Attachment {
+    int pollCount;
+    long lastPollNanos;
+    @Nullable Client clientWithAliases;
+
+    /** The connection was opened while its client had aliases. No request names the broker id. */
+    boolean mayAddressAlias;
+
+    void recordAliases(Client client) {
+      if (clientWithAliases == null) {
+        clientWithAliases = client;
+        connectionCountsByClient.merge(client, 1, Integer::sum);
+      }
+    }
+
+    @Override
+    public void onClose() {
+      if (clientWithAliases != null) {
+        connectionCountsByClient.computeIfPresent(
+            clientWithAliases, (_, count) -> count == 1 ? null : count - 1);
+      }
+    }
+  }
+
+  private final EventLoop loop;
+  private final ClusterView view;
+
+  /** The connected admin clients that have received aliases. */
+  private final Map<Client, Integer> connectionCountsByClient = new HashMap<>();
+
+  public BrokerAliases(EventLoop loop, ClusterView view) {
+    this.loop = loop;
+    this.view = view;
+  }
+
+  /**
+   * That tool sees all brokers, and each partition's preferred Raft leader as its first replica.
+   */
+  public static boolean isReassignmentTool(KafkaRequest request) {
+    return REASSIGNMENT_TOOL_CLIENT_ID.equals(request.getHeader().clientId());
+  }
+
+  /** Returns the brokers for the response to a Metadata or DescribeCluster request. */
+  List<Node> listBrokers(KafkaRequest request) {
+    List<Node> gateways = view.getAdvertisedBrokers(request.getClientRegion());
+    if (!isReassignmentTool(request)) {
+      if (!recordPoll(request) || !gateways.contains(view.getSelf())) {
+        return gateways;
+      }
+      getState(request).recordAliases(new Client(request));
+    }
+    Node proxy = view.getAdminBroker(request.getClientRegion());
+    List<Node> brokers = new ArrayList<>(gateways);
+    for (var broker : view.getImage().getBrokers()) {
+      if (gateways.stream().noneMatch(gateway -> gateway.rack().equals(broker.region()))) {
+        brokers.add(new Node(broker.nodeId(), proxy.host(), proxy.port(), broker.region()));
+      }
+    }
+    return brokers;
+  }
+
+  /** Returns whether the request comes from an admin client that waits for a broker id. */
+  private boolean recordPoll(KafkaRequest request) {
+    if (!request.getHeader().clientId().startsWith(ADMIN_CLIENT_ID_PREFIX)
+        || !(request.getBody() instanceof MetadataRequest body)
+        || body.isAllTopics()
+        || !body.data().topics().isEmpty()) {
+      return false;
+    }
+    State state = getState(request);
+    long nowNanos = loop.nanoTime();
+    state.pollCount =
+        nowNanos - state.lastPollNanos > MAX_POLL_INTERVAL_NANOS ? 1 : state.pollCount + 1;
+    state.lastPollNanos = nowNanos;
+    return state.pollCount >= MIN_POLL_COUNT;
+  }
+
+  /** Call it after ApiVersions and DescribeLogDirs have been registered. */
+  public void decorateHandlers(ApiRegistry registry) {
+    registry.decorateHandler(
+        ApiKeys.API_VERSIONS, handler -> request -> handleApiVersions(request, handler));
+    registry.decorateHandler(
+        ApiKeys.DESCRIBE_LOG_DIRS, handler -> request -> handleDescribeLogDirs(request, handler));
+  }
+
+  private State getState(KafkaRequest request) {
+    return request.getConnection().getAttachment(State.class, State::new);
+  }
+
+  private void handleApiVersions(KafkaRequest request, RequestHandler handler) {
+    Client client = new Client(request);
+    if (connectionCountsByClient.containsKey(client)) {
+      getState(request).mayAddressAlias = true;
+      getState(request).recordAliases(client);
+    }
+    handler.handle(request);
+  }
+
+  private void handleDescribeLogDirs(KafkaRequest request, RequestHandler handler) {
+    if (isReassignmentTool(request)) {
+      // It would write the directories into its plans, and then request moves between directories.
+      request.respond(new DescribeLogDirsResponseData());
+    } else if (getState(request).mayAddressAlias) {
+      request.respond(
+          new DescribeLogDirsResponseData().setErrorCode(Errors.BROKER_NOT_AVAILABLE.code()));
+    } else {
+      handler.handle(request);
+    }
+  }
+}
