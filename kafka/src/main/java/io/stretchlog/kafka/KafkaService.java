@@ -6,6 +6,7 @@ import io.stretchlog.kafka.admin.ConfigHandlers;
 import io.stretchlog.kafka.admin.MetadataBarrier;
 import io.stretchlog.kafka.admin.OffsetHandlers;
 import io.stretchlog.kafka.admin.PlacementHandlers;
+import io.stretchlog.kafka.admin.QuotaHandlers;
 import io.stretchlog.kafka.admin.TopicHandlers;
 import io.stretchlog.kafka.admin.UserHandlers;
 import io.stretchlog.kafka.api.ApiRegistry;
@@ -117,8 +118,9 @@ public final class KafkaService {
     new TopicHandlers(view, controller).registerHandlers(registry);
     new ConfigHandlers(view, controller, config::getTuning).registerHandlers(registry);
     new PlacementHandlers(view, controller).registerHandlers(registry);
-    new BrokerHandlers(view, backend.partitions(), config.getBroker(nodeId).dataDirectory(), tuning)
+    new BrokerHandlers(view, backend.partitions(), config.getBroker(nodeId).dataDirectory())
         .registerHandlers(registry);
+    new QuotaHandlers(view, controller, tuning).registerHandlers(registry);
     new AclHandlers(security, controller).registerHandlers(registry);
     new UserHandlers(view, security, controller).registerHandlers(registry);
     aliases.decorateHandlers(registry);

@@ -5,6 +5,7 @@ import static io.stretchlog.cli.migration.Finding.Severity.DIFFERENCE;
 import static io.stretchlog.cli.migration.Finding.Severity.UNCHECKED;
 
 import io.stretchlog.kafka.admin.AclHandlers;
+import io.stretchlog.kafka.security.QuotaType;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import java.util.List;
@@ -237,7 +238,11 @@ public final class MigrationCheck {
             DIFFERENCE,
             "quota entity",
             quota.getKey().entries().toString(),
-            "quota " + key + " is not copied by MirrorMaker");
+            "quota "
+                + key
+                + (QuotaType.findByName(key).isPresent()
+                    ? " is not copied by MirrorMaker: set it with kafka-configs"
+                    : " is not supported"));
       }
     }
   }

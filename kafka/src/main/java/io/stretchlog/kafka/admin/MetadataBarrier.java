@@ -25,6 +25,7 @@ public final class MetadataBarrier {
           ApiKeys.ALTER_PARTITION_REASSIGNMENTS,
           ApiKeys.LIST_PARTITION_REASSIGNMENTS,
           ApiKeys.ELECT_LEADERS,
+          ApiKeys.ALTER_CLIENT_QUOTAS,
           ApiKeys.DESCRIBE_ACLS,
           ApiKeys.CREATE_ACLS,
           ApiKeys.DELETE_ACLS,
@@ -54,12 +55,14 @@ public final class MetadataBarrier {
                           request.continueWith(
                               result.isSuccess() ? handler : createRefusal(result))));
     }
-    registry.decorateHandler(
-        ApiKeys.DESCRIBE_CONFIGS,
-        handler ->
-            request ->
-                controller.refreshMetadata(
-                    DESCRIBE_CONFIGS_TIMEOUT_MILLIS, _ -> request.continueWith(handler)));
+    for (ApiKeys api : List.of(ApiKeys.DESCRIBE_CONFIGS, ApiKeys.DESCRIBE_CLIENT_QUOTAS)) {
+      registry.decorateHandler(
+          api,
+          handler ->
+              request ->
+                  controller.refreshMetadata(
+                      DESCRIBE_CONFIGS_TIMEOUT_MILLIS, _ -> request.continueWith(handler)));
+    }
   }
 
   private static RequestHandler createRefusal(ControllerResult failure) {

@@ -6,6 +6,7 @@ import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.network.MemoryBudget;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.security.ByteRateQuota;
+import io.stretchlog.kafka.security.QuotaType;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.replication.partition.Partitions;
@@ -46,7 +47,7 @@ public final class FetchHandler {
     this.context =
         new FetchContext(
             loop, view, partitions, budget, tuning.get(Settings.KAFKA_MAX_FETCH_BYTES));
-    this.quota = new ByteRateQuota(loop, tuning.get(Settings.KAFKA_FETCH_QUOTA_BYTES_PER_SECOND));
+    this.quota = new ByteRateQuota(loop, view::getImage, QuotaType.CONSUMER_BYTE_RATE, tuning);
     this.pacer =
         new FetchPacer(
             TimeUnit.MICROSECONDS.toNanos(tuning.get(Settings.KAFKA_FETCH_INTERVAL_MICROS)),

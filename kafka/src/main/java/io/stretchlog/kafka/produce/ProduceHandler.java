@@ -9,6 +9,7 @@ import io.stretchlog.kafka.failover.MetadataRefreshTrigger;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.kafka.security.ByteRateQuota;
+import io.stretchlog.kafka.security.QuotaType;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
@@ -81,7 +82,7 @@ public final class ProduceHandler {
     this.view = view;
     this.partitions = partitions;
     this.refreshTrigger = refreshTrigger;
-    this.quota = new ByteRateQuota(loop, tuning.get(Settings.KAFKA_PRODUCE_QUOTA_BYTES_PER_SECOND));
+    this.quota = new ByteRateQuota(loop, view::getImage, QuotaType.PRODUCER_BYTE_RATE, tuning);
     this.validator = new BatchValidator(tuning.get(Settings.KAFKA_MAX_DECOMPRESSED_BYTES));
     this.redirector =
         new ProducerRedirector(loop, view, tuning.get(Settings.KAFKA_FORWARDING_GRACE_MS));

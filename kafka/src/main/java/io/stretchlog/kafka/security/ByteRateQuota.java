@@ -1,47 +1,77 @@
 package io.stretchlog.kafka.security;
 
+import static io.stretchlog.kafka.security.QuotaEntity.ABSENT;
+import static io.stretchlog.kafka.security.QuotaEntity.DEFAULT;
+import static io.stretchlog.kafka.security.QuotaEntity.NAME_PREFIX;
+
 import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.metadata.MetadataImage;
+import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.transport.EventLoop;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 
 /**
- * Limits the byte rate of each user, or of each client id if clients do not authenticate, by
- * pausing the connection that exceeds it. Confined to the node's event loop.
+ * Limits the byte rates of users and client ids, by pausing the connection that exceeds its quota.
+ * Confined to the node's event loop.
  */
 public final class ByteRateQuota {
+  /** Only this many characters of a client id are significant. */
+  public static final int MAX_CLIENT_ID_LENGTH = 256;
+
   private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_PAUSE_MILLIS = 10_000;
-  private static final int MAX_CLIENT_COUNT = 50_000;
-  private static final int MAX_CLIENT_ID_LENGTH = 256;
+  private static final int MAX_BUCKET_COUNT = 50_000;
+
+  /** Includes the rate, so that changing a quota discards the excess under the previous one. */
+  private record Bucket(String user, String clientId, long bytesPerSecond) {}
 
   private final EventLoop loop;
-  private final long bytesPerSecond;
+  private final Supplier<MetadataImage> imageSupplier;
+  private final QuotaType type;
+  private final long configuredRate;
 
-  /** When each client's recorded bytes are within its rate again; least recently used first. */
-  private final LinkedHashMap<String, Long> deadlineNanosByClient =
+  /** When each bucket's recorded bytes are within its rate again; least recently used first. */
+  private final LinkedHashMap<Bucket, Long> deadlineNanosByBucket =
       new LinkedHashMap<>(16, 0.75f, true);
 
-  /** A {@code bytesPerSecond} of 0 is unlimited. */
-  public ByteRateQuota(EventLoop loop, long bytesPerSecond) {
+  private Map<QuotaEntity, Long> rates = Map.of();
+  private long imageVersion = Long.MIN_VALUE;
+
+  public ByteRateQuota(
+      EventLoop loop, Supplier<MetadataImage> imageSupplier, QuotaType type, Tuning tuning) {
     this.loop = loop;
-    this.bytesPerSecond = bytesPerSecond;
+    this.imageSupplier = imageSupplier;
+    this.type = type;
+    configuredRate = type.getConfiguredRate(tuning);
   }
 
   /** Counts {@code bytes} and returns the throttle time for the response, in milliseconds. */
   public int recordBytes(KafkaRequest request, long bytes) {
-    if (bytesPerSecond == 0) {
+    MetadataImage image = imageSupplier.get();
+    if (image.getVersion() != imageVersion) {
+      imageVersion = image.getVersion();
+      rates = QuotaEntity.readRates(image, type);
+    }
+    if (configuredRate == 0 && rates.isEmpty()) {
       return 0;
     }
-    String client = identifyClient(request);
+    Bucket bucket = findBucket(request);
+    if (bucket.bytesPerSecond() == 0) {
+      return 0;
+    }
     long nowNanos = loop.nanoTime();
-    long previousNanos = deadlineNanosByClient.getOrDefault(client, nowNanos - BURST_NANOS);
+    long previousNanos = deadlineNanosByBucket.getOrDefault(bucket, nowNanos - BURST_NANOS);
     long excessNanos =
-        Math.max(previousNanos - nowNanos, -BURST_NANOS) + (long) (bytes * 1e9 / bytesPerSecond);
-    deadlineNanosByClient.put(client, nowNanos + excessNanos);
-    if (deadlineNanosByClient.size() > MAX_CLIENT_COUNT) {
-      deadlineNanosByClient.pollFirstEntry();
+        Math.max(previousNanos - nowNanos, -BURST_NANOS)
+            + (long) (bytes * 1e9 / bucket.bytesPerSecond());
+    deadlineNanosByBucket.put(bucket, nowNanos + excessNanos);
+    if (deadlineNanosByBucket.size() > MAX_BUCKET_COUNT) {
+      deadlineNanosByBucket.pollFirstEntry();
     }
     int pauseMillis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(excessNanos), 0, MAX_PAUSE_MILLIS);
     if (pauseMillis > 0) {
@@ -50,11 +80,26 @@ public final class ByteRateQuota {
     return pauseMillis;
   }
 
-  private static String identifyClient(KafkaRequest request) {
-    if (!request.getPrincipal().equals(KafkaPrincipal.ANONYMOUS)) {
-      return request.getPrincipal().getName();
+  /** Selects the most specific quota, with Kafka's precedence. */
+  private Bucket findBucket(KafkaRequest request) {
+    String fullClientId = request.getHeader().clientId();
+    String clientId =
+        NAME_PREFIX
+            + fullClientId.substring(0, Math.min(fullClientId.length(), MAX_CLIENT_ID_LENGTH));
+    String user = NAME_PREFIX + request.getPrincipal().getName();
+    for (String userPart : List.of(user, DEFAULT, ABSENT)) {
+      for (String clientIdPart : List.of(clientId, DEFAULT, ABSENT)) {
+        Long rate = rates.get(new QuotaEntity(userPart, clientIdPart));
+        if (rate != null) {
+          return new Bucket(
+              userPart.equals(ABSENT) ? ABSENT : user,
+              clientIdPart.equals(ABSENT) ? ABSENT : clientId,
+              rate);
+        }
+      }
     }
-    String clientId = request.getHeader().clientId();
-    return clientId.substring(0, Math.min(clientId.length(), MAX_CLIENT_ID_LENGTH));
+    return request.getPrincipal().equals(KafkaPrincipal.ANONYMOUS)
+        ? new Bucket(ABSENT, clientId, configuredRate)
+        : new Bucket(user, ABSENT, configuredRate);
   }
 }

@@ -172,6 +172,7 @@ class CompatibilityTest {
         List.of(
             KafkaTools::verifyStreamsApplication,
             KafkaTools::verifyRecordTools,
+            KafkaTools::verifyQuotaTool,
             _ ->
                 tools.verifyBrokerTools(
                     LocalCluster.REGIONS.stream()

@@ -117,6 +117,12 @@ record KafkaTools(String bootstrapServers, Path directory) {
     assertThat(runTool(ACLS, common + "--list")).doesNotContain("User:alice");
   }
 
+  void verifyQuotaTool() throws Exception {
+    runTool(CONFIGS, "--alter --user alice --client batch --add-config producer_byte_rate=1024");
+    assertThat(runTool(CONFIGS, "--describe --user alice --client batch"))
+        .contains("producer_byte_rate=1024");
+  }
+
   /** The second run has an empty state directory, so its count comes from the changelog. */
   void verifyStreamsApplication() throws Exception {
     runTool(TOPICS, "--create --topic words --partitions 2");

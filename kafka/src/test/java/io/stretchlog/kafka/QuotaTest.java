@@ -1,0 +1,134 @@
+package io.stretchlog.kafka;
+
+import static org.apache.kafka.common.quota.ClientQuotaEntity.CLIENT_ID;
+import static org.apache.kafka.common.quota.ClientQuotaEntity.USER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stretchlog.transport.FeatureLevel;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterClientQuotasOptions;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Metric;
+import org.apache.kafka.common.MetricName;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.quota.ClientQuotaFilter;
+import org.apache.kafka.common.quota.ClientQuotaFilterComponent;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Quotas that are changed on a running broker, through stock clients. */
+class QuotaTest {
+  private static final String PRODUCER_RATE = "producer_byte_rate";
+  private static final String CLIENT_NAME = "a/b %*";
+  private static final ClientQuotaEntity CLIENT = createEntity(CLIENT_ID, CLIENT_NAME);
+  private static final ClientQuotaEntity USER_AND_CLIENT =
+      new ClientQuotaEntity(Map.of(USER, "ANONYMOUS", CLIENT_ID, CLIENT_NAME));
+
+  @AutoClose private final TestBroker broker = new TestBroker();
+  @AutoClose private final Admin admin = broker.createAdmin(Map.of());
+
+  private static ClientQuotaEntity createEntity(String type, String name) {
+    return new ClientQuotaEntity(Collections.singletonMap(type, name));
+  }
+
+  private static List<ClientQuotaAlteration> createChange(
+      ClientQuotaEntity entity, String key, Double rate) {
+    return List.of(
+        new ClientQuotaAlteration(entity, List.of(new ClientQuotaAlteration.Op(key, rate))));
+  }
+
+  private void setQuota(ClientQuotaEntity entity, String key, Double rate) throws Exception {
+    admin.alterClientQuotas(createChange(entity, key, rate)).all().get();
+  }
+
+  private boolean isProducerThrottled(String clientId, int valueBytes) throws Exception {
+    try (var producer = broker.createProducer(Map.of("client.id", clientId))) {
+      producer.send(new ProducerRecord<>("t", "x".repeat(valueBytes))).get();
+      return hasThrottleTime(producer.metrics());
+    }
+  }
+
+  private static boolean hasThrottleTime(Map<MetricName, ? extends Metric> metrics) {
+    return metrics.values().stream()
+        .anyMatch(metric ->
+            metric.metricName().name().endsWith("throttle-time-max")
+                && (double) metric.metricValue() > 0);
+  }
+
+  @Test
+  void theMostSpecificQuotaAppliesImmediately() throws Exception {
+    broker.createTopic("t", 1);
+    setQuota(CLIENT, PRODUCER_RATE, 1000.0);
+    assertThat(isProducerThrottled(CLIENT_NAME, 500_000)).isTrue();
+    assertThat(isProducerThrottled("other", 500_000)).isFalse();
+    setQuota(CLIENT, PRODUCER_RATE, 1e6);
+    assertThat(isProducerThrottled(CLIENT_NAME, 1)).as("after raising the quota").isFalse();
+
+    setQuota(createEntity(CLIENT_ID, null), PRODUCER_RATE, 1000.0);
+    assertThat(isProducerThrottled("other", 500_000)).isTrue();
+    assertThat(isProducerThrottled("third", 1)).as("a default is not shared").isFalse();
+
+    setQuota(createEntity(USER, "ANONYMOUS"), PRODUCER_RATE, 1000.0);
+    assertThat(isProducerThrottled("other", 500_000)).isTrue();
+    assertThat(isProducerThrottled(CLIENT_NAME, 1)).as("a user's quota is shared").isTrue();
+    setQuota(USER_AND_CLIENT, PRODUCER_RATE, 1e6);
+    assertThat(isProducerThrottled(CLIENT_NAME, 1)).isFalse();
+    setQuota(USER_AND_CLIENT, PRODUCER_RATE, null);
+    assertThat(isProducerThrottled(CLIENT_NAME, 1)).isTrue();
+  }
+
+  @Test
+  void aConsumerQuotaThrottlesOnlyFetches() throws Exception {
+    broker.createTopic("t", 1);
+    setQuota(CLIENT, "consumer_byte_rate", 100_000.0);
+    assertThat(isProducerThrottled(CLIENT_NAME, 120_000)).isFalse();
+    try (var consumer = broker.createConsumer(Map.of("client.id", CLIENT_NAME))) {
+      consumer.assign(List.of(new TopicPartition("t", 0)));
+      assertThat(consumer.poll(Duration.ofMinutes(1))).hasSize(1);
+      assertThat(hasThrottleTime(consumer.metrics())).isTrue();
+    }
+  }
+
+  @Test
+  void describesTheEntitiesThatMatchAFilter() throws Exception {
+    setQuota(CLIENT, PRODUCER_RATE, 1.0);
+    setQuota(USER_AND_CLIENT, PRODUCER_RATE, 2.0);
+    setQuota(createEntity(CLIENT_ID, null), PRODUCER_RATE, 3.0);
+    var components = List.of(ClientQuotaFilterComponent.ofEntity(CLIENT_ID, CLIENT_NAME));
+    assertThat(
+            admin.describeClientQuotas(ClientQuotaFilter.containsOnly(components)).entities().get())
+        .isEqualTo(Map.of(CLIENT, Map.of(PRODUCER_RATE, 1.0)));
+    assertThat(admin.describeClientQuotas(ClientQuotaFilter.contains(components)).entities().get())
+        .containsOnlyKeys(CLIENT, USER_AND_CLIENT);
+  }
+
+  @Test
+  void storesNeitherInvalidNorOnlyValidatedQuotas() throws Exception {
+    for (double rate : List.of(0.0, -1.0, 1.5, 1e30, Double.NaN)) {
+      assertThatThrownBy(() -> setQuota(CLIENT, PRODUCER_RATE, rate))
+          .hasMessageContaining("positive");
+    }
+    assertThatThrownBy(() -> setQuota(CLIENT, "request_percentage", 1.0))
+        .hasMessageContaining("not supported");
+    assertThatThrownBy(() -> setQuota(createEntity("ip", null), PRODUCER_RATE, 1.0))
+        .hasMessageContaining("one user");
+    admin
+        .alterClientQuotas(
+            createChange(CLIENT, PRODUCER_RATE, 1.0),
+            new AlterClientQuotasOptions().validateOnly(true))
+        .all()
+        .get();
+    broker.runOnLoop(
+        () -> broker.controller.applyChange(delta -> delta.setFeatureLevel(FeatureLevel.INITIAL)));
+    assertThatThrownBy(() -> setQuota(CLIENT, PRODUCER_RATE, 1.0))
+        .hasMessageContaining("upgrade finalize");
+    assertThat(admin.describeClientQuotas(ClientQuotaFilter.all()).entities().get()).isEmpty();
+  }
+}
