@@ -23,7 +23,8 @@ import java.util.Optional;
 final class BrokerMonitor implements MonitoringEndpoints.Source {
   /** Dense around the round trips between regions, where a healthy cluster's percentiles lie. */
   private static final int[] PRODUCE_BOUNDS_MILLIS = {
-    2, 5, 10, 15, 20, 25, 30, 35, 40, 45, 50, 55, 60, 75, 100, 150, 250, 500, 1000, 2500, 5000
+    2, 5, 10, 15, 20, 22, 25, 27, 30, 32, 35, 37, 40, 42, 45, 47, 50, 52, 55, 60, 65, 70, 75, 85,
+    100, 125, 150, 200, 250, 350, 500, 750, 1000, 2500, 5000
   };
 
   /** Followed by a bucket's lower and upper bound in milliseconds, as in {@code 20-25}. */

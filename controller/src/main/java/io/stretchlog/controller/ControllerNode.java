@@ -4,6 +4,7 @@ import io.stretchlog.controller.admin.AdminCall;
 import io.stretchlog.controller.admin.AdminRouter;
 import io.stretchlog.controller.admin.CoalescedRead;
 import io.stretchlog.controller.admin.ControllerRecovery;
+import io.stretchlog.controller.admin.NewPartitions;
 import io.stretchlog.controller.admin.StatusBuilder;
 import io.stretchlog.controller.admin.UpgradeFinalizer;
 import io.stretchlog.controller.api.ClusterStatus;
@@ -104,7 +105,9 @@ public final class ControllerNode {
     featureLevel.subscribeTo(state);
     publisher = new MetadataPublisher(loop, state);
     reports = new NodeReports(loop, transport, groups.getHealth());
-    status = new StatusBuilder(options.clusterId(), local.nodeId(), state, reports);
+    status =
+        new StatusBuilder(
+            options.clusterId(), local.nodeId(), state, reports, new NewPartitions(loop, state));
     staleStatusRead =
         new CoalescedRead(loop, () -> status.buildStatus(Groups.NO_NODE, true, _ -> List.of()));
     controllers = NodeAgent.createChannel(loop, transport, options.agent());

@@ -15,6 +15,7 @@ import io.stretchlog.transport.tls.PemFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,6 +77,14 @@ public final class ControllerServer implements AutoCloseable {
         .addCertificates("peer", runtime::getCertificateExpiry)
         .registerHandlers(http::addHandler);
     http.addHandler("/", new StatusPage());
+    http.addConstant(
+        StatusPage.Links.PATH,
+        new StatusPage.Links(
+            region,
+            config.getRegionNames().stream()
+                .collect(
+                    Collectors.toMap(
+                        name -> name, name -> config.getAdminUri(name).resolve("/").toString()))));
     http.start();
     runtime.startTransport();
     LOGGER.info(

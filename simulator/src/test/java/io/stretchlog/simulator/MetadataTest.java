@@ -262,6 +262,22 @@ class MetadataTest {
   }
 
   @Test
+  void statusCountsNewPartitionsAsStartingAndListsInternalOnesLast() {
+    cluster.scheduler.runForMillis(25_000);
+    cluster.listNodeIds("a").forEach(cluster::powerOff);
+    cluster.scheduler.runForMillis(3_000);
+    admin.createTopic("orders", 6);
+    cluster.scheduler.runForMillis(3_000);
+    assertThat(admin.getStatus().startingCount()).isEqualTo(6);
+    cluster.scheduler.runForMillis(10_000);
+    ClusterStatus status = admin.getStatus();
+    assertThat(status.startingCount()).isZero();
+    assertThat(status.partitionsAtRisk()).hasSize(8);
+    assertThat(status.partitionsAtRisk().subList(0, 6))
+        .allMatch(risk -> risk.partition().startsWith("orders"));
+  }
+
+  @Test
   void deletedTopicLeavesNoStateEvenOnABrokerThatWasDown() {
     admin.createTopic("orders", 6);
     cluster.awaitInSync();

@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -47,6 +49,7 @@ public final class AdminHttpServer implements AutoCloseable {
   private final String region;
   private final @Nullable String adminToken;
   private final Backend backend;
+  private final Map<String, byte[]> constantsByPath = new HashMap<>();
 
   /** Binds {@code address}. {@code adminToken} is null if the API is unauthenticated. */
   public AdminHttpServer(
@@ -83,6 +86,11 @@ public final class AdminHttpServer implements AutoCloseable {
     server.createContext(pathPrefix, handler);
   }
 
+  /** Answers an authenticated GET of {@code path} with {@code value}, without the leader. */
+  public void addConstant(String path, Object value) {
+    constantsByPath.put(path, AdminCall.toJson(value));
+  }
+
   public InetSocketAddress getAddress() {
     return server.getAddress();
   }
@@ -108,6 +116,7 @@ public final class AdminHttpServer implements AutoCloseable {
       String schedulerRegion =
           authenticate(
               exchange.getRequestMethod(), exchange.getRequestHeaders().getFirst("Authorization"));
+      byte[] constant = constantsByPath.get(exchange.getRequestURI().getPath());
       if (schedulerRegion == null) {
         exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
         sendJson(
@@ -117,6 +126,8 @@ public final class AdminHttpServer implements AutoCloseable {
                 new ErrorResponse(
                     "UNAUTHENTICATED",
                     "send the token of region " + region + " as 'Authorization: Bearer TOKEN'")));
+      } else if (constant != null && exchange.getRequestMethod().equals("GET")) {
+        sendJson(exchange, 200, constant);
       } else if (!requestSlots.tryAcquire()) {
         sendError(
             exchange,

@@ -34,14 +34,12 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Builds the admin API's views from the committed image and the nodes' reports, in one pass over
- * the partitions.
- */
+/** Builds the admin API's views from the committed image and the nodes' reports. */
 public final class StatusBuilder {
   private static final int MAX_LISTED_PARTITIONS = 100;
 
@@ -49,9 +47,15 @@ public final class StatusBuilder {
   private final int controllerId;
   private final MetadataSource metadata;
   private final NodeReports reports;
+  private final NewPartitions newPartitions;
 
   public StatusBuilder(
-      String clusterId, int controllerId, MetadataSource metadata, NodeReports reports) {
+      String clusterId,
+      int controllerId,
+      MetadataSource metadata,
+      NodeReports reports,
+      NewPartitions newPartitions) {
+    this.newPartitions = newPartitions;
     this.clusterId = clusterId;
     this.controllerId = controllerId;
     this.metadata = metadata;
@@ -64,7 +68,12 @@ public final class StatusBuilder {
     MetadataImage image = metadata.getImage();
     SortedMap<Integer, Wire.NodeReport> current = reports.getReports();
     Totals totals = new Totals(image, new ReportedHealth(image, current));
-    image.streamGroups().forEach(totals::addGroup);
+    // Users' partitions are listed before the internal ones.
+    Topic offsets = image.findTopic(Topic.CONSUMER_OFFSETS);
+    Predicate<Partition> isInternal =
+        partition -> offsets != null && offsets.id().equals(partition.topicId());
+    image.streamGroups().filter(isInternal.negate()).forEach(totals::addGroup);
+    image.streamGroups().filter(isInternal).forEach(totals::addGroup);
     List<NodeStatus> brokers = describeNodes(image, Node.Role.BROKER, totals);
     List<LinkStatus> links = describeLinks(image, current);
     List<RegionStatus> regions =
@@ -87,6 +96,7 @@ public final class StatusBuilder {
         image.getPartitions().size(),
         totals.leaderlessCount,
         totals.underReplicatedCount,
+        totals.startingCount,
         countGroups(current, Wire.NodeReport::getMisplacedGroupIdsList),
         countGroups(current, Wire.NodeReport::getDriftedGroupIdsList),
         image.getMovingGroups().size(),
@@ -283,7 +293,7 @@ public final class StatusBuilder {
     return replicas.stream().map(ReplicaId::nodeId).toList();
   }
 
-  private static final class Totals {
+  private final class Totals {
     final MetadataImage image;
     final ReportedHealth health;
     final Set<Integer> permittedNodeIds;
@@ -294,6 +304,7 @@ public final class StatusBuilder {
     final List<PartitionRisk> underReplicated = new ArrayList<>();
     int leaderlessCount;
     int underReplicatedCount;
+    int startingCount;
 
     Totals(MetadataImage image, ReportedHealth health) {
       this.image = image;
@@ -326,6 +337,7 @@ public final class StatusBuilder {
         return;
       }
       underReplicatedCount++;
+      startingCount += newPartitions.containsGroup(partition.groupId()) ? 1 : 0;
       int leaderNodeId = health.getLeaderNodeId(partition.groupId());
       leaderlessCount += leaderNodeId == Groups.NO_NODE ? 1 : 0;
       List<PartitionRisk> risks = leaderNodeId == Groups.NO_NODE ? leaderless : underReplicated;

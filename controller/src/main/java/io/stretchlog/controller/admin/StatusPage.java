@@ -11,6 +11,11 @@ import java.util.regex.Pattern;
 
 /** Serves the status page's static files. They hold no data: the page calls the admin API. */
 public final class StatusPage implements HttpHandler {
+  /** The response at {@link #PATH}: the answering controller's region, and every region's page. */
+  public record Links(String region, Map<String, String> urlsByRegion) {
+    public static final String PATH = "/v1/status-pages";
+  }
+
   private static final Pattern FILE_PATH = Pattern.compile("/([a-z]+\\.(html|css|js|svg))");
   private static final Map<String, String> CONTENT_TYPES =
       Map.of(

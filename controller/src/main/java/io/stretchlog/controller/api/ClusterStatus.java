@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     partition has a leader
  * @param underReplicatedCount partitions with fewer than three in-sync replicas; a gap is not in
  *     sync
+ * @param startingCount the under-replicated partitions that were created in the last 10 s
  * @param misplacedCount groups whose real Raft voters are not one per region
  * @param driftCount groups whose real Raft configuration differs from the metadata
  * @param partitionsAtRisk the first under-replicated partitions, leaderless ones first
@@ -36,6 +37,7 @@ public record ClusterStatus(
     int partitionCount,
     int leaderlessCount,
     int underReplicatedCount,
+    int startingCount,
     int misplacedCount,
     int driftCount,
     int moveCount,

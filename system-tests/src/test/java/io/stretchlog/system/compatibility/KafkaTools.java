@@ -60,9 +60,7 @@ record KafkaTools(String bootstrapServers, Path directory) {
     List<Integer> initialIds = List.of(brokerIds.get(2), brokerIds.get(0), brokerIds.get(1));
     String remoteBroker = "--describe --broker " + brokerIds.getFirst();
     assertThat(runTool(CONFIGS, remoteBroker + " --all")).contains("default.replication.factor=3");
-    runTool(
-        TOPICS,
-        "--create --topic placed --replica-assignment " + joinIds(initialIds, ":"));
+    runTool(TOPICS, "--create --topic placed --replica-assignment " + joinIds(initialIds, ":"));
     Path topicsFile =
         Files.writeString(
             directory.resolve("topics.json"),

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
@@ -73,6 +74,26 @@ final class Browser implements AutoCloseable {
     return ((Number)
             driver.executeScript("return document.querySelectorAll(arguments[0]).length", selector))
         .intValue();
+  }
+
+  /** A {@code widthPixels} of 0 restores the window's size. */
+  void setViewportWidth(int widthPixels) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of(
+            "width",
+            widthPixels,
+            "height",
+            6 * widthPixels,
+            "deviceScaleFactor",
+            0,
+            "mobile",
+            false));
+  }
+
+  boolean overflowsHorizontally(String selector) {
+    var element = driver.findElement(By.cssSelector(selector));
+    return !element.getDomProperty("scrollWidth").equals(element.getDomProperty("clientWidth"));
   }
 
   void submitText(String selector, String text) {

@@ -49,6 +49,7 @@ class StatusPageTest {
   private AdminHttpServer server;
   private URI uri;
   private volatile boolean isStale;
+  private volatile int startingCount = 1;
 
   @BeforeAll
   static void startBrowser() {
@@ -76,6 +77,10 @@ class StatusPageTest {
                             request.getPath().equals("/v1/moves") ? createMoves() : createStatus())
                         .build()));
     server.addHandler("/", new StatusPage());
+    server.addConstant(
+        StatusPage.Links.PATH,
+        new StatusPage.Links(
+            "us-east", Map.of("us-east", "/east", "us-central", "/central", "us-west", "/west")));
     server.start();
     uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/");
   }
@@ -137,6 +142,34 @@ class StatusPageTest {
     browser.waitForText("#verdict", "Unknown: this view is stale");
     browser.waitForText("#permits", "Unknown");
     browser.waitForText("#moves", "Unknown");
+  }
+
+  @Test
+  void namesItsRegionAndLinksToTheOthers() {
+    openPage();
+    browser.waitForText("#pages", "Seen from region us-east");
+    assertThat(browser.countElements("#pages a")).isEqualTo(2);
+    assertThat(browser.getAttribute("#pages a", "href")).isEqualTo("/central");
+  }
+
+  @Test
+  void raisesNoAlarmIfOnlyNewPartitionsAreOutOfSync() {
+    openPage();
+    startingCount = PARTITION_COUNT;
+    browser.waitForText("#summary.unknown #verdict", "Starting 15,000 new partitions");
+  }
+
+  @Test
+  void showsBlockersWithoutHorizontalScrollingAt390Pixels() throws IOException {
+    browser.setViewportWidth(390);
+    try {
+      openPage();
+      browser.saveScreenshot(Path.of("target/status-page-390.png"));
+      assertThat(browser.overflowsHorizontally("#permits")).isFalse();
+      assertThat(browser.overflowsHorizontally("#moves")).isFalse();
+    } finally {
+      browser.setViewportWidth(0);
+    }
   }
 
   private void openPage() {
@@ -208,6 +241,7 @@ class StatusPageTest {
         PARTITION_COUNT,
         0,
         PARTITION_COUNT,
+        startingCount,
         0,
         0,
         createMoves().size(),

@@ -13,6 +13,7 @@ const TOKEN_KEY = "stretchlog.token";
 const main = document.querySelector("main");
 const loginForm = document.getElementById("login");
 let samples = [];
+let pageLinks = null;
 let lastAnswerTime = null;
 
 class AuthenticationError extends Error {}
@@ -107,6 +108,8 @@ function renderLogin() {
 async function pollStatus() {
   storeTokenFromUrl();
   try {
+    pageLinks ??= await fetchJson("v1/status-pages");
+    setContent("pages", panels.createPageLinks(pageLinks));
     const status = await fetchJson("v1/status");
     const moves = status.moveCount > 0 && !status.isStale ? await fetchJson("v1/moves").catch(() => []) : [];
     const startMillis = performance.now();

@@ -142,6 +142,12 @@ function explainConsequence(status) {
     : `Losing a region that must stay up could stop up to ${formatQuantity(status.underReplicatedCount, "partition")}.`;
 }
 
+/** Returns whether every node is up, and only partitions that were just created are not in sync. */
+export function isOnlyStarting(status) {
+  return status.startingCount > 0 && status.startingCount === status.underReplicatedCount && status.misplacedCount === 0
+    && status.regions.every((region) => region.upBrokerCount === region.brokerCount && findController(status, region.name)?.isUp);
+}
+
 /** Answers the page's question: returns the tone, the headline and the reasons. */
 export function computeVerdict(status) {
   if (status.isStale) {
@@ -151,6 +157,9 @@ export function computeVerdict(status) {
       explanation: `Controller ${status.controllerId} cannot reach a majority of the controllers and shows only what it can see. `
         + "If its region is cut off, the other two carry on: open a status page there.",
     };
+  }
+  if (isOnlyStarting(status)) {
+    return { tone: "unknown", headline: `Starting ${formatQuantity(status.startingCount, "new partition")}`, explanation: "All other partitions are in sync." };
   }
   const deficits = status.regions.flatMap((region) => explainDeficit(region, status));
   if (status.leaderlessCount > 0) {

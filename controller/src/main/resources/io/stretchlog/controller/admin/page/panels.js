@@ -2,7 +2,7 @@
 
 import { createBadge, createElement, createFigure, createNote, createTable } from "./dom.js";
 import { MISSING, formatByteRate, formatBytes, formatCount, formatMillis, formatQuantity, formatSeconds, formatState } from "./format.js";
-import { computeLatencyMillis, describeNode, describeRegion, findController, listBrokers, sumCounter } from "./model.js";
+import { computeLatencyMillis, describeNode, describeRegion, findController, isOnlyStarting, listBrokers, sumCounter } from "./model.js";
 
 const MAX_LISTED_MOVES = 100;
 const MAX_LISTED_BLOCKERS = 3;
@@ -15,9 +15,14 @@ export function createStaleNote() {
   return createNote("Unknown while this view is stale.");
 }
 
+export function createPageLinks({ region, urlsByRegion }) {
+  const otherNames = Object.keys(urlsByRegion).filter((name) => name !== region).sort();
+  return [createElement("b", {}, `Seen from region ${region}`), ...otherNames.map((name) => createElement("a", { href: urlsByRegion[name] }, `region ${name}`))];
+}
+
 export function createTotals(status) {
   const createProblem = (label, count, tone) =>
-    status.isStale ? createFigure(label, MISSING) : createFigure(label, formatCount(count), count > 0 ? tone : "");
+    status.isStale ? createFigure(label, MISSING) : createFigure(label, formatCount(count), count > 0 && !isOnlyStarting(status) ? tone : "");
   return [
     createFigure("topics", formatCount(status.topicCount)),
     createFigure("partitions", formatCount(status.partitionCount)),
@@ -125,7 +130,7 @@ export function createRisks(status) {
   }
   const table = createTable(status.partitionsAtRisk, [
     ["Partition", (risk) => risk.partition, "text"],
-    ["Leader", (risk) => (risk.leaderId < 0 ? createBadge({ tone: "bad", label: "None" }) : `broker ${risk.leaderId}`)],
+    ["Leader", (risk) => (risk.leaderId < 0 ? createBadge({ tone: isOnlyStarting(status) ? "unknown" : "bad", label: "None" }) : `broker ${risk.leaderId}`)],
     ["Out of sync", (risk) => risk.outOfSyncBrokerIds.map((id) => `broker ${id}`).join(", ")],
   ]);
   return [table, ...createRemainderNote(status.underReplicatedCount, status.partitionsAtRisk.length)];
