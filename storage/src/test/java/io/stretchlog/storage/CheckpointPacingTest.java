@@ -81,6 +81,35 @@ class CheckpointPacingTest {
   }
 
   @Test
+  void keepsUpWhenEachSliceTakesLongerThanItsShare() {
+    node.isBackgroundHeld = true;
+    for (double intervals = 0.25; intervals < 6; intervals += 0.25) {
+      while (getWrittenIntervals() < intervals) {
+        writeAllGroups();
+      }
+      assertThat(node.wal.getPressure()).isLessThan(1);
+      node.runHeldTask();
+    }
+  }
+
+  @Test
+  void laterSliceDoesNotReleaseTheRecordsOfOneThatWaitsForSegments() throws IOException {
+    node.isBackgroundHeld = true;
+    node.wal.saveHardState(GROUP_COUNT, 1, null);
+    node.openLog(GROUP_COUNT).append(0, TestBatches.create(1, 1, 100, 1));
+    // This sync runs first, so that the first slice's is not yet queued.
+    node.openLog(GROUP_COUNT + 1).backfill(0, 1, List.of(), () -> {});
+    while (captureCount <= SLICE_GROUP_COUNT) {
+      writeAllGroups();
+    }
+    while (node.storage.getStats().checkpointCount() == 0) {
+      node.runHeldTask();
+    }
+
+    assertThat(node.restartAfterPowerLoss().groups()).containsKey((long) GROUP_COUNT);
+  }
+
+  @Test
   void releasesWalOfAnIdleNode() {
     for (int periodCount = 0; periodCount < 2; periodCount++) {
       writeAllGroups();

@@ -23,6 +23,9 @@ public final class StorageBenchmark implements WalListener {
   private static final long TICK_NANOS = 1_000_000;
   private static final int HOT_PARTITION_COUNT = 10;
 
+  /** Limits the uncommitted batches, as the Produce windows of gateways do. */
+  private static final int WINDOW_BATCH_COUNT = Integer.getInteger("window", Integer.MAX_VALUE);
+
   /** The state of about 20 producers. */
   private static final int SNAPSHOT_BYTES = Integer.getInteger("snapshotBytes", 2000);
 
@@ -93,8 +96,11 @@ public final class StorageBenchmark implements WalListener {
       lastMaintenanceNanos = System.nanoTime();
       storage.runMaintenance();
     }
+    applyDurableWrites();
     long dueCount = (System.nanoTime() - startNanos) / intervalNanos;
-    while (scheduledCount < dueCount && !wal.isBackpressured()) {
+    while (scheduledCount < dueCount
+        && writes.size() < WINDOW_BATCH_COUNT
+        && !wal.isBackpressured()) {
       int groupId =
           random.nextInt(random.nextInt(5) == 0 ? HOT_PARTITION_COUNT : lastIndexes.length);
       Entry entry =
@@ -108,10 +114,17 @@ public final class StorageBenchmark implements WalListener {
 
   @Override
   public void onDurable(long position) {
+    applyDurableWrites();
+  }
+
+  private void applyDurableWrites() {
+    WriteAheadLog wal = storage.getWal();
     long nowNanos = System.nanoTime();
-    maxPauseNanos = Math.max(maxPauseNanos, nowNanos - Math.min(nowNanos, lastCommitNanos));
-    lastCommitNanos = nowNanos;
-    while (!writes.isEmpty() && writes.element().position() <= position) {
+    while (!writes.isEmpty()
+        && writes.element().position() <= wal.getDurablePosition()
+        && !wal.isBackpressured()) {
+      maxPauseNanos = Math.max(maxPauseNanos, nowNanos - Math.min(nowNanos, lastCommitNanos));
+      lastCommitNanos = nowNanos;
       Write write = writes.remove();
       latencies.addLong(nowNanos - write.scheduledNanos());
       applyEntry(write.groupId(), unappliedEntries.get(write.groupId()).remove());

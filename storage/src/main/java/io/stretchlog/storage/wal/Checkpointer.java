@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,9 @@ public final class Checkpointer {
   private static final double MAX_PRESSURE_INTERVALS = 2;
   private static final int MAX_FREE_INTERVALS = 2;
 
+  /** A slice takes several turns of the loop, so on a busy loop slices must overlap to keep up. */
+  private static final int MAX_RUNNING_SLICE_COUNT = 8;
+
   private final IoContext io;
   private final StorageConfig config;
   private final SharedWal wal;
@@ -53,8 +57,15 @@ public final class Checkpointer {
   private final CheckpointFile checkpointFile;
   private final Segments segments;
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
+
+  /** Captured slices whose commit is not yet queued. They commit in this order. */
+  private final ArrayDeque<Slice> uncommittedSlices = new ArrayDeque<>();
+
+  private final LongHashSet syncedSliceNumbers = new LongHashSet();
   private @Nullable CheckpointSource source;
-  private boolean isSliceRunning;
+  private boolean isCaptureScheduled;
+  private int runningSliceCount;
+  private long runningSnapshotBytes;
   private long startedSliceCount;
 
   /** The WAL's size at the replay start, and when the last slice started. */
@@ -78,7 +89,20 @@ public final class Checkpointer {
 
   /** Groups as of WAL {@code position}; with them, recovery can begin at {@code replayStart}. */
   private record Slice(
-      List<Capture> captures, List<Mutation> nodeValues, long position, WalMark replayStart) {}
+      long number,
+      long shareBytes,
+      List<Capture> captures,
+      List<Mutation> nodeValues,
+      long position,
+      WalMark replayStart) {
+    long getSnapshotBytes() {
+      return captures.stream()
+          .map(Capture::state)
+          .filter(Objects::nonNull)
+          .mapToLong(state -> state.snapshot().length)
+          .sum();
+    }
+  }
 
   Checkpointer(
       IoContext io,
@@ -152,20 +176,24 @@ public final class Checkpointer {
   }
 
   void startSliceIfDue() {
-    if (isSliceRunning) {
-      return;
-    }
-    long newBytes = wal.getTotalBytes() - sliceStartWalBytes;
-    if (!requests.isEmpty()
-        || newBytes >= getSliceWalBytes()
-        || getRetainedBytes() >= getIntervalBytes()) {
-      isSliceRunning = true;
+    if (!isCaptureScheduled && isSliceDue()) {
+      isCaptureScheduled = true;
       io.scheduler().defer(this::runSlice);
     }
   }
 
+  private boolean isSliceDue() {
+    boolean hasShare = wal.getTotalBytes() - sliceStartWalBytes >= getSliceWalBytes();
+    if (runningSliceCount == 0) {
+      return hasShare || !requests.isEmpty() || getRetainedBytes() >= getIntervalBytes();
+    }
+    return hasShare
+        && runningSliceCount < MAX_RUNNING_SLICE_COUNT
+        && runningSnapshotBytes < (long) MAX_RUNNING_SLICE_COUNT * MAX_SLICE_SNAPSHOT_BYTES;
+  }
+
   private void runSlice() {
-    startedSliceCount++;
+    isCaptureScheduled = false;
     sliceStartWalBytes = wal.getTotalBytes();
     peakGroupCount = Math.max(getPressure() > 0 ? peakGroupCount : 1, dirty.getGroupCount());
     long groupWalBytes = getIntervalBytes() / peakGroupCount;
@@ -178,14 +206,18 @@ public final class Checkpointer {
     }
     WalMark replayStart = Objects.requireNonNullElseGet(dirty.findOldestMark(), wal::getEndMark);
     Slice slice =
-        new Slice(captures, dirty.captureNodeValues(), wal.getLastPosition(), replayStart);
+        new Slice(
+            ++startedSliceCount,
+            captures.size() * groupWalBytes,
+            captures,
+            dirty.captureNodeValues(),
+            wal.getLastPosition(),
+            replayStart);
     List<Long> groupIds = captures.stream().map(Capture::groupId).toList();
-    Runnable commit =
-        () ->
-            io.background()
-                .execute(
-                    () -> commitSlice(slice),
-                    () -> finishSlice(replayStart, captures.size() * groupWalBytes));
+    uncommittedSlices.add(slice);
+    runningSliceCount++;
+    runningSnapshotBytes += slice.getSnapshotBytes();
+    Runnable commit = () -> commitInOrder(slice);
     wal.flushThen(() -> segments.sync(groupIds, commit));
   }
 
@@ -209,6 +241,16 @@ public final class Checkpointer {
     return captures;
   }
 
+  /** A slice's replay start also releases the records of the groups of all earlier slices. */
+  private void commitInOrder(Slice synced) {
+    syncedSliceNumbers.add(synced.number());
+    while (!uncommittedSlices.isEmpty()
+        && syncedSliceNumbers.remove(uncommittedSlices.element().number())) {
+      Slice slice = uncommittedSlices.remove();
+      io.background().execute(() -> commitSlice(slice), () -> finishSlice(slice));
+    }
+  }
+
   /** Runs on the background queue. */
   private void commitSlice(Slice slice) throws IOException {
     List<Mutation> mutations = new ArrayList<>(slice.nodeValues());
@@ -227,10 +269,12 @@ public final class Checkpointer {
         1 + MAX_FREE_INTERVALS * config.checkpointWalBytes() / config.walFileBytes());
   }
 
-  private void finishSlice(WalMark replayStart, long shareBytes) {
-    isSliceRunning = false;
+  private void finishSlice(Slice slice) {
+    runningSliceCount--;
+    runningSnapshotBytes -= slice.getSnapshotBytes();
+    WalMark replayStart = slice.replayStart();
     releasedWalBytes = replayStart.walBytes();
-    admittedWalBytes = wal.getTotalBytes() + shareBytes / 2;
+    admittedWalBytes = wal.getTotalBytes() + slice.shareBytes() / 2;
     if (replayStart.position() >= nextCountedPosition) {
       checkpointCount++;
       nextCountedPosition = wal.getLastPosition();
@@ -238,7 +282,7 @@ public final class Checkpointer {
     List<Runnable> callbacks = new ArrayList<>();
     while (!requests.isEmpty()
         && requests.element().position() <= replayStart.position()
-        && requests.element().sliceNumber() < startedSliceCount) {
+        && requests.element().sliceNumber() < slice.number()) {
       callbacks.add(requests.remove().onComplete());
     }
     startSliceIfDue();
