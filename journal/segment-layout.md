@@ -103,7 +103,8 @@ replay speed. In return the latency no longer depends on partitions or IOPS, and
 the index stay per partition. An extent is only a byte range of a segment file that is stored elsewhere, so a merge is a
 copy and changes no index. Concurrent syncs remain as format version 1, which 6a85a4c can open.
 
-Merges read from the page cache in all these runs; with too little of it, each extent would cost a read. The storage
+Merges read from the page cache in all these runs. With the cache dropped every second, 25,000/s on the capped disk had
+a p99 of 4 and 8 ms, and read 0.7 bytes per byte. The storage
 threads, the loop and the collector took 6.4 µs per scheduled batch together, in one profile on a busy machine.
 
 ### Pushing back
@@ -116,9 +117,37 @@ share of the interval, whatever it released.
 group, which admitted the share of twenty, and the WAL grew to about six intervals. The count of checkpoints in the bulk
 runs showed it. The share is now that of the groups captured.
 
+**Overload.** With 133,000/s offered to the capped disk, 6a85a4c took 39 MB/s (its pauses were not recorded). The new code took
+54 MB/s for 85 to 110 s, while its merges fell behind, and its longest pause between commits was 1.6 to 2.9 s in five runs.
+We guessed that the write buffer overshot; applying batches only below the limit did not help. The pause follows the WAL's
+own queue, which a slice must wait for, and which the benchmark fills to 128 MiB. With a rate limit in the process, one run
+each, it was 2.0 s, and 0.8 s with 16 MB outstanding. So the sources must yield to the pressure; storage alone bounds memory.
+
 Group states are the other cost per partition. With 30 KB each, about 15,000 producers over 50 topics, a checkpoint is
 150 MB. The interval now grows with that size. At 30,000/s on the capped disk the p99 was 4,846 to 10,882 ms on 6a85a4c
 and is 41 to 44 ms; the longer interval was not timed apart from the extents.
+
+### In a cluster
+
+`triple` at 40,000 messages/s with stock clients, on 8-core brokers with 6 GiB heaps. Every run passed the checker.
+Acknowledgement p50; p99 of the worst region, in ms:
+
+| Machines, commit | 500 partitions | 5,000 partitions |
+| --- | --- | --- |
+| First set, 78a58ed | 153; 665 | 494; 20,021 |
+| Second set, cffd8ab | 228; 560 and 189; 439 | 1,038; 20,513 |
+| Third set, cffd8ab | 113; 240 | 279; 885 and 399; 2,644 |
+
+**The collapse of storage is gone, but 5,000 partitions are not as fast as 500.** In the first run the sampled pressure stayed
+below 0.05, the WAL near 270 MB and the disk 12% busy. The event loop is the limit: a WAL write of 1 ms was noticed after
+10 to 85 ms, a Produce took 130 to 290 ms, and the Produce windows then admitted less than the busiest producers sent.
+Storage had about 12% of the loop's Java samples, the Raft entry rings 10%, producer state 9% and Fetch 13%.
+
+The second set showed a fault of the new checkpoint. A slice takes about eight turns of the loop, so with such turns the slices
+fell behind, and the pressure reached 0.67. Up to eight now overlap. That change was tested in simulation only.
+
+Power was cut to all three brokers at once, four times in a run at 20,000/s on 5,000 partitions (78a58ed; ext4 with a journal).
+All 2.8 million acknowledged messages were read back, and no broker reported damage.
 
 ### Writing large batches once
 
