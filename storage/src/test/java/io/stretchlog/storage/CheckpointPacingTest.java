@@ -100,6 +100,7 @@ class CheckpointPacingTest {
     // This sync runs first, so that the first slice's is not yet queued.
     node.openLog(GROUP_COUNT + 1).backfill(0, 1, List.of(), () -> {});
     while (captureCount <= SLICE_GROUP_COUNT) {
+      assertThat(getWrittenIntervals()).isLessThan(1);
       writeAllGroups();
     }
     while (node.storage.getStats().checkpointCount() == 0) {
