@@ -49,3 +49,31 @@ It was the minimum of all time. In simulation seed 12315, two brokers had a base
 run at a wrong rate. That peer stayed degraded, and so no node that shared a group with it got a permit. A lasting
 route change of 40 ms did the same. The baseline is now the minimum of a period: 30 s, or 10 minutes while the link
 counts as slow. The price is that leaders return to a link that stays mildly slow.
+
+## Measurements
+
+`harness/fault_matrix.py`, faults of 20 s, one run per case, three clusters at a time on one 32-core machine. That
+load alone put the p99 at 60 to 120 ms. 30 cases ran before the last three changes above, and 10 after.
+
+| Fault | Longest wait in the other regions, ms | In the affected region |
+| --- | --- | --- |
+| 8 to 27% of the needed CPU | 659 to 888; up to 1,139 before | 1,856 to **3,848** |
+| Pauses of 146 to 552 ms (before) | 302 to 704 | 439 to 2,757 |
+| Disk writes of 24 to 451 ms (before) | 166 to 902 | 225 to 1,067 |
+| Full disk | 284, 844 | **3,183, 3,443** |
+| 7% loss | 294, but detected only after 12 s | 1,035 |
+| 18 to 21% loss (before) | 375 to 533 | 1,302, **4,932, failed sends**; the repetition ended at its time limit |
+| Silent broker | 677 to 828 | 1,865 to 2,841 |
+| Slow or flapping region | 396 to 987 | No bound |
+| Slow link (before) | 288 to 691 | |
+| Cut link | 756 and 818 on `hot` (before); **1,391** on `small` | |
+
+**Wrong guess:** that the full gateway's 3 s were its writes in flight. That wait was real, and has a test, but the longest
+wait did not change.
+
+| CPU | Without probes | With |
+| --- | --- | --- |
+| `small`, cores of all servers | 4.59, 4.63 | 4.72, 4.72, 4.83 |
+
+An idle broker of nine took 21 to 22 ms of CPU per second in release 0.1.0, and 25 to 27 ms with all changes since.
+Aligning the periodic timers, so that they share wake-ups, gained at most 0.5 ms. Not tried: probing a neighbor only while another region waits for it.

@@ -70,7 +70,7 @@ groups:
 
       - alert: StretchlogNodeImpaired
         # The range bridges the times at which a flapping node has no session.
-        expr: max by (target_node_id, reason) (max_over_time(stretchlog_cluster_node_impaired[1m]))
+        expr: max by (target_node_id, reason) (max_over_time(stretchlog_cluster_node_impaired[1m])) == 1
         for: 3m
         labels:
           severity: warning

@@ -48,9 +48,8 @@ final class ControllerMonitor implements MonitoringEndpoints.Source {
       writePartitions(writer, status);
       status.regions().forEach(region -> writeRegion(writer, region, status.controllers()));
       status.links().forEach(link -> writeLink(writer, link));
-      status
-          .collectImpairments()
-          .forEach((impairedNode, impairment) -> writeImpairment(writer, impairedNode, impairment));
+      status.brokers().forEach(broker -> writeImpairment(writer, broker));
+      status.controllers().forEach(controller -> writeImpairment(writer, controller));
       writePermits(writer, status.permits());
     }
   }
@@ -97,19 +96,23 @@ final class ControllerMonitor implements MonitoringEndpoints.Source {
         labels);
   }
 
-  private static void writeImpairment(MetricWriter writer, NodeStatus node, Impairment impairment) {
+  private static void writeImpairment(MetricWriter writer, NodeStatus node) {
+    Impairment impairment = node.impairment();
     String[] labels = {
       "target_region",
       node.region(),
       "target_node_id",
       Integer.toString(node.id()),
       "state",
-      impairment.state(),
+      impairment == null ? "none" : impairment.state(),
       "reason",
-      impairment.reason()
+      impairment == null ? "none" : impairment.reason()
     };
     writer.addFlag(
-        "cluster_node_impaired", "1 for each slow, degraded or silent node.", true, labels);
+        "cluster_node_impaired",
+        "1 for a slow, degraded or silent node.",
+        impairment != null,
+        labels);
   }
 
   private static void writeLink(MetricWriter writer, LinkStatus link) {
