@@ -7,6 +7,7 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
 import io.stretchlog.kafka.routing.TopicAutoCreator;
+import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.config.Cidr;
@@ -61,6 +62,26 @@ class RoutingTest {
     ProduceResponseData response = client.receiveResponse();
     assertThat(new ProduceResponse(response).errorCounts()).containsOnlyKeys(expectedError);
     return response.throttleTimeMs();
+  }
+
+  /** The source may know that the move is complete, while no controller can tell the target. */
+  @Test
+  void targetOfAMoveDoesNotRedirectToItsSource() {
+    broker.runOnLoop(() -> broker.health.setServing(2));
+    createTopicOn(2, 1);
+    assertThat(client.produceBatch("t", 0, createBatch(1)).errorCode()).isNotZero();
+    broker.runOnLoop(() -> {
+      var image = broker.controller.getImage();
+      var partition = image.getPartition(image.findTopic("t").getGroupId(0));
+      Move move =
+          new Move(
+              partition.findReplicaInRegion("a"),
+              image.getNode(1).toReplicaId(1),
+              Move.Phase.COPYING);
+      broker.controller.applyChange(delta -> delta.putPartition(partition.withMove(move)));
+    });
+
+    assertThat(client.produceBatch("t", 0, createBatch(1)).errorCode()).isZero();
   }
 
   private void createTopicOn(int localNodeId, int partitionCount) {

@@ -275,7 +275,9 @@ public final class ClusterView implements RoutingView {
     boolean hasBetterGateway =
         replicaNodeId != self.id()
             && getGatewayIds(localRegion).contains(replicaNodeId)
-            && !health.getStatus(replicaNodeId).withholdsGroup(route.getGroupId(partitionIndex));
+            && !health.getStatus(replicaNodeId).withholdsGroup(route.getGroupId(partitionIndex))
+            // The source of a move may know of its end first, and would redirect back.
+            && !getImage().getPartition(route.getGroupId(partitionIndex)).hasMemberOn(self.id());
     return hasBetterGateway || shouldRedirect(request.getClientRegion())
         ? Errors.NOT_LEADER_OR_FOLLOWER
         : Errors.NONE;
