@@ -99,3 +99,29 @@ A review of `6a85a4c` found four. `SimulationTest` now asserts each, so the coun
 
 Five planted bugs were caught by at most 3 of 120 seeds, and one patch no longer applied. Each patch now names its detector, and CI runs them.
 Stopping at the first failing seed, and using scripted tests for the rare bugs, takes about 8 CPU minutes for 17 bugs.
+
+## The Kafka layer
+
+The violations of the last promise checks were all above `PartitionHost`, where the simulation ended.
+
+| Option | Outcome |
+| --- | --- |
+| Call the request handlers directly, as the group tests do | Not built: skips response ordering, the Produce window and connection closes. |
+| A modelled client on the real listener | Not built: it would repeat the brokers' own assumptions about rebootstrap and metadata refresh. |
+| `KafkaProducer` and `KafkaConsumer` | Not built: threads, and batches without the markers that the durability check needs. |
+| The real `NetworkClient` and `Metadata` on a simulated `Selectable`, and a Netty channel on the simulated loop | Chosen. It needs constant backoffs, a seeded `randOffset` and a sorted broker list to repeat exactly. |
+
+librdkafka is only a model on that `NetworkClient`. Unlike the real one, it drains a partition before it changes brokers.
+
+| Finding | Frequency | Fix |
+| --- | --- | --- |
+| A batch that was pipelined behind a redirected one was stored when the gateway changed back | 3 of 200 seeds | `RedirectedPartitions` |
+| A producer without idempotence stayed on a silent broker unless one topic had partitions on both brokers | Most seeds of that fault | The condition is removed |
+| A broker with 21 to 28% packet loss accused its healthy neighbor, and got all clients | 4 of 40 seeds of that fault | An accusation needs a second region |
+| A broker that had missed its client's close confirmed a stale commit as a rewind | 1 of 2,500 | No confirmation on a connection older than an absence |
+| The controllers died after only a move's source had learnt of its end; source and target redirected to each other | 1 of 3,000 | A member never redirects to another |
+| A Java consumer waited 9.7 s for a broker that returned 20 s after a power loss | 1 of 8 seeds of that fault | None. Faults now last the specified 60 s, and `docs/guarantees.md` lists the case. |
+| Waits of up to 1.12 s at 6 to 8% loss, 5.2 s in the region at 26 to 28%, and 1.34 s with slow tasks | About 1 in 15 seeds of those faults | None |
+
+The other failures were the simulation's own: an audit that ran after the single-copy phase had wiped two regions, faults that began before the
+offsets topic existed, and a topic creation without a retry.

@@ -39,7 +39,10 @@ Wrong guess: fixed chunks of 16 KiB and a first window of 64 KiB. At 60 KB/s tha
 the transfer restarted for ever. So did 16 KiB, which exceeds the 250 ms in which a silent region is detected. Chunks are now a sixteenth
 of the window, which starts at 4 KiB. Such a floor would starve a transfer under jitter, so a delay that persists at 16 KiB raises the target to 120 ms.
 
-Not solved here: the pinned entries follow on the live connection, limited only by Raft's window of 8 MiB.
+The pinned entries follow on the live connection. With Raft's window of 8 MiB they delayed other writes by 248 ms, node health took that
+for a slow link, and the next leader sent a second snapshot. After a transfer of over a second, the window is now what carries the measured
+rate, plus the write rate, in a round trip and 20 ms. Waits stay under 100 ms. The cost: at 12 Mbit/s, where the simulated link is only half
+used because it delivers a whole window at once, the catch-up takes about 30 s instead of under 20, so that test's timeout became 40 s.
 
 ## Client input that reaches replicated state
 

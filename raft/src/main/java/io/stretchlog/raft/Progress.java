@@ -198,7 +198,8 @@ final class Progress {
         matchIndex < replica.log.getBaseIndex()
             ? unacknowledgedBytes
             : replica.log.getBytesBetween(matchIndex, nextIndex - 1);
-    return inFlightBytes < replica.options.maxInFlightBytes();
+    return inFlightBytes
+        < Math.min(replica.options.maxInFlightBytes(), replica.host.getMaxInFlightBytes(member));
   }
 
   /**
@@ -222,7 +223,9 @@ final class Progress {
   }
 
   private List<Entry> getUnsentEntries() {
-    return replica.log.getEntries(nextIndex, getSendableIndex(), replica.options.maxAppendBytes());
+    long maxBytes =
+        Math.min(replica.options.maxAppendBytes(), replica.host.getMaxInFlightBytes(member) / 8);
+    return replica.log.getEntries(nextIndex, getSendableIndex(), maxBytes);
   }
 
   private void sendAppend(List<Entry> entries, long readRound) {

@@ -40,6 +40,13 @@ public interface RaftHost {
   byte @Nullable [] createSnapshot(ReplicaId member);
 
   /**
+   * Returns a limit for {@code member} that applies beside {@link RaftOptions#maxInFlightBytes}.
+   */
+  default long getMaxInFlightBytes(ReplicaId member) {
+    return Long.MAX_VALUE;
+  }
+
+  /**
    * Returns whether the host can store a snapshot now. If not, the snapshot is dropped, and the
    * leader sends another after its timeout.
    */

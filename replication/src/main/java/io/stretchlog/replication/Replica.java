@@ -492,6 +492,11 @@ final class Replica implements RaftHost {
   }
 
   @Override
+  public long getMaxInFlightBytes(ReplicaId member) {
+    return snapshotSender.getCatchUpWindowBytes(member);
+  }
+
+  @Override
   public boolean prepareSnapshotInstall(byte[] state) {
     return !context.wal().isFull() || applier.getState().prepareInstallOnFullDisk(state);
   }

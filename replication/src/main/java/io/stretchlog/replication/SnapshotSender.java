@@ -12,6 +12,7 @@ import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,11 @@ final class SnapshotSender {
    * link carries, so no amount of entries would let the follower catch up.
    */
   private static final int MAX_PINNED_FACTOR = 3;
+
+  /** A shorter transfer does not show the rate of the link, and leaves few entries to send. */
+  private static final long MIN_MEASURED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long CATCH_UP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final long groupId;
   private final RaftNode raft;
@@ -97,6 +103,16 @@ final class SnapshotSender {
     raft.compactTo(unpinnedIndex);
   }
 
+  /** Returns the unacknowledged bytes that fill the link as the snapshot of {@code member} did. */
+  long getCatchUpWindowBytes(ReplicaId member) {
+    for (int i = 0; i < transfers.size(); i++) {
+      if (transfers.get(i).member.equals(member)) {
+        return transfers.get(i).windowBytes;
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
   /** Call it after every change of the Raft state. */
   void releaseEntries() {
     if (!transfers.isEmpty()) {
@@ -131,6 +147,8 @@ final class SnapshotSender {
     private final long term = raft.getTerm();
     private long snapshotIndex;
     private long snapshotBytes;
+    private long startNanos;
+    private long windowBytes = Long.MAX_VALUE;
     private boolean isDelivered;
     private boolean hasAbsorbedLateRequest;
 
@@ -166,11 +184,21 @@ final class SnapshotSender {
     @Override
     public void onDelivered() {
       isDelivered = true;
+      long durationNanos = context.loop().nanoTime() - startNanos;
+      if (durationNanos >= MIN_MEASURED_NANOS) {
+        long roundTripNanos = context.transport().getRoundTripTime(member.nodeId()).minNanos();
+        // Adding the rate of new entries lets the member gain on them.
+        long byteCount =
+            snapshotBytes + raft.getRetainedBytesBetween(snapshotIndex, raft.getLastIndex());
+        windowBytes =
+            (long) ((double) byteCount * (roundTripNanos + CATCH_UP_DELAY_NANOS) / durationNanos);
+      }
     }
 
     void pinEntries(byte[] snapshot) {
       snapshotIndex = raft.getAppliedIndex();
       snapshotBytes = snapshot.length;
+      startNanos = context.loop().nanoTime();
     }
 
     boolean isStarted() {
@@ -207,7 +235,7 @@ final class SnapshotSender {
       boolean hasCaughtUp =
           matchIndex >= Math.max(snapshotIndex, compactionIndex)
               && raft.getRetainedBytesBetween(matchIndex, raft.getCommitIndex())
-                  <= options.maxInFlightBytes();
+                  <= Math.min(options.maxInFlightBytes(), windowBytes);
       return hasCaughtUp
           || raft.getRetainedBytesBetween(getReceivedIndex(), compactionIndex)
               > MAX_PINNED_FACTOR * snapshotBytes + options.maxAppendBytes();

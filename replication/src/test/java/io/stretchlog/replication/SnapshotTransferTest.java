@@ -59,7 +59,7 @@ class SnapshotTransferTest {
     cluster.network.setFeatureLevel(featureLevel);
     runOutage(linkBytesPerSecond, snapshotMib * MIB);
 
-    runLoadUntil(() -> isInSync(1), 20_000);
+    runLoadUntil(() -> isInSync(1), 40_000);
     runLoadForMillis(10_000);
 
     assertThat(getHost(3).getStats().installedSnapshotCount).isEqualTo(1);
@@ -91,9 +91,10 @@ class SnapshotTransferTest {
     runLoadUntil(
         () -> {
           propose(3, 2);
-          return getHost(3).getStats().installedSnapshotCount == 2;
+          return isInSync(1);
         },
-        6000);
+        7000);
+    runLoadForMillis(1000);
 
     assertThat(maxGatewayWaitMillis).isBetween(30L, 100L);
   }
