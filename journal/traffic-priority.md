@@ -32,12 +32,13 @@ from being throttled; nothing made the backlog yield.
 | Change | Gain |
 | --- | --- |
 | A rate for the backlog, steered by the rise of the other regions' 80th percentile | `tenth` at 260 Mbit/s: the collapse is gone. Per-second p99 in b of 77 to 176 ms against 91 steady, except one second in which the generator lagged by 0.7 s; in c one second had 569 ms, unexplained. That build also no longer moved leaders under congestion, but no node was suspected. The backlog got only 21 of 34 MB/s, and took 54 s. |
-| Batches are spread over time (`BacklogShaper`) | Simulated at 10 MB/s with a limit of 24 ms, requests of 500 KB alone cost 31 to 45 ms. With the shaper and 16 ms, the p99 rises by 20 to 38 ms and the backlog gets 90% of the spare capacity. On machines, measured only together with the next row. |
-| The machines' own overhead, up to 15 ms, counts as noise | The survivors' mean latency was only 0 to 5 ms up while the backlog was held back, so noise was steering it. |
-| The queue target of live traffic is 4 MiB instead of 2 | Before: in a burst of five times `dense-return`'s rate, event loops added 100 ms, at which 2 MiB allow 21 MB/s. Region a offered 22, and its busiest producers waited 4.5 s; b and c waited 0.57 s. |
-| Leaderships return evenly spaced, from 8 a second | Before: 100 at one instant to a restarted JVM gave a p99 of 325 ms, against 67 steady. Simulated: 13% of 100 ms of writes delayed, now under 7%. |
+| Batches are spread over time (`BacklogShaper`) | Simulated at 10 MB/s with a limit of 24 ms, requests of 500 KB alone cost 31 to 45 ms. With the shaper and 16 ms, the p99 rises by 20 to 38 ms and the backlog gets 90% of the spare capacity. On machines, together with the next row: 27 MB/s and 39 s, but the worst p99 rose to 430 ms, at a median of 66. The spikes would fit retransmissions on the full link; we did not trace them. |
+| The machines' own overhead, up to 15 ms, counts as noise | The survivors' mean latency was only 0 to 5 ms up while the backlog was held back, so we took noise to be steering it. It did not help `dense-return`, which drained after 38 s unpaced, 47 s with the first row, and 51 and 57 s with all. In those two runs the restarted brokers were judged degraded while they drained. |
+| The queue target of live traffic is 4 MiB instead of 2 | Before: in a burst of five times `dense-return`'s rate, event loops added 100 ms, at which 2 MiB allow 21 MB/s. Region a offered 22, and its busiest producers waited 4.5 s; b and c waited 0.57 s. After: a waited at most 1.07 s for 6 s, and b and c 0.8 s. Then its brokers were judged slow, all their leaders moved, and it waited 8.8 s. The longer queue may have contributed to that verdict. A second run was void: the generator lagged by 4.8 s. |
+| Leaderships return evenly spaced, from 8 a second | Before: 100 at one instant to a restarted JVM gave a p99 of 325 ms, against 67 steady. Simulated: 13% of 100 ms of writes delayed, now under 7%. After, on machines: at most 121 ms while the first 1,200 returned. |
 | A delay counts if both other regions report it, and if it stands for 250 ms | Replaces both exemptions. Simulated only: beside a peer with 300 ms of delay, the others exceed 300 MB/s. |
 | Storage pressure p counts as a delay of 100 ms x p / (1 - p) | Simulated only: producers settle within 20% of disks of 30 to 120 MB/s, and p stays under 1. |
+| The minimum rate keeps at most 4 MiB in flight | After a cold start on capped links, 12.6 MB/s had built a queue of 2.6 s, and leaders moved. Simulated only: under 400 ms on links of 10 MB/s. |
 
 A window cannot pace a backlog: it admits at least one request per round trip, and 540 KB per 35 ms is already 15 MB/s.
 
@@ -59,4 +60,6 @@ of the spare capacity once it had reached it.
 - Client machines at 80 to 94% CPU showed waits of 3 to 5 s that the brokers' own latency did not. Read the send lag first.
 - A test failed with leaderless groups once transfers were spread out. We suspected a candidate's crash and changed the
   election; the groups were only in the middle of ordinary transfers. Reverted.
-- Ninety brokers with default JVM options saturated a 32-core machine, and the run did not finish in 330 s.
+- Ninety brokers with default JVM options saturated a 32-core machine, and the run did not finish in 330 s. On 93
+  machines of one core, which were 80 to 100% busy without load, the topics could not be created. So `shared-link` is unmeasured,
+  and one backfill budget per link was not built.

@@ -54,6 +54,7 @@ final class WindowSizer {
   private boolean hasLivePeers = true;
   private double limitBytes;
   private double storagePressure;
+  private long standingNanos;
   private boolean wasLimiting;
   private boolean isIntervalRunning;
   private int idleIntervalCount;
@@ -78,7 +79,12 @@ final class WindowSizer {
   }
 
   double getBytesPerSecond() {
-    return isPaced() ? getPacer().getBytesPerSecond() : minBytesPerSecond * (1 - storagePressure);
+    if (isPaced()) {
+      return getPacer().getBytesPerSecond();
+    }
+    // On a link below the minimum rate, a constant rate would lengthen the queue without limit.
+    double maxBytesPerSecond = QUEUE_FACTOR * baseBytes * 1e9 / (double) Math.max(1, standingNanos);
+    return Math.min(minBytesPerSecond * (1 - storagePressure), maxBytesPerSecond);
   }
 
   /**
@@ -115,7 +121,8 @@ final class WindowSizer {
     idleIntervalCount = answeredBytes == 0 ? idleIntervalCount + 1 : 0;
     storagePressure = Math.min(congestion.getStoragePressure(), MAX_PRESSURE);
     if (answeredBytes > 0) {
-      congestion.recordLocalLatency(latency.getStandingNanos(), latency.getRecentNanos());
+      standingNanos = latency.getStandingNanos();
+      congestion.recordLocalLatency(standingNanos, latency.getRecentNanos());
       resizeWindow();
     } else {
       congestion.decayLocalLatency();
@@ -130,6 +137,7 @@ final class WindowSizer {
     } else {
       isIntervalRunning = false;
       limitBytes = baseBytes;
+      standingNanos = 0;
       congestion.clearLocalLatency();
     }
   }

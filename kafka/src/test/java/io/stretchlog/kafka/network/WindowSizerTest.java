@@ -73,6 +73,16 @@ class WindowSizerTest {
   }
 
   @Test
+  void theMinimumRateBuildsNoUnboundedQueueOnSlowerLinks() {
+    gatewayA.limitLinks(gatewayB, 10);
+    gatewayA.limitLinks(gatewayC, 10);
+    gatewayB.limitLinks(gatewayC, 10);
+    assertThat(measureRates()).allSatisfy(rate -> assertThat(rate).isGreaterThan(9.0));
+    assertThat(gatewayA.links.get(gatewayC.index).maxQueueNanos)
+        .isLessThan(TimeUnit.MILLISECONDS.toNanos(400));
+  }
+
+  @Test
   void busyEventLoopsDoNotThrottleABurst() {
     gateways.forEach(gateway -> gateway.responseDelayMillis = 100);
     assertThat(measureRates()).allSatisfy(rate -> assertThat(rate).isGreaterThan(40.0));
