@@ -35,6 +35,7 @@ itself, on its starved loop, and to cooperate in the handover.
 | Compare round trips only at the same instant | At a return over half-full links, 8 of 9 brokers were degraded in turn, 1,318 of 1,549 leaders moved to the backfilling region, and writes waited 21 s | No new suspicion while the reference was recently slow. Slow links move no clients. |
 | Three short stalls are flapping | Warm-up pauses moved clients in at least 4 of 30 runs | They move only leaders. |
 | One neighbor judges a broker silent | A broker with 18% loss accused its healthy neighbor: 4.9 s | A second region must be waiting too. |
+| Compare loop pauses only with the other regions | In a fivefold burst, all brokers of the busiest region were judged slow, 5,000 leaders moved, and waits rose from 1.1 to 8.8 s | Also compare with the region's other brokers. Tested in simulation only. |
 | A full gateway waits for its own entries | 3.6 s, until a snapshot: its leader withholds them | It asks for the leader's results. |
 
 ## Regions with fewer than three brokers
@@ -62,7 +63,7 @@ load alone put the p99 at 60 to 120 ms. 30 cases ran before the last three chang
 | Disk writes of 24 to 451 ms (before) | 166 to 902 | 225 to 1,067 |
 | Full disk | 284, 844 | **3,183, 3,443** |
 | 7% loss | 294, but detected only after 12 s | 1,035 |
-| 18 to 21% loss (before) | 375 to 533 | 1,302, **4,932, failed sends**; the repetition ended at its time limit |
+| 18 to 21% loss (before) | 375 to 533 | 1,302, **4,932, failed sends**; the repetition ended at its time limit, and one on a busy machine waited **7,000** |
 | Silent broker | 677 to 828 | 1,865 to 2,841 |
 | Slow or flapping region | 396 to 987 | No bound |
 | Slow link (before) | 288 to 691 | |

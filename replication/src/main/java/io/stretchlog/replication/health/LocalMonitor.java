@@ -2,6 +2,7 @@ package io.stretchlog.replication.health;
 
 import io.stretchlog.replication.health.NodeStatus.Reason;
 import io.stretchlog.transport.PeerFlags;
+import java.util.function.IntSupplier;
 
 /**
  * Compares this node's disk and event loop with its peers'. That detects mild faults, which peers
@@ -27,7 +28,7 @@ final class LocalMonitor {
   }
 
   /** Takes the lateness of a timer that was set {@code elapsedNanos} ago. */
-  void sampleLoop(long latenessNanos, int peerLevel, long elapsedNanos, long nowNanos) {
+  void sampleLoop(long latenessNanos, IntSupplier peerLevel, long elapsedNanos, long nowNanos) {
     long leaderDelayNanos = 0;
     long clientDelayNanos = 0;
     // The peers' levels of the same time have been read only since.
@@ -35,7 +36,7 @@ final class LocalMonitor {
     previousLatenessNanos = latenessNanos;
     process.recordSample(latenessNanos, nowNanos);
     if (pauseNanos >= timeouts.lateResponseNanos()
-        && process.isOutlier(pauseNanos, peerLevel, nowNanos)) {
+        && process.isOutlier(pauseNanos, peerLevel.getAsInt(), nowNanos)) {
       // One pause is over when it is measured, so only a repetition fills an accumulator.
       long limitNanos = timeouts.impairmentNanos() * 2 / 3;
       leaderDelayNanos = Math.min(limitNanos, pauseNanos + 2 * timeouts.activeTickNanos());

@@ -285,8 +285,7 @@ public final class NodeHealth implements HealthView {
     scheduleTick();
     long nowNanos = readClock();
     peers.judgePeers(nowNanos);
-    local.sampleLoop(
-        latenessNanos, peers.getPeerLevel(PeerFlags.LOOP_LATENCY), elapsedNanos, nowNanos);
+    local.sampleLoop(latenessNanos, this::getUsualLoopLevel, elapsedNanos, nowNanos);
     local.sampleDisk(
         disk.get(),
         latenessNanos,
@@ -297,6 +296,12 @@ public final class NodeHealth implements HealthView {
       sendProbes(nowNanos);
     }
     updateStatuses();
+  }
+
+  /** A burst of one region's clients slows all its brokers, and is no fault of any. */
+  private int getUsualLoopLevel() {
+    return Math.max(
+        peers.getPeerLevel(PeerFlags.LOOP_LATENCY), peers.getNeighborLevel(PeerFlags.LOOP_LATENCY));
   }
 
   private void sendProbes(long nowNanos) {

@@ -108,6 +108,15 @@ final class PeerMonitors {
     return maxLevel;
   }
 
+  /** Like {@link #getPeerLevel}, for the other brokers of this region; 0 if there are none. */
+  int getNeighborLevel(int mask) {
+    List<PeerMonitor> neighbors = new ArrayList<>(peers.values());
+    neighbors.removeIf(peer -> !isLocal(peer) || !peer.hasFlag(PeerFlags.SERVING_CLIENTS));
+    return neighbors.isEmpty()
+        ? 0
+        : PeerFlags.decodeLevel(mask, selectMedian(neighbors, peer -> peer.flags & mask).flags);
+  }
+
   /**
    * Returns the brokers of this region that this one probes. They form a ring by node id, in which
    * each probes its successors up to the first that is neither suspected nor degraded.

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Idle brokers on real sessions over the simulated network. */
 class NodeHealthTest {
@@ -161,6 +163,19 @@ class NodeHealthTest {
     network.isolateRegion("a");
     scheduler.runForMillis(2_000);
     assertThat(views.get(11).getRegionStatus("a")).isEqualTo(RegionStatus.UNREACHABLE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, SLOW_PROCESS", "3, NONE"})
+  void aBusyBrokerIsSlowOnlyIfTheOthersOfItsRegionAreNot(int busyCount, Reason expected) {
+    List<SimulatedNode> busyNodes = List.copyOf(nodes.values()).subList(0, busyCount);
+    for (int round = 0; round < 40; round++) {
+      busyNodes.forEach(node -> node.getLoop().pauseThread());
+      scheduler.runForMillis(120);
+      busyNodes.forEach(SimulatedNode::resume);
+      scheduler.runForMillis(10);
+    }
+    assertThat(getReason(1, 1)).isEqualTo(expected);
   }
 
   @Test
