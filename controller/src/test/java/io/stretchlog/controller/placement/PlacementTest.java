@@ -154,7 +154,9 @@ class PlacementTest {
     assertRefused(3, createRequest("t", 0), ControllerError.INVALID_PARTITIONS);
     assertRefused(3, createRequest("t", Integer.MAX_VALUE), ControllerError.LIMIT_EXCEEDED);
     assertRefused(
-        3, createRequest("t", 1).putConfigs("flush.messages", "1"), ControllerError.INVALID_CONFIG);
+        3,
+        createRequest("t", 1).putConfigs("min.insync.replicas", "3"),
+        ControllerError.INVALID_CONFIG);
   }
 
   @Test
