@@ -53,13 +53,13 @@ class SnapshotTransferTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 8, 1500000", "1, 30, 6250000", "0, 5, 1500000"})
+  @CsvSource({"1, 8, 1500000, 40000", "1, 30, 6250000, 20000", "0, 5, 1500000, 20000"})
   void snapshotThatOutlastsTheRetainedEntriesIsSentOnce(
-      int featureLevel, int snapshotMib, long linkBytesPerSecond) {
+      int featureLevel, int snapshotMib, long linkBytesPerSecond, long timeoutMillis) {
     cluster.network.setFeatureLevel(featureLevel);
     runOutage(linkBytesPerSecond, snapshotMib * MIB);
 
-    runLoadUntil(() -> isInSync(1), 40_000);
+    runLoadUntil(() -> isInSync(1), timeoutMillis);
     runLoadForMillis(10_000);
 
     assertThat(getHost(3).getStats().installedSnapshotCount).isEqualTo(1);
