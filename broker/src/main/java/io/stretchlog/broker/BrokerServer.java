@@ -57,7 +57,8 @@ public final class BrokerServer implements AutoCloseable {
             : new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory("kafka-network"),
-                NettyChannels.createIoHandlerFactory());
+                NettyChannels.createPacedIoHandlerFactory(
+                    tuning.get(Settings.TRANSPORT_POLL_INTERVAL_MICROS) * 1000L, true));
   }
 
   /**

@@ -6,6 +6,10 @@ final class EntryRing {
   static final int ENTRY_OVERHEAD_BYTES = 96;
 
   private static final int MIN_CAPACITY = 4;
+
+  /** The size of a smaller ring fluctuates too much for shrinking to last. */
+  private static final int MAX_UNSHRUNK_CAPACITY = 32;
+
   private static final Entry[] NO_ENTRIES = {};
   private static final long[] NO_TOTALS = {};
 
@@ -55,7 +59,7 @@ final class EntryRing {
       entries = NO_ENTRIES;
       byteTotals = NO_TOTALS;
       head = 0;
-    } else if (size * 8 <= entries.length) {
+    } else if (size * 8 <= entries.length && entries.length > MAX_UNSHRUNK_CAPACITY) {
       resize(Integer.highestOneBit(size) * 4);
     }
   }

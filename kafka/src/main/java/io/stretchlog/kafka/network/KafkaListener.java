@@ -9,7 +9,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.ApiRegistry.Ordering;
 import io.stretchlog.kafka.network.proto.EarlierWriteQuery;
@@ -166,9 +166,9 @@ public final class KafkaListener {
       return;
     }
     ClientConnection connection = new ClientConnection(this, context, channel);
-    SslContext tls = context.security().getTlsContext();
+    SslHandler tls = context.security().createTlsHandler(channel.alloc());
     if (tls != null) {
-      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+      channel.pipeline().addLast(tls);
     }
     channel.pipeline().addLast(new FrameCodec(context, connection));
     context.loop().execute(() -> addConnection(connection));

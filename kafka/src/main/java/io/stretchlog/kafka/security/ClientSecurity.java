@@ -1,7 +1,8 @@
 package io.stretchlog.kafka.security;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.config.ClientSecurityConfig;
@@ -19,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -38,6 +40,11 @@ public final class ClientSecurity implements AutoCloseable {
 
   private final ClientSecurityConfig config;
   private final @Nullable ReloadingSslContext tls;
+
+  /** Signs and verifies for TLS handshakes. A connection queues at most one task. */
+  private final ExecutorService handshakeExecutor =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("client-tls").daemon().factory());
+
   private final Set<String> superUserNames = new HashSet<>();
 
   /** By settings key. */
@@ -140,6 +147,7 @@ public final class ClientSecurity implements AutoCloseable {
 
   @Override
   public void close() {
+    handshakeExecutor.shutdown();
     closeActions.forEach(Runnable::run);
     if (tls != null) {
       tls.close();
@@ -147,8 +155,8 @@ public final class ClientSecurity implements AutoCloseable {
   }
 
   /** Returns null for a plaintext listener. May be called on any thread. */
-  public @Nullable SslContext getTlsContext() {
-    return tls == null ? null : tls.getContext();
+  public @Nullable SslHandler createTlsHandler(ByteBufAllocator allocator) {
+    return tls == null ? null : tls.getContext().newHandler(allocator, handshakeExecutor);
   }
 
   /** Returns null for a plaintext listener. May be called on any thread. */

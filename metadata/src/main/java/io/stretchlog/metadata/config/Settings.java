@@ -59,6 +59,18 @@ public final class Settings {
                   + " and a packet per peer in each interval, and delays a write by up to two"
                   + " more."));
 
+  /**
+   * Relieves a busy core loop, but costs a lightly loaded node wake-ups. Enable it together with
+   * {@link #KAFKA_NETWORK_THREADS}; see journal/several-cores.md.
+   */
+  public static final Setting<Boolean> TRANSPORT_LIVE_THREAD =
+      register(
+          Setting.ofBoolean(
+              "transport.live_thread",
+              false,
+              "Whether the sockets and TLS of replication run on their own thread instead of the"
+                  + " core event loop."));
+
   // Section: storage
 
   // Section: replication
@@ -103,6 +115,10 @@ public final class Settings {
 
   // Section: kafka
 
+  /**
+   * With {@link #TRANSPORT_LIVE_THREAD}, gains 15% of rate for 27% more CPU per message. Set it for
+   * a broker whose core loop is saturated; see journal/several-cores.md.
+   */
   public static final Setting<Integer> KAFKA_NETWORK_THREADS =
       register(
           Setting.ofInt(

@@ -32,6 +32,7 @@ public final class TransportConfigs {
             .map(tls -> new TlsFiles(tls.certificateFile(), tls.privateKeyFile(), tls.caFile()))
             .orElse(null),
         proxy == null ? null : proxy.toSocketAddress(),
-        congestionControl.equals("system") ? null : congestionControl);
+        congestionControl.equals("system") ? null : congestionControl,
+        tuning.get(Settings.TRANSPORT_LIVE_THREAD));
   }
 }

@@ -111,7 +111,10 @@ final class ProducerTable {
       return state.classifyUnexpectedBatch(firstSequence, recordCount);
     }
     state.addBatch(recordCount, endOffset);
-    encodedStatesById.put(producerId, state.encodeState(encoded));
+    byte[] updated = state.encodeState(encoded);
+    if (updated != encoded) {
+      encodedStatesById.put(producerId, updated);
+    }
     if (getProducerCount()
         > (isInitialLevel ? INITIAL_LEVEL_MAX_PRODUCER_COUNT : MAX_PRODUCER_COUNT)) {
       evictOldestProducer();

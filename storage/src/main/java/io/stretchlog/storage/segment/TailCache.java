@@ -17,7 +17,9 @@ final class TailCache {
   private static final int BATCH_OVERHEAD_BYTES = 64;
 
   /** Small batches fill the cache with objects that every young collection must trace and copy. */
-  private static final int MAX_BATCH_COUNT = 32_768;
+  private static final int MIN_BATCH_LIMIT = 32_768;
+
+  private static final int CACHE_BYTES_PER_BATCH = 4_096;
 
   private static final int CHUNK_BATCH_COUNT = 16;
 
@@ -25,6 +27,7 @@ final class TailCache {
   private static final int GROWTH_PERIOD_DIVISOR = 4;
 
   private final long maxBytes;
+  private final long maxBatchCount;
   private final ArrayDeque<Chunk> evictionOrder = new ArrayDeque<>();
   private long addedBytes;
   private long addedCount;
@@ -33,6 +36,7 @@ final class TailCache {
 
   TailCache(long maxBytes) {
     this.maxBytes = maxBytes;
+    maxBatchCount = Math.max(MIN_BATCH_LIMIT, maxBytes / CACHE_BYTES_PER_BATCH);
   }
 
   /** Caches {@code batch}, and returns the chunk that replaces {@code newest} as its log's last. */
@@ -45,7 +49,7 @@ final class TailCache {
     target.byteCount += batchBytes;
     addedBytes += batchBytes;
     addedCount++;
-    while (getByteCount() > maxBytes || addedCount - evictedCount > MAX_BATCH_COUNT) {
+    while (getByteCount() > maxBytes || addedCount - evictedCount > maxBatchCount) {
       evict(evictionOrder.remove());
     }
     return target;
@@ -66,7 +70,7 @@ final class TailCache {
         new Chunk(
             first.baseOffset(),
             addedBytes + maxBytes / GROWTH_PERIOD_DIVISOR,
-            addedCount + MAX_BATCH_COUNT / GROWTH_PERIOD_DIVISOR);
+            addedCount + maxBatchCount / GROWTH_PERIOD_DIVISOR);
     chunk.previous = previous;
     if (previous != null) {
       previous.next = chunk;

@@ -3,18 +3,33 @@ package io.stretchlog.transport.netty;
 import io.stretchlog.transport.session.ConnectionKind;
 
 /**
- * The three threads of a node's transport.
+ * The threads of a node's transport.
  *
  * @param core the node's state, and the live connections
  * @param control handshakes and heartbeats
  * @param bulk the sockets of bulk connections and of relayed streams
+ * @param live the sockets of live connections; may be {@code core}
  */
-record Loops(NettyEventLoop core, NettyEventLoop control, NettyEventLoop bulk) {
+record Loops(
+    NettyEventLoop core, NettyEventLoop control, NettyEventLoop bulk, NettyEventLoop live) {
+  /** Ends all threads but {@code core}. */
+  void close() {
+    control.close();
+    bulk.close();
+    if (!live.equals(core)) {
+      live.close();
+    }
+  }
+
   NettyEventLoop getOwnerLoop(ConnectionKind kind) {
     return kind == ConnectionKind.CONTROL ? control : core;
   }
 
   NettyEventLoop getSocketLoop(ConnectionKind kind) {
-    return kind == ConnectionKind.BULK ? bulk : getOwnerLoop(kind);
+    return switch (kind) {
+      case CONTROL -> control;
+      case LIVE -> live;
+      case BULK -> bulk;
+    };
   }
 }

@@ -18,9 +18,9 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link Connection} on a socket. The socket's loop is the owner's loop, except for bulk
- * connections: their system calls, TLS and checksum verification run on another thread, and only
- * whole frames reach the owner.
+ * A {@link Connection} on a socket. The socket's loop is the owner's loop, or another one (see
+ * {@link Loops}): then system calls, TLS and checksum verification run there, and only whole frames
+ * reach the owner.
  */
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
   /** Small frames of one batch share a buffer, so that they become one write and one TLS record. */

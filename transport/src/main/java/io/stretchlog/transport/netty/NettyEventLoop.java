@@ -60,11 +60,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   public static NettyEventLoop startPaced(
       String name, long pollIntervalNanos, boolean defersTasks, Consumer<Throwable> onFatalError) {
-    IoHandlerFactory ioHandlers = NettyChannels.createIoHandlerFactory();
     return new NettyEventLoop(
         name,
-        executor ->
-            new PacedIoHandler(ioHandlers.newHandler(executor), pollIntervalNanos, defersTasks),
+        NettyChannels.createPacedIoHandlerFactory(pollIntervalNanos, defersTasks),
         onFatalError);
   }
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's {@link Transport} on real sockets. Bind it, register all handlers and listeners on
- * {@link #getTransport}, then call {@link #start}. It owns two threads besides the core loop, which
+ * {@link #getTransport}, then call {@link #start}. It owns its threads besides the core loop, which
  * belongs to the caller.
  */
 public final class NettyTransport implements AutoCloseable {
@@ -69,7 +69,8 @@ public final class NettyTransport implements AutoCloseable {
         new Loops(
             coreLoop,
             coreLoop.startSibling("peer-control-" + nodeId),
-            coreLoop.startSibling("peer-bulk-" + nodeId));
+            coreLoop.startSibling("peer-bulk-" + nodeId),
+            config.hasLiveThread() ? coreLoop.startSibling("peer-live-" + nodeId) : coreLoop);
     try {
       return new NettyTransport(loops, tls, config);
     } catch (IOException | RuntimeException e) {
@@ -101,8 +102,7 @@ public final class NettyTransport implements AutoCloseable {
   }
 
   private static void releaseResources(Loops loops, @Nullable PeerTls tls) {
-    loops.control().close();
-    loops.bulk().close();
+    loops.close();
     if (tls != null) {
       tls.close();
     }

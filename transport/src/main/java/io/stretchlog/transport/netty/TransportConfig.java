@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     destination region
  * @param congestionControl the Linux TCP algorithm between regions, such as {@code bbr}; null for
  *     the system's default
+ * @param hasLiveThread whether the sockets of live connections have their own thread
  */
 public record TransportConfig(
     String clusterId,
@@ -25,11 +26,20 @@ public record TransportConfig(
     SessionOptions sessionOptions,
     @Nullable TlsFiles tls,
     @Nullable InetSocketAddress crossRegionProxy,
-    @Nullable String congestionControl) {
+    @Nullable String congestionControl,
+    boolean hasLiveThread) {
   /** Returns a plaintext configuration with default options. */
   public static TransportConfig createPlaintext(
       String clusterId, PeerAddress address, long diskId) {
     return new TransportConfig(
-        clusterId, address, address.host(), diskId, SessionOptions.DEFAULT, null, null, null);
+        clusterId,
+        address,
+        address.host(),
+        diskId,
+        SessionOptions.DEFAULT,
+        null,
+        null,
+        null,
+        false);
   }
 }

@@ -43,7 +43,15 @@ final class LoopbackNode implements AutoCloseable {
       int nodeId, String region, TlsFiles tls, InetSocketAddress proxy) {
     PeerAddress address = new PeerAddress(nodeId, region, "127.0.0.1", 0);
     return new TransportConfig(
-        "test", address, "127.0.0.1", 1, RELAXED_OPTIONS, tls, proxy, "reno");
+        "test",
+        address,
+        "127.0.0.1",
+        1,
+        RELAXED_OPTIONS,
+        tls,
+        proxy,
+        "reno", /* Both kinds of node meet in every test. */
+        nodeId % 2 == 0);
   }
 
   static void waitUntil(Callable<Boolean> condition) {

@@ -107,7 +107,8 @@ public final class TransportBenchmark {
             SessionOptions.DEFAULT,
             certificates == null ? null : certificates.writeFiles(nodeId, region),
             null,
-            congestionControl));
+            congestionControl,
+            false));
   }
 
   private static int countEndedSessions(List<LoopbackNode> nodes) {
