@@ -52,3 +52,32 @@ The limit is a sixth of the heap. Above it, the largest tables are cut to an equ
 The gateway sees a connection's batches in order, so it knows whether an earlier one failed (`FailedSequences`), and marks the batch. The state records the first stored sequence, and only sequences from there on count as duplicates. The Java client keeps UNKNOWN_PRODUCER_ID: it can have batches in flight at two brokers, and it recovers. The rule assumes that other clients do not send a partition's batches on two connections at once.
 
 With the topic recreated and the region then cut off for 4 s, librdkafka 2.0.2 stored 0 of 80 records on `6a85a4c` and stores 80 now. Java 4.4 stored all 80 once and in order on both.
+
+## Two acknowledgements without an offset
+
+One `dense-return` run on `34c8f28`, with default Java 4.4 producers, was `INCOMPLETE`: two acknowledgements in the restarted region had no offset. Both records are in the log. The load generator counts such a send as one of unknown outcome, and the run had no others:
+
+| Total of all nine shards | Count |
+| --- | --- |
+| `acks_without_offset` | 2 |
+| `unknown_outcome` | 2 |
+| `stored_with_unknown_outcome` (two different producers) | 2 |
+| `acknowledged`, with an offset | 4,246,253 |
+| `stored` | 4,246,255 |
+| `distinct_deliveries` | 4,246,255 |
+
+The checks for duplicates and producer order cover every stored record, and found nothing. The run's 150 failed sends timed out waiting for metadata, before the client buffered them.
+
+**Cause.** The broker answered DUPLICATE_SEQUENCE_NUMBER, which the Java client reports as success. We also suspected a result lost in a snapshot installation. But `Forwarder` resends a proposal whose result `OriginTable` lacks, and `ApplyResult` decodes no negative result as success.
+
+The client's limit of five requests in flight applies to a connection. Its `RecordAccumulator` holds back only retries behind an unanswered batch, not new batches. So this can happen when a partition's gateway changes:
+
+1. The old gateway stores batch N, and its response is delayed.
+2. The client refreshes its metadata, and the new gateway stores N+1 to N+5. That evicts N's offset.
+3. N's request fails or its connection closes, and the client retries N.
+
+The run has no request trace, so this sequence is inferred from the code and was not reproduced. The logs show its precondition: in the first seven seconds of serving, two of the three restarted brokers were judged degraded for lack of CPU time, and their clients were moved.
+
+**Safety.** `ProducerTable` appends only the next sequence, so the stored sequences of an epoch are contiguous from `minStoredSequence`. `ProducerState` reports a duplicate only for a batch inside that range. `6a85a4c` gives the same answer, with a range that starts at 0.
+
+**Not changed.** More offsets per producer would cost heap in every state, and no fixed count suffices, because the client does not limit the batches that overtake N. The benchmark's checker still says `INCOMPLETE` for such a run. The totals settle it only if, as here, every send of unknown outcome is stored.
