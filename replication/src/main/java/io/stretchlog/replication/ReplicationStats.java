@@ -2,15 +2,15 @@ package io.stretchlog.replication;
 
 /** Counters of a {@link ReplicationHost} since it started. */
 public final class ReplicationStats {
-  long electionWinCount;
-  long leadershipTransferCount;
-  long appliedCommandCount;
-  long installedSnapshotCount;
-  long chunkedSnapshotCount;
-  long referenceCount;
-  long referenceMissCount;
-  long resentProposalCount;
-  long failedProposalCount;
+  public long electionWinCount;
+  public long leadershipTransferCount;
+  public long appliedCommandCount;
+  public long installedSnapshotCount;
+  public long chunkedSnapshotCount;
+  public long referenceCount;
+  public long referenceMissCount;
+  public long resentProposalCount;
+  public long failedProposalCount;
 
   /** Returns how often a local replica became leader, by transfer too. */
   public long getElectionWinCount() {

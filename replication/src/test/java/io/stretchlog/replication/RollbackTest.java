@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.ListCluster.Write;
+import io.stretchlog.replication.link.PeerBatchCodec;
 import io.stretchlog.replication.proto.PeerBatch;
 import io.stretchlog.storage.SimulatedDisk;
 import io.stretchlog.storage.WriteAheadLog;

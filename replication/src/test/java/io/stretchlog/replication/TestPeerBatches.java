@@ -2,6 +2,8 @@ package io.stretchlog.replication;
 
 import io.stretchlog.raft.Message;
 import io.stretchlog.raft.ProposalId;
+import io.stretchlog.replication.link.PeerBatchCodec;
+import io.stretchlog.replication.link.PeerMessage;
 import io.stretchlog.replication.proto.PeerBatch;
 import io.stretchlog.transport.Payload;
 import java.nio.ByteBuffer;

@@ -1,6 +1,7 @@
 package io.stretchlog.replication;
 
 import io.stretchlog.raft.RaftNode;
+import io.stretchlog.replication.replica.Replica;
 import java.lang.reflect.Field;
 import org.agrona.collections.Long2ObjectHashMap;
 

@@ -1,4 +1,4 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.forwarding;
 
 import io.stretchlog.raft.ProposalId;
 import io.stretchlog.replication.proto.OriginState;
@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An origin has the proposer's node id in its high bits. The table keeps the two most recently
  * applied origins of a node, so a late entry of a dead process cannot evict its successor's.
  */
-final class OriginTable {
+public final class OriginTable {
   /** What to do with a committed entry. */
-  enum Verdict {
+  public enum Verdict {
     APPLY,
     /** Applied before, or abandoned by its proposer. */
     DUPLICATE,
@@ -31,7 +31,7 @@ final class OriginTable {
   private static final int ORIGINS_PER_NODE = 2;
 
   /** The largest node id that fits into an origin. */
-  static final int MAX_NODE_ID = (1 << (Long.SIZE - RANDOM_BITS)) - 1;
+  public static final int MAX_NODE_ID = (1 << (Long.SIZE - RANDOM_BITS)) - 1;
 
   private static final class Origin {
     final long id;
@@ -53,11 +53,11 @@ final class OriginTable {
     return ((long) nodeId << RANDOM_BITS) | (random.nextLong() >>> (Long.SIZE - RANDOM_BITS));
   }
 
-  static int getNodeId(long origin) {
+  public static int getNodeId(long origin) {
     return (int) (origin >>> RANDOM_BITS);
   }
 
-  Verdict check(ProposalId id) {
+  public Verdict check(ProposalId id) {
     Origin origin = find(id.origin());
     long nextSequence = origin == null ? 1 : origin.lastSequence + 1;
     if (id.sequence() < nextSequence) {
@@ -69,7 +69,7 @@ final class OriginTable {
   }
 
   /** Records the result of a proposal for which {@link #check} returned {@code APPLY}. */
-  void recordResult(ProposalId id, long result) {
+  public void recordResult(ProposalId id, long result) {
     Origin origin = find(id.origin());
     if (origin == null) {
       origin = new Origin(id.origin());
@@ -85,7 +85,7 @@ final class OriginTable {
     origin.lastSequence = id.sequence();
   }
 
-  OptionalLong findResult(long originId, long sequence) {
+  public OptionalLong findResult(long originId, long sequence) {
     Origin origin = find(originId);
     if (origin == null || sequence > origin.lastSequence) {
       return OptionalLong.empty();
@@ -94,7 +94,7 @@ final class OriginTable {
     return index < 0 ? OptionalLong.empty() : OptionalLong.of(origin.results.getLong((int) index));
   }
 
-  List<OriginState> toProto() {
+  public List<OriginState> toProto() {
     List<OriginState> states = new ArrayList<>(origins.size());
     for (Origin origin : listOldestFirst()) {
       OriginState.Builder state =
@@ -105,7 +105,7 @@ final class OriginTable {
     return states;
   }
 
-  void restore(List<OriginState> states) {
+  public void restore(List<OriginState> states) {
     origins.clear();
     for (OriginState state : states) {
       Origin origin = new Origin(state.getOrigin());

@@ -1,4 +1,4 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.link;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Converts a length-prefixed header and the messages that follow it, through one reused buffer. */
-final class PeerBatchCodec {
+public final class PeerBatchCodec {
   private static final int MAX_REUSED_BYTES = 2 << 20;
 
   private byte[] reusedBuffer = new byte[0];
@@ -20,7 +20,7 @@ final class PeerBatchCodec {
   record Batch(PeerBatch header, List<PeerMessage> messages) {}
 
   /** The result is valid until the next call to this codec. */
-  Payload encodeBatch(PeerBatch header, List<PeerMessage> messages) {
+  public Payload encodeBatch(PeerBatch header, List<PeerMessage> messages) {
     int maxSize = CodedOutputStream.computeMessageSizeNoTag(header);
     for (int i = 0; i < messages.size(); i++) {
       maxSize += messages.get(i).getMaxSize();

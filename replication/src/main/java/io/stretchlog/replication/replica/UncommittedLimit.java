@@ -1,4 +1,4 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.replica;
 
 import io.stretchlog.raft.RaftNode;
 import java.util.Collection;
@@ -8,16 +8,16 @@ import java.util.Collection;
  * followers answer probes but persist nothing, proposals time out, and their retries are appended
  * behind them. The total is sampled, which keeps the count off the path of each entry.
  */
-final class UncommittedLimit {
+public final class UncommittedLimit {
   private final long maxBytes;
   private long maxGroupBytes = Long.MAX_VALUE;
 
-  UncommittedLimit(long maxBytes) {
+  public UncommittedLimit(long maxBytes) {
     this.maxBytes = maxBytes;
   }
 
   /** Over the limit, each group gets an equal share, so that groups that commit still continue. */
-  void sampleReplicas(Collection<Replica> activeReplicas, int replicaCount) {
+  public void sampleReplicas(Collection<Replica> activeReplicas, int replicaCount) {
     long totalBytes = 0;
     for (Replica replica : activeReplicas) {
       totalBytes += replica.getRaft().getUncommittedBytes();

@@ -1,4 +1,4 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.replica;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -10,6 +10,8 @@ import io.stretchlog.raft.RaftNode;
 import io.stretchlog.raft.RecoveredState;
 import io.stretchlog.raft.SnapshotMetadata;
 import io.stretchlog.raft.StateCodec;
+import io.stretchlog.replication.StateMachine;
+import io.stretchlog.replication.forwarding.OriginTable;
 import io.stretchlog.replication.proto.ReplicatedState;
 import io.stretchlog.replication.proto.StoredSnapshot;
 import io.stretchlog.storage.GroupState;
@@ -17,7 +19,7 @@ import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /** A group's state machine and origin table, and their conversion to and from snapshots. */
-final class ReplicatedStateHolder {
+public final class ReplicatedStateHolder {
   private final long groupId;
   private final StateMachine stateMachine;
   private final OriginTable origins = new OriginTable();
@@ -28,11 +30,11 @@ final class ReplicatedStateHolder {
     this.stateMachine = stateMachine;
   }
 
-  StateMachine getStateMachine() {
+  public StateMachine getStateMachine() {
     return stateMachine;
   }
 
-  OriginTable getOrigins() {
+  public OriginTable getOrigins() {
     return origins;
   }
 

@@ -1,4 +1,4 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.link;
 
 import io.stretchlog.replication.congestion.BacklogShaper;
 import io.stretchlog.replication.congestion.CongestionMonitor;
@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
  * "ready" once it has checked that hello and, after a start, the hellos of all reachable peers. A
  * peer is connected when both sides have said so.
  */
-final class PeerLinks implements SessionListener {
+public final class PeerLinks implements SessionListener {
   /** The events that the groups see. */
-  interface Listener {
+  public interface Listener {
     void onPeerConnected(int nodeId);
 
     void onPeerDisconnected(int nodeId);
@@ -83,7 +83,7 @@ final class PeerLinks implements SessionListener {
   private boolean isDiskTrusted;
   private boolean isStopped;
 
-  PeerLinks(
+  public PeerLinks(
       EventLoop loop,
       Transport transport,
       DiskHistory history,
@@ -106,14 +106,14 @@ final class PeerLinks implements SessionListener {
     this.listener = listener;
   }
 
-  void start() {
+  public void start() {
     transport.registerHandler(Service.REPLICATION, this::handleBatch);
     transport.addSessionListener(this);
     setInterestInFormerPeers(PeerInterest.SLOW);
     transport.getPeers().forEach(this::onSessionUp);
   }
 
-  CongestionMonitor getCongestionMonitor() {
+  public CongestionMonitor getCongestionMonitor() {
     return congestion;
   }
 
@@ -126,7 +126,7 @@ final class PeerLinks implements SessionListener {
   }
 
   /** Sends and delivers nothing from now on. */
-  void stop() {
+  public void stop() {
     isStopped = true;
   }
 
@@ -138,26 +138,26 @@ final class PeerLinks implements SessionListener {
   }
 
   /** Returns the peer's identity while it is connected, otherwise null. */
-  @Nullable NodeInfo findConnectedPeer(int nodeId) {
+  public @Nullable NodeInfo findConnectedPeer(int nodeId) {
     Link link = links.get(nodeId);
     return link != null && link.isConnected() ? link.peer : null;
   }
 
   /** Returns whether the disk check has included {@code nodeId}, or has waited for it in vain. */
-  boolean hasAwaitedHello(int nodeId) {
+  public boolean hasAwaitedHello(int nodeId) {
     return isConnected(nodeId) || history.getPeerNodeIds().contains(nodeId);
   }
 
-  boolean isConnected(int nodeId) {
+  public boolean isConnected(int nodeId) {
     return findConnectedPeer(nodeId) != null;
   }
 
-  void send(int nodeId, GroupMessage message) {
+  public void send(int nodeId, GroupMessage message) {
     send(nodeId, new PeerMessage.Control(message));
   }
 
   /** Queues {@code message} for the next flush, or drops it if the peer is not connected. */
-  void send(int nodeId, PeerMessage message) {
+  public void send(int nodeId, PeerMessage message) {
     Link link = links.get(nodeId);
     if (link == null || !link.isConnected()) {
       return;
@@ -188,11 +188,11 @@ final class PeerLinks implements SessionListener {
   }
 
   /** Returns a batch of one message for another channel. It is valid until the next call. */
-  Payload encodeMessage(int nodeId, PeerMessage message) {
+  public Payload encodeMessage(int nodeId, PeerMessage message) {
     return codec.encodeBatch(fillHeader(nodeId, PeerBatch.newBuilder()).build(), List.of(message));
   }
 
-  void flush() {
+  public void flush() {
     for (Link link : linksToFlush) {
       link.isListed = false;
       while (!link.outbox.isEmpty() && transport.isWritable(link.peer.nodeId(), Channel.LIVE)) {
@@ -210,7 +210,7 @@ final class PeerLinks implements SessionListener {
   }
 
   /** Sends this disk's position to the idle peers, so that any of them can detect a rollback. */
-  void announcePosition() {
+  public void announcePosition() {
     for (Link link : new ArrayList<>(links.values())) {
       int nodeId = link.peer.nodeId();
       if (link.isConnected()
@@ -222,7 +222,7 @@ final class PeerLinks implements SessionListener {
   }
 
   /** Sends the hellos and ready notices that have become possible. */
-  void advanceHandshakes() {
+  public void advanceHandshakes() {
     if (isStopped || !history.isBootDurable()) {
       return;
     }

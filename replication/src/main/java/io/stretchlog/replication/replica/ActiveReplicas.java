@@ -1,5 +1,6 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.replica;
 
+import io.stretchlog.replication.Groups;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -9,7 +10,7 @@ import org.agrona.collections.LongHashSet;
  * The replicas that periodic work must visit, so that an idle replica costs no CPU time. A replica
  * joins when it changes, and leaves when a visit finds nothing left to do. See journal/scale.md.
  */
-final class ActiveReplicas {
+public final class ActiveReplicas {
   private final List<Replica> replicas = new ArrayList<>();
 
   /** Groups that have left since the last {@link #pollChangedGroupIds}. */
@@ -23,12 +24,12 @@ final class ActiveReplicas {
   }
 
   /** Returns the active replicas that are open. */
-  List<Replica> listOpenReplicas() {
+  public List<Replica> listOpenReplicas() {
     return replicas.stream().filter(replica -> !replica.isClosed()).toList();
   }
 
   /** Removes the closed replicas, and those for which {@code hasPendingWork} is false. */
-  void removeIdleReplicas(Predicate<Replica> hasPendingWork) {
+  public void removeIdleReplicas(Predicate<Replica> hasPendingWork) {
     replicas.removeIf(replica -> {
       replica.isActive = !replica.isClosed() && hasPendingWork.test(replica);
       if (!replica.isActive) {
@@ -39,7 +40,7 @@ final class ActiveReplicas {
   }
 
   /** See {@link Groups#pollChangedGroupIds}. */
-  LongHashSet pollChangedGroupIds() {
+  public LongHashSet pollChangedGroupIds() {
     LongHashSet groupIds = removedGroupIds;
     removedGroupIds = new LongHashSet();
     replicas.forEach(replica -> groupIds.add(replica.getGroupId()));

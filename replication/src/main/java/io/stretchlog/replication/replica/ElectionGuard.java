@@ -1,9 +1,10 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.replica;
 
 import io.stretchlog.raft.Configuration;
 import io.stretchlog.raft.Message;
 import io.stretchlog.raft.RaftNode;
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.replication.link.PeerLinks;
 import io.stretchlog.replication.proto.GroupMessage;
 import io.stretchlog.replication.proto.LogEnd;
 import io.stretchlog.transport.Timer;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * it follows only a leader whose term no voter's log exceeds. It does both by delaying messages,
  * which is always safe in Raft. See journal/restored-disks.md.
  */
-final class ElectionGuard {
+public final class ElectionGuard {
   /** In disk check timeouts: a connected voter that never takes over must not block the group. */
   private static final int MAX_WAIT_PERIOD_COUNT = 4;
 
@@ -59,7 +60,8 @@ final class ElectionGuard {
   }
 
   /** Answers a query. {@code replica} is null if this node stores nothing of the group. */
-  static void sendLogEnd(PeerLinks links, int nodeId, long groupId, @Nullable Replica replica) {
+  public static void sendLogEnd(
+      PeerLinks links, int nodeId, long groupId, @Nullable Replica replica) {
     RaftNode raft = replica == null ? null : replica.getRaft();
     LogEnd logEnd =
         raft != null && raft.getConfiguration().isVoter(raft.getSelf())

@@ -1,10 +1,11 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.replica;
 
 import io.stretchlog.raft.MemberStatus;
 import io.stretchlog.raft.Message.InstallSnapshot;
 import io.stretchlog.raft.RaftNode;
 import io.stretchlog.raft.RaftOptions;
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.replication.link.PeerMessage;
 import io.stretchlog.transport.ChunkedMessage;
 import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.Payload;

@@ -1,8 +1,9 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.link;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stretchlog.replication.proto.DiskPosition;
 import io.stretchlog.replication.proto.DiskPositions;
+import io.stretchlog.replication.replica.ElectionGuard;
 import io.stretchlog.storage.Recovery;
 import io.stretchlog.storage.WriteAheadLog;
 import io.stretchlog.transport.NodeInfo;
@@ -19,7 +20,7 @@ import org.agrona.collections.IntHashSet;
  * recent disks. A position that a peer saw and that this node never sent proves a rollback, however
  * much has been written since. {@link ElectionGuard} covers the writes that no peer saw.
  */
-final class DiskHistory {
+public final class DiskHistory {
   private static final String BOOTS_KEY = "boots";
   private static final String PEER_KEY_PREFIX = "peer:";
   private static final int MAX_BOOT_COUNT = 256;
@@ -57,7 +58,7 @@ final class DiskHistory {
   private long lastStatePosition;
 
   /** Queues the record of this boot; no position may be sent before {@link #isBootDurable}. */
-  DiskHistory(WriteAheadLog wal, Recovery recovery, long diskId, long bootId) {
+  public DiskHistory(WriteAheadLog wal, Recovery recovery, long diskId, long bootId) {
     this.wal = wal;
     this.diskId = diskId;
     this.bootId = bootId;
@@ -86,7 +87,7 @@ final class DiskHistory {
     return bootId;
   }
 
-  boolean isBootDurable() {
+  public boolean isBootDurable() {
     return wal.getDurablePosition() >= bootRecordPosition;
   }
 
@@ -164,7 +165,7 @@ final class DiskHistory {
     lastPeerRecordPosition = wal.putNodeValue(peer.key, value.build().toByteArray());
   }
 
-  boolean hasUnsavedPeers() {
+  public boolean hasUnsavedPeers() {
     return lastPeerRecordPosition > wal.getDurablePosition();
   }
 

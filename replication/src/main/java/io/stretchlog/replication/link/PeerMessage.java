@@ -1,4 +1,4 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.link;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -13,7 +13,7 @@ import java.io.IOException;
  * A message about one group, and its wire format: a type, then the fields in declaration order, as
  * Protobuf values without tags. Payloads are shared with the log until the message is written.
  */
-sealed interface PeerMessage {
+public sealed interface PeerMessage {
   /** Bounds the type and the scalar fields of a message: eight varints and two flags. */
   int MAX_SCALAR_BYTES = 82;
 

@@ -1,4 +1,4 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.replica;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * seconds of them would saturate its links and keep it out of the quorum. See
  * journal/tail-first-threshold.md.
  */
-final class RetainedEntries {
+public final class RetainedEntries {
   /** Consecutive entries of one replica, which are dropped together to amortize the visit. */
   static final class AppliedRange {
     private final Replica replica;
@@ -44,12 +44,12 @@ final class RetainedEntries {
   private boolean isRestartExpected;
   private long restartDeadlineNanos;
 
-  RetainedEntries(long maxBytes) {
+  public RetainedEntries(long maxBytes) {
     this.maxBytes = maxBytes;
   }
 
   /** Suspends the age limit, so that a peer that is about to restart returns without gaps. */
-  void expectRestart(long nowNanos) {
+  public void expectRestart(long nowNanos) {
     isRestartExpected = true;
     restartDeadlineNanos = nowNanos + RESTART_TIMEOUT_NANOS;
   }

@@ -1,4 +1,4 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.replica;
 
 import static io.stretchlog.replication.Groups.NO_NODE;
 
@@ -9,7 +9,13 @@ import io.stretchlog.raft.Message.Append;
 import io.stretchlog.raft.ProposalId;
 import io.stretchlog.raft.RaftNode;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.PeerMessage.Forward;
+import io.stretchlog.replication.StateMachine;
+import io.stretchlog.replication.forwarding.Forwarder;
+import io.stretchlog.replication.forwarding.OriginTable;
+import io.stretchlog.replication.forwarding.PayloadReferences;
+import io.stretchlog.replication.leadership.LeaderReplacer;
+import io.stretchlog.replication.link.PeerMessage;
+import io.stretchlog.replication.link.PeerMessage.Forward;
 import io.stretchlog.replication.proto.ForwardResult;
 import io.stretchlog.replication.proto.GroupMessage;
 import io.stretchlog.transport.NodeInfo;
@@ -20,7 +26,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Translates between one group's Raft messages and replica ids, and peer messages and sessions. */
-final class ReplicaMessenger {
+public final class ReplicaMessenger {
   private final long groupId;
   private final int ownGeneration;
   private final RaftNode raft;
@@ -144,7 +150,7 @@ final class ReplicaMessenger {
   }
 
   /** Tells {@code nodeId} that messages of this group were dropped. */
-  void sendReset(int nodeId) {
+  public void sendReset(int nodeId) {
     context.links().send(nodeId, createEnvelope().setReset(true).build());
   }
 
@@ -159,7 +165,7 @@ final class ReplicaMessenger {
         .forEach(member -> context.links().send(member.nodeId(), query));
   }
 
-  void answerMembershipQuery(NodeInfo peer, int generation) {
+  public void answerMembershipQuery(NodeInfo peer, int generation) {
     if (raft.isLeader()
         && !raft.getConfiguration()
             .isMember(new ReplicaId(peer.nodeId(), peer.diskId(), peer.region(), generation))) {
@@ -175,7 +181,7 @@ final class ReplicaMessenger {
   }
 
   /** Notes how the proposer of the entry that was just appended learns its result. */
-  void onForwardAccepted(Forward forward) {
+  public void onForwardAccepted(Forward forward) {
     if (forward.isResend() || forward.needsResult()) {
       disableReferences();
     }
@@ -223,7 +229,7 @@ final class ReplicaMessenger {
   }
 
   /** Returns whether this replica and a quorum have disk space for {@code command}. */
-  boolean hasDiskSpaceFor(byte[] command) {
+  public boolean hasDiskSpaceFor(byte[] command) {
     return !stateMachine.consumesDiskSpace(command) || hasDiskSpace();
   }
 

@@ -1,4 +1,4 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.replica;
 
 import io.stretchlog.storage.WriteAheadLog;
 import io.stretchlog.transport.EventLoop;
@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
  * Runs the deferred work of all touched groups once per event loop batch, so that one WAL write and
  * one message per peer serve them all, and tells groups when their writes are durable.
  */
-final class FlushScheduler {
+public final class FlushScheduler {
   private static final long BACKPRESSURE_POLL_MILLIS = 2;
 
   private record PendingWrite(long position, Replica replica, long sizeBytes) {}
@@ -26,18 +26,19 @@ final class FlushScheduler {
   private boolean isPollingBackpressure;
   private boolean isStopped;
 
-  FlushScheduler(EventLoop loop, WriteAheadLog wal, Runnable flushPeers, long maxUnreportedBytes) {
+  public FlushScheduler(
+      EventLoop loop, WriteAheadLog wal, Runnable flushPeers, long maxUnreportedBytes) {
     this.maxUnreportedBytes = maxUnreportedBytes;
     this.loop = loop;
     this.wal = wal;
     this.flushPeers = flushPeers;
   }
 
-  void stop() {
+  public void stop() {
     isStopped = true;
   }
 
-  void requestFlush() {
+  public void requestFlush() {
     if (!isScheduled) {
       isScheduled = true;
       loop.executeAfterBatch(flushTask);
@@ -70,7 +71,7 @@ final class FlushScheduler {
    * Reports the durable writes to their groups. While storage lags the reports wait, which stops
    * this node's leaders and acknowledgements, and so pushes back on every producer upstream.
    */
-  void reportDurableWrites() {
+  public void reportDurableWrites() {
     if (wal.isBackpressured()) {
       pollBackpressure();
       return;

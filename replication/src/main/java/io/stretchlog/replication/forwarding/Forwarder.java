@@ -1,13 +1,21 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.forwarding;
 
 import static io.stretchlog.replication.Groups.NO_NODE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.stretchlog.raft.ProposalId;
-import io.stretchlog.replication.ProposalQueue.Proposal;
+import io.stretchlog.replication.GroupLocator;
+import io.stretchlog.replication.OutcomeQuery;
+import io.stretchlog.replication.ProposalCallback;
+import io.stretchlog.replication.ProposalFailure;
+import io.stretchlog.replication.ReplicationOptions;
+import io.stretchlog.replication.forwarding.ProposalQueue.Proposal;
 import io.stretchlog.replication.health.RoutingPolicy;
+import io.stretchlog.replication.link.PeerMessage;
 import io.stretchlog.replication.proto.ForwardRefusal;
 import io.stretchlog.replication.proto.GroupMessage;
+import io.stretchlog.replication.replica.HostContext;
+import io.stretchlog.replication.replica.Replica;
 import io.stretchlog.transport.OnDemandSessions;
 import io.stretchlog.transport.Service;
 import java.util.ArrayList;
@@ -23,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * and resends all unanswered ones after any doubt. {@link OriginTable} makes resending harmless. A
  * command is never sent again once its callback has run; see {@link OutcomeQuery}.
  */
-final class Forwarder {
+public final class Forwarder {
   private static final long TICK_MILLIS = 50;
   private static final long REFUSAL_BACKOFF_MILLIS = 100;
   private static final long REMOTE_SESSION_PERIOD_MILLIS = 1_500;
@@ -44,7 +52,8 @@ final class Forwarder {
   private long pendingBytes;
   private boolean isTickScheduled;
 
-  Forwarder(HostContext context, Long2ObjectHashMap<Replica> replicas, GroupLocator locator) {
+  public Forwarder(
+      HostContext context, Long2ObjectHashMap<Replica> replicas, GroupLocator locator) {
     this.context = context;
     this.replicas = replicas;
     this.locator = locator;
@@ -57,11 +66,11 @@ final class Forwarder {
             REMOTE_SESSION_IDLE_MILLIS);
   }
 
-  long getPendingBytes() {
+  public long getPendingBytes() {
     return pendingBytes;
   }
 
-  void propose(long groupId, byte[] command, ProposalCallback callback) {
+  public void propose(long groupId, byte[] command, ProposalCallback callback) {
     ProposalFailure refusal = findRefusal(groupId, command);
     if (refusal != null) {
       context.stats().failedProposalCount++;
@@ -88,7 +97,7 @@ final class Forwarder {
   }
 
   /** Sends the group's unanswered proposals again, because its leader may have changed. */
-  void reroute(long groupId) {
+  public void reroute(long groupId) {
     ProposalQueue queue = queues.get(groupId);
     if (queue != null && !queue.proposals.isEmpty()) {
       sendAll(queue);
@@ -96,19 +105,19 @@ final class Forwarder {
   }
 
   /** Sends all unanswered proposals again, because {@link #needsResult} has changed. */
-  void rerouteAll() {
+  public void rerouteAll() {
     List.copyOf(watchedQueues).forEach(queue -> reroute(queue.groupId));
   }
 
   /** Returns the replicas for which proposals are waiting, or have been just now. */
-  List<Replica> listWaitingReplicas() {
+  public List<Replica> listWaitingReplicas() {
     return watchedQueues.stream()
         .map(queue -> replicas.get(queue.groupId))
         .filter(Objects::nonNull)
         .toList();
   }
 
-  void onGroupDeleted(long groupId) {
+  public void onGroupDeleted(long groupId) {
     ProposalQueue queue = queues.get(groupId);
     if (queue != null && queue.proposals.isEmpty()) {
       queues.remove(groupId);
@@ -116,7 +125,7 @@ final class Forwarder {
     reroute(groupId);
   }
 
-  void onResult(long groupId, long origin, long sequence, long result) {
+  public void onResult(long groupId, long origin, long sequence, long result) {
     ProposalQueue queue = findQueue(groupId, origin);
     if (queue == null || queue.proposals.isEmpty()) {
       return;
@@ -131,7 +140,7 @@ final class Forwarder {
     }
   }
 
-  void onSkipped(long groupId, ProposalId id) {
+  public void onSkipped(long groupId, ProposalId id) {
     ProposalQueue queue = findQueue(groupId, id.origin());
     if (queue != null && queue.targetNodeId != NO_NODE) {
       hold(queue, REFUSAL_BACKOFF_MILLIS);
@@ -139,7 +148,7 @@ final class Forwarder {
   }
 
   /** Completes the proposals whose entries the snapshot has skipped. */
-  void onSnapshotInstalled(long groupId) {
+  public void onSnapshotInstalled(long groupId) {
     ProposalQueue queue = queues.get(groupId);
     Replica replica = replicas.get(groupId);
     if (queue == null || replica == null) {
@@ -157,7 +166,7 @@ final class Forwarder {
     }
   }
 
-  void onRefusal(int senderNodeId, long groupId, ForwardRefusal refusal) {
+  public void onRefusal(int senderNodeId, long groupId, ForwardRefusal refusal) {
     ProposalQueue queue = queues.get(groupId);
     if (queue == null || queue.attempt != refusal.getAttempt()) {
       return;
@@ -175,7 +184,7 @@ final class Forwarder {
     }
   }
 
-  void onPeerDisconnected(int nodeId) {
+  public void onPeerDisconnected(int nodeId) {
     for (ProposalQueue queue : watchedQueues) {
       if (queue.targetNodeId == nodeId && !queue.proposals.isEmpty()) {
         hold(queue, 0);
@@ -185,7 +194,7 @@ final class Forwarder {
   }
 
   /** Returns the command of an unanswered proposal, for resolving a payload reference. */
-  byte @Nullable [] findCommand(long groupId, ProposalId id) {
+  public byte @Nullable [] findCommand(long groupId, ProposalId id) {
     ProposalQueue queue = findQueue(groupId, id.origin());
     if (queue != null) {
       for (Proposal proposal : queue.proposals) {
@@ -197,7 +206,7 @@ final class Forwarder {
     return null;
   }
 
-  void sendRefusal(int nodeId, long groupId, int attempt, int leaderNodeId) {
+  public void sendRefusal(int nodeId, long groupId, int attempt, int leaderNodeId) {
     ForwardRefusal.Builder refusal =
         ForwardRefusal.newBuilder().setAttempt(attempt).setLeaderNodeId(leaderNodeId);
     context

@@ -1,4 +1,4 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.replica;
 
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayDeque;
@@ -13,7 +13,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  * before its next Raft call, and a paced sweep reaches the idle ones. So the election of a group
  * with a waiting client does not queue behind thousands of others. See journal/failover-time.md.
  */
-final class SessionChanges {
+public final class SessionChanges {
   private static final long SLICE_INTERVAL_MILLIS = 5;
   private static final int SLICE_SIZE = 64;
 
@@ -33,7 +33,7 @@ final class SessionChanges {
   private final ArrayDeque<Watch> watches = new ArrayDeque<>();
   private long version;
 
-  SessionChanges(EventLoop loop, Long2ObjectHashMap<Replica> replicas) {
+  public SessionChanges(EventLoop loop, Long2ObjectHashMap<Replica> replicas) {
     this.loop = loop;
     this.replicas = replicas;
   }
@@ -43,7 +43,7 @@ final class SessionChanges {
     return version;
   }
 
-  void recordChange(int nodeId) {
+  public void recordChange(int nodeId) {
     if (changes.isEmpty()) {
       loop.scheduleMillis(SLICE_INTERVAL_MILLIS, this::startSweep);
     }

@@ -1,9 +1,10 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.replica;
 
 import io.stretchlog.raft.Entry;
 import io.stretchlog.raft.Message;
 import io.stretchlog.raft.ProposalId;
 import io.stretchlog.raft.StateCodec;
+import io.stretchlog.replication.StateMachine;
 import io.stretchlog.replication.proto.ReplicatedState;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Refuses a peer's message that this node could not apply, before it changes any state. Once
  * committed, a malformed command would stop every replica, again after each restart.
  */
-final class MessageValidator {
+public final class MessageValidator {
   private MessageValidator() {}
 
   static void checkMessage(Message message, StateMachine stateMachine) throws IOException {
@@ -32,8 +33,8 @@ final class MessageValidator {
     }
   }
 
-  static void checkProposal(@Nullable ProposalId id, byte[] command, StateMachine stateMachine)
-      throws IOException {
+  public static void checkProposal(
+      @Nullable ProposalId id, byte[] command, StateMachine stateMachine) throws IOException {
     if (id != null
         && (id.oldestPendingSequence() < 1 || id.oldestPendingSequence() > id.sequence())) {
       throw new IOException("malformed " + id);

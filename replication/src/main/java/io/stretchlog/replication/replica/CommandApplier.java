@@ -1,14 +1,19 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.replica;
 
 import io.stretchlog.raft.Entry;
 import io.stretchlog.raft.ProposalId;
 import io.stretchlog.raft.RaftNode;
+import io.stretchlog.replication.ProposalCallback;
+import io.stretchlog.replication.ProposalFailure;
+import io.stretchlog.replication.StateMachine;
+import io.stretchlog.replication.forwarding.Forwarder;
+import io.stretchlog.replication.forwarding.OriginTable;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a group's committed commands exactly once, and routes each result to its proposer. */
-final class CommandApplier {
+public final class CommandApplier {
   private static final long NO_TERM = 0;
 
   private record LeaderProposal(long index, long term, ProposalCallback callback) {}
@@ -39,7 +44,7 @@ final class CommandApplier {
     this.forwarder = forwarder;
   }
 
-  ReplicatedStateHolder getState() {
+  public ReplicatedStateHolder getState() {
     return state;
   }
 

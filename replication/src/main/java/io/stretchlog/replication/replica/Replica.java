@@ -1,4 +1,4 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.replica;
 
 import static io.stretchlog.replication.Groups.NO_NODE;
 
@@ -12,6 +12,12 @@ import io.stretchlog.raft.RaftNode;
 import io.stretchlog.raft.RecoveredState;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.raft.SnapshotMetadata;
+import io.stretchlog.replication.Groups;
+import io.stretchlog.replication.ProposalCallback;
+import io.stretchlog.replication.ProposalFailure;
+import io.stretchlog.replication.StateMachine;
+import io.stretchlog.replication.forwarding.Forwarder;
+import io.stretchlog.replication.link.PeerMessage;
 import io.stretchlog.replication.proto.LogEnd;
 import io.stretchlog.storage.GroupState;
 import io.stretchlog.transport.NodeInfo;
@@ -24,7 +30,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One open group on this node: connects its {@link RaftNode} to the WAL, peers and timers. */
-final class Replica implements RaftHost {
+public final class Replica implements RaftHost {
   /** Estimated heap cost of a retained entry beside its payload. */
   private static final int ENTRY_OVERHEAD_BYTES = 160;
 
@@ -60,7 +66,7 @@ final class Replica implements RaftHost {
   /** Owned by {@link ActiveReplicas}. */
   boolean isActive;
 
-  Replica(
+  public Replica(
       long groupId,
       ReplicaId self,
       List<ReplicaId> initialVoters,
@@ -94,7 +100,7 @@ final class Replica implements RaftHost {
   }
 
   /** Starts Raft, and applies the entries that are known to be committed. */
-  void start(boolean isCampaignAllowed) {
+  public void start(boolean isCampaignAllowed) {
     raft.setCampaignAllowed(isCampaignAllowed);
     raft.start();
     context.activeReplicas().add(this);
@@ -102,11 +108,11 @@ final class Replica implements RaftHost {
   }
 
   /** Needs no flush, so it leaves an idle replica idle. */
-  void setCampaignAllowed(boolean isAllowed) {
+  public void setCampaignAllowed(boolean isAllowed) {
     raft.setCampaignAllowed(isAllowed);
   }
 
-  void close() {
+  public void close() {
     isClosed = true;
     context.activeReplicas().add(this);
     if (timer != null) {
@@ -121,21 +127,21 @@ final class Replica implements RaftHost {
     }
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     return isClosed;
   }
 
-  long getGroupId() {
+  public long getGroupId() {
     return groupId;
   }
 
   /** Returns the Raft node for getters; use {@link #modifyRaft} for every other call. */
-  RaftNode getRaft() {
+  public RaftNode getRaft() {
     return raft;
   }
 
   /** Returns the Raft node, and schedules the flush that must follow a call to it. */
-  RaftNode modifyRaft() {
+  public RaftNode modifyRaft() {
     applySessionChanges();
     if (!isDirty) {
       isDirty = true;
@@ -145,24 +151,24 @@ final class Replica implements RaftHost {
     return raft;
   }
 
-  CommandApplier getApplier() {
+  public CommandApplier getApplier() {
     return applier;
   }
 
-  ReplicaMessenger getMessenger() {
+  public ReplicaMessenger getMessenger() {
     return messenger;
   }
 
-  int getPreferredLeaderNodeId() {
+  public int getPreferredLeaderNodeId() {
     return preferredLeaderNodeId;
   }
 
-  void setPreferredLeaderNodeId(int nodeId) {
+  public void setPreferredLeaderNodeId(int nodeId) {
     preferredLeaderNodeId = nodeId;
     context.activeReplicas().add(this);
   }
 
-  int getLeaderNodeId() {
+  public int getLeaderNodeId() {
     ReplicaId leader = raft.getLeader();
     return leader == null ? NO_NODE : leader.nodeId();
   }
@@ -171,7 +177,7 @@ final class Replica implements RaftHost {
    * Returns whether this replica can expect to apply new entries. A leader does not send the entry
    * that removes a replica to that replica, so a leaderless outgoing voter assumes its removal.
    */
-  boolean isMember() {
+  public boolean isMember() {
     Configuration configuration = raft.getConfiguration();
     if (raft.getLeader() != null) {
       return configuration.isMember(raft.getSelf());
@@ -182,19 +188,19 @@ final class Replica implements RaftHost {
   }
 
   /** See {@link Groups#isDetached}. */
-  boolean isDetached() {
+  public boolean isDetached() {
     return raft.getLeader() == null && !isMember();
   }
 
   /** A replica that was unreachable during its removal learns of it only by asking. */
-  void queryMembershipIfLeaderless() {
+  public void queryMembershipIfLeaderless() {
     if (!isExcluded && isHoldExpired()) {
       messenger.sendMembershipQueries();
     }
   }
 
   /** Changes only the routing of requests, so a stale answer is harmless. */
-  void onExcluded() {
+  public void onExcluded() {
     if (raft.getLeader() == null) {
       isExcluded = true;
       applier.getState().getStateMachine().onDetached();
@@ -203,7 +209,7 @@ final class Replica implements RaftHost {
   }
 
   /** Returns whether the group has had no leader for longer than requests may be held. */
-  boolean isHoldExpired() {
+  public boolean isHoldExpired() {
     return raft.getLeader() == null
         && isLeaderless
         && context.loop().nanoTime() - leaderLostNanos
@@ -211,14 +217,14 @@ final class Replica implements RaftHost {
   }
 
   /** Appends a proposal of any gateway; returns false if this replica cannot take it now. */
-  boolean acceptProposal(ProposalId id, byte[] command) {
+  public boolean acceptProposal(ProposalId id, byte[] command) {
     return raft.canPropose()
         && context.uncommittedLimit().hasCapacity(raft)
         && messenger.hasDiskSpaceFor(command)
         && modifyRaft().propose(id, command) != RaftNode.REFUSED;
   }
 
-  void proposeAsLeader(long term, byte[] command, ProposalCallback callback) {
+  public void proposeAsLeader(long term, byte[] command, ProposalCallback callback) {
     applySessionChanges();
     if (raft.getTerm() != term || !raft.canPropose()) {
       callback.onFailed(ProposalFailure.NO_LEADER);
@@ -227,7 +233,7 @@ final class Replica implements RaftHost {
     }
   }
 
-  void confirmRead(Consumer<Boolean> callback) {
+  public void confirmRead(Consumer<Boolean> callback) {
     if (isHoldExpired() || isExcluded) {
       callback.accept(false);
       return;
@@ -241,7 +247,7 @@ final class Replica implements RaftHost {
     expediteElection();
   }
 
-  void handleRaftMessage(NodeInfo peer, PeerMessage.Raft envelope) throws IOException {
+  public void handleRaftMessage(NodeInfo peer, PeerMessage.Raft envelope) throws IOException {
     applySessionChanges();
     Message message = messenger.unwrapMessage(peer, envelope);
     if (message == null) {
@@ -269,7 +275,7 @@ final class Replica implements RaftHost {
     }
   }
 
-  void onLogEnd(int nodeId, LogEnd logEnd) {
+  public void onLogEnd(int nodeId, LogEnd logEnd) {
     if (electionGuard != null) {
       electionGuard.onLogEnd(nodeId, logEnd);
     }
@@ -305,7 +311,7 @@ final class Replica implements RaftHost {
   }
 
   /** Tells Raft of the sessions that have started or ended since the last call. */
-  void applySessionChanges() {
+  public void applySessionChanges() {
     long previousVersion = appliedSessionVersion;
     appliedSessionVersion = context.sessionChanges().getVersion();
     if (previousVersion != appliedSessionVersion && !isClosed) {
@@ -333,12 +339,12 @@ final class Replica implements RaftHost {
   }
 
   /** Returns whether this replica has caught up with a leader since it was opened. */
-  boolean hasCaughtUp() {
+  public boolean hasCaughtUp() {
     return electionGuard == null;
   }
 
   /** Treats the leader as disconnected until another is elected, or {@link #stopIgnoringNode}. */
-  void ignoreLeader() {
+  public void ignoreLeader() {
     int nodeId = getLeaderNodeId();
     stopIgnoringNode();
     messenger.replaceIgnoredNode(nodeId);
@@ -347,7 +353,7 @@ final class Replica implements RaftHost {
   }
 
   /** Returns whether a node was still ignored. */
-  boolean stopIgnoringNode() {
+  public boolean stopIgnoringNode() {
     int nodeId = messenger.replaceIgnoredNode(NO_NODE);
     if (nodeId == NO_NODE || isClosed) {
       return false;
@@ -358,21 +364,21 @@ final class Replica implements RaftHost {
   }
 
   /** Starts the election now if the leader is lost, because a request is waiting for one. */
-  void expediteElection() {
+  public void expediteElection() {
     applySessionChanges();
     if (raft.isAwaitingSuccessor()) {
       modifyRaft().expediteElection();
     }
   }
 
-  void onPeerReset(int nodeId) {
+  public void onPeerReset(int nodeId) {
     messenger.disableReferences();
     modifyRaft().onPeerReset(nodeId);
     notifyElectionGuard(nodeId);
   }
 
   /** Deferred, because state machines report it from inside Raft callbacks. */
-  void onGapsChanged() {
+  public void onGapsChanged() {
     hasChangedGaps = true;
     modifyRaft();
   }
@@ -418,7 +424,7 @@ final class Replica implements RaftHost {
   }
 
   /** See {@link SnapshotSender#isSending}. */
-  boolean isSendingSnapshot() {
+  public boolean isSendingSnapshot() {
     return snapshotSender.isSending();
   }
 
@@ -429,7 +435,7 @@ final class Replica implements RaftHost {
   }
 
   /** Lets a restarted replica serve what it has applied without waiting for a leader. */
-  void saveCommitHint() {
+  public void saveCommitHint() {
     if (raft.getAppliedIndex() > commitHint) {
       commitHint = raft.getAppliedIndex();
       context.wal().saveCommitHint(groupId, commitHint);
@@ -438,14 +444,14 @@ final class Replica implements RaftHost {
   }
 
   /** Returns whether periodic work remains even if no further event arrives. */
-  boolean hasPeriodicWork() {
+  public boolean hasPeriodicWork() {
     return isDirty
         || raft.getUncommittedBytes() > 0
         || raft.getLeader() == null
         || (raft.isLeader() && preferredLeaderNodeId != context.nodeId());
   }
 
-  GroupState captureState() {
+  public GroupState captureState() {
     // Raft defers its WAL calls to a flush, and the capture must equal what those calls describe.
     flush();
     return applier.getState().capture(raft);
@@ -514,7 +520,7 @@ final class Replica implements RaftHost {
     return getStateMachine().getGapFreeIndex();
   }
 
-  StateMachine getStateMachine() {
+  public StateMachine getStateMachine() {
     return applier.getState().getStateMachine();
   }
 

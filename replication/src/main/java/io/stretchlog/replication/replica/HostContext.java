@@ -1,13 +1,16 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.replica;
 
+import io.stretchlog.replication.ReplicationOptions;
+import io.stretchlog.replication.ReplicationStats;
 import io.stretchlog.replication.health.NodeHealth;
+import io.stretchlog.replication.link.PeerLinks;
 import io.stretchlog.storage.WriteAheadLog;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.Transport;
 
 /** The node-wide services that every replica uses. */
-record HostContext(
+public record HostContext(
     int nodeId,
     EventLoop loop,
     Transport transport,

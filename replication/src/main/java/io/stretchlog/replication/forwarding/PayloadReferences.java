@@ -1,8 +1,9 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.forwarding;
 
 import io.stretchlog.raft.Entry;
 import io.stretchlog.raft.Message.Append;
 import io.stretchlog.raft.ProposalId;
+import io.stretchlog.replication.ReplicationStats;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  * Replaces a command by its CRC on the way back to the gateway that forwarded it, so that each byte
  * crosses the WAN twice instead of three times.
  */
-final class PayloadReferences {
+public final class PayloadReferences {
   private PayloadReferences() {}
 
   /** Replaces the commands of {@code receiverNodeId} above {@code lastUnreferencedIndex}. */
-  static Append insert(Append append, int receiverNodeId, long lastUnreferencedIndex) {
+  public static Append insert(Append append, int receiverNodeId, long lastUnreferencedIndex) {
     List<Entry> entries = null;
     for (int i = 0; i < append.entries().size(); i++) {
       Entry entry = append.entries().get(i);
@@ -36,7 +37,7 @@ final class PayloadReferences {
   }
 
   /** Returns {@code append} with its commands restored, or null if one is no longer held. */
-  static @Nullable Append resolve(
+  public static @Nullable Append resolve(
       Append append, Function<ProposalId, byte @Nullable []> findCommand, ReplicationStats stats) {
     List<Entry> entries = null;
     for (int i = 0; i < append.entries().size(); i++) {

@@ -1,4 +1,4 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.leadership;
 
 import static io.stretchlog.replication.Groups.NO_NODE;
 
@@ -9,6 +9,8 @@ import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.replication.health.NodeStatus;
 import io.stretchlog.replication.health.RoutingPolicy;
 import io.stretchlog.replication.health.RoutingPolicy.Voter;
+import io.stretchlog.replication.replica.HostContext;
+import io.stretchlog.replication.replica.Replica;
 import io.stretchlog.transport.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,7 +20,7 @@ import java.util.List;
  * Transfers this node's leaderships to the nodes that {@link RoutingPolicy} selects: quickly when
  * this node should not lead, and gradually to a preferred leader. It needs no controller.
  */
-final class LeaderBalancer {
+public final class LeaderBalancer {
   /** Transfers per call. Each pauses one partition's writes for about two round trips. */
   private static final int MAX_RETURN_COUNT = 100;
 
@@ -29,13 +31,13 @@ final class LeaderBalancer {
   private final NodeHealth health;
   private int lastReturnCount;
 
-  LeaderBalancer(HostContext context) {
+  public LeaderBalancer(HostContext context) {
     this.context = context;
     health = context.health();
   }
 
   /** Transfers the groups that this node should not lead, if there can be any. */
-  void handOverLeaderships(Collection<Replica> replicas) {
+  public void handOverLeaderships(Collection<Replica> replicas) {
     NodeStatus status = health.getStatus(context.nodeId());
     if (status.isImpaired() || status.isDraining() || health.hasAnyLinkFault()) {
       int remainingCount = MAX_HANDOVER_COUNT;
@@ -51,7 +53,7 @@ final class LeaderBalancer {
    * Starts transfers to preferred leaders, spread over {@code periodMillis} so that few writes are
    * paused at once. Their number doubles per call, because a restarted target's code is still cold.
    */
-  void returnLeaderships(Collection<Replica> replicas, long periodMillis) {
+  public void returnLeaderships(Collection<Replica> replicas, long periodMillis) {
     List<Replica> dueReplicas =
         replicas.stream()
             .filter(replica -> selectTarget(replica, replica.getPreferredLeaderNodeId()) != NO_NODE)

@@ -1,7 +1,10 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.forwarding;
 
 import static io.stretchlog.replication.Groups.NO_NODE;
 
+import io.stretchlog.replication.OutcomeQuery;
+import io.stretchlog.replication.ProposalCallback;
+import io.stretchlog.replication.ProposalFailure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.stretchlog.replication;
+package io.stretchlog.replication.leadership;
 
 import io.stretchlog.raft.RaftNode;
 import io.stretchlog.raft.ReplicaId;
@@ -8,6 +8,8 @@ import io.stretchlog.replication.health.NodeStatus.Reason;
 import io.stretchlog.replication.health.RoutingPolicy;
 import io.stretchlog.replication.health.RoutingPolicy.Voter;
 import io.stretchlog.replication.proto.GroupMessage;
+import io.stretchlog.replication.replica.HostContext;
+import io.stretchlog.replication.replica.Replica;
 import io.stretchlog.transport.FeatureLevel;
 import java.util.Collection;
 import java.util.List;
@@ -18,7 +20,7 @@ import org.agrona.collections.LongHashSet;
  * agrees, both treat the leader as disconnected until they have elected a new one. To Raft this is
  * only message loss, and a follower that is alone in its judgement keeps following.
  */
-final class LeaderReplacer {
+public final class LeaderReplacer {
   /** In election timeouts: how long a leader is ignored at most. */
   private static final int ATTEMPT_PERIOD_COUNT = 2;
 
@@ -33,13 +35,13 @@ final class LeaderReplacer {
   /** The groups with a recent attempt. */
   private final LongHashSet attemptedGroupIds = new LongHashSet();
 
-  LeaderReplacer(HostContext context) {
+  public LeaderReplacer(HostContext context) {
     this.context = context;
     health = context.health();
   }
 
   /** Asks the other follower of each group whose leader should be replaced. */
-  void requestReplacements(Collection<Replica> replicas) {
+  public void requestReplacements(Collection<Replica> replicas) {
     if (!health.hasImpairedNode() || context.transport().getFeatureLevel() < FeatureLevel.LEVEL_1) {
       return;
     }
@@ -55,7 +57,7 @@ final class LeaderReplacer {
     listFollowers(replica).forEach(voter -> context.links().send(voter.nodeId(), request));
   }
 
-  void handleRequest(int senderNodeId, Replica replica, long term) {
+  public void handleRequest(int senderNodeId, Replica replica, long term) {
     RaftNode raft = replica.getRaft();
     boolean hasLostLeader =
         raft.getLeader() == null
@@ -74,7 +76,7 @@ final class LeaderReplacer {
     }
   }
 
-  void handleStart(int senderNodeId, Replica replica, long term) {
+  public void handleStart(int senderNodeId, Replica replica, long term) {
     if (isFromOtherFollower(senderNodeId, replica, term)) {
       startElection(replica);
     }
