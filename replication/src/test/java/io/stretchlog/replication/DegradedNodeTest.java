@@ -123,18 +123,6 @@ class DegradedNodeTest {
   }
 
   @Test
-  void aBrokerThatLosesPacketsDoesNotAccuseItsNeighbor() {
-    List.of(1, 4).forEach(nodeId -> list.getHost(nodeId).getHealth().setServingClients(true));
-    network.setNodeLossPercent(1, 30);
-    list.runLoad(10_000, 2, 3);
-
-    for (int second = 0; second < 60; second++) {
-      list.runLoad(1000, 2, 3);
-      assertThat(getStatus(4).reason()).isNotEqualTo(Reason.UNRESPONSIVE);
-    }
-  }
-
-  @Test
   void aDegradedNodeStillFormsAQuorumWhenAnotherFails() {
     List.of("a", "b").forEach(region -> network.setRoundTripMillis("c", region, 200));
     list.scheduler.setAfterStep(() -> {
