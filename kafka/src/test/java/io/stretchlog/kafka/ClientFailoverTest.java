@@ -55,8 +55,10 @@ class ClientFailoverTest {
     return Errors.forCode(client.produceBatch("t", 0, createBatch(1)).errorCode());
   }
 
-  @Test
-  void javaProducerAbandonsItsRequestToASilentBroker() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"UNRESPONSIVE, 1", "SLOW_PROCESS, 0", "LATE_RESPONSES, 0"})
+  void javaProducerAbandonsItsRequestOnlyToASilentBroker(Reason reason, int expectedRetryCount)
+      throws Exception {
     try (TestBroker silent = new TestBroker(2, config -> config)) {
       silent.runOnLoop(() -> {
         silent.controller.applyChange(delta -> {
@@ -78,14 +80,18 @@ class ClientFailoverTest {
         Future<?> stuckSend = producer.send(new ProducerRecord<>("t", 1, null, "stuck"));
         silent.waitUntil(() -> !silent.partitions.heldAppends.isEmpty());
         producer.send(new ProducerRecord<>("t", 0, null, "before")).get();
-        failSecondBroker(Reason.UNRESPONSIVE);
+        failSecondBroker(reason);
         producer.send(new ProducerRecord<>("t", 0, null, "after")).get(1, TimeUnit.MINUTES);
-        stuckSend.get(1, TimeUnit.MINUTES);
+        if (expectedRetryCount > 0) {
+          stuckSend.get(1, TimeUnit.MINUTES);
+        } else {
+          Thread.sleep(2_000);
+        }
       } finally {
         producer.close(Duration.ZERO);
       }
       assertThat(broker.callOnLoop(() -> broker.partitions.getEndOffset(topic.getGroupId(1))))
-          .isOne();
+          .isEqualTo(expectedRetryCount);
     }
   }
 

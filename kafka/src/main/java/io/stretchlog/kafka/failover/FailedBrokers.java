@@ -66,6 +66,16 @@ final class FailedBrokers {
     return failureNanosByNodeId.keySet();
   }
 
+  /** Returns the failed brokers from which no response is expected. */
+  List<Integer> listSilentNodeIds() {
+    return getNodeIds().stream().filter(this::isSilent).toList();
+  }
+
+  private boolean isSilent(int nodeId) {
+    NodeStatus status = health.getStatus(nodeId);
+    return !status.isReachable() || status.reason() == NodeStatus.Reason.UNRESPONSIVE;
+  }
+
   boolean hasFailedSince(long startNanos) {
     return !isEmpty() && lastFailureNanos - startNanos > 0;
   }

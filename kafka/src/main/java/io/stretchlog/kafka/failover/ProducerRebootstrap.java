@@ -16,18 +16,20 @@ import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
- * Makes a Java producer of release 4.4 or later abandon its requests to a failed broker. It does so
+ * Makes a Java producer of release 4.4 or later abandon its requests to a silent broker. It does so
  * only when it rebootstraps, which closes its connections to all listed brokers and continues with
  * any bootstrap address. That must not be the failed broker's, so there are three steps:
  *
  * <ol>
  *   <li>Metadata lists only this broker, under the id of the first bootstrap address. The client
  *       opens that connection, and will prefer it because it is ready.
- *   <li>Metadata on it lists the failed brokers, and this one under a wrong id as every leader.
+ *   <li>Metadata on it lists the silent brokers, and this one under a wrong id as every leader.
  *   <li>The client checks that id with ApiVersions, and gets REBOOTSTRAP_REQUIRED.
  * </ol>
  *
- * <p>Its connections to healthy brokers stay open. See journal/silent-brokers.md.
+ * <p>Its connections to responding brokers must stay open: if one that it closes has a response in
+ * the same poll, the client loses track of its batches until they expire. See
+ * journal/silent-brokers.md.
  */
 final class ProducerRebootstrap {
   private static final int FIRST_BOOTSTRAP_NODE_ID = -1;
@@ -115,6 +117,7 @@ final class ProducerRebootstrap {
     }
     if (state.checksNodeId
         && state.isProducer
+        && !failedBrokers.listSilentNodeIds().isEmpty()
         && state.handledFailureNanos != failedBrokers.getLastFailureNanos()
         && failedBrokers.hasFailedSince(connection.getOpenNanos())) {
       state.handledFailureNanos = failedBrokers.getLastFailureNanos();
@@ -130,7 +133,7 @@ final class ProducerRebootstrap {
         && !state.isAfterSecondStep
         && pendingClients.stream().anyMatch(client -> client.precedesRequest(request))) {
       state.isAfterSecondStep = true;
-      List<Integer> nodeIds = new ArrayList<>(failedBrokers.getNodeIds());
+      List<Integer> nodeIds = new ArrayList<>(failedBrokers.listSilentNodeIds());
       nodeIds.add(WRONG_NODE_ID);
       replaceBrokers(response, nodeIds, WRONG_NODE_ID);
     }
