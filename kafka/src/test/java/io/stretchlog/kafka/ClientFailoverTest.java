@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.replication.health.NodeStatus.Reason;
+import io.stretchlog.replication.partition.PartitionError;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -163,6 +164,41 @@ class ClientFailoverTest {
       newClient.identifyAs("librdkafka", "2.13.2");
       assertThat(newClient.produceBatch("t", 1, createBatch(1)).baseOffset()).isZero();
     }
+  }
+
+  @Test
+  void javaProducerThatStillWaitsForASilentBrokerIsRefusedAgain() throws Exception {
+    client.identifyAs("apache-kafka-java", "4.4.0");
+    failSecondBroker(Reason.UNRESPONSIVE);
+    assertThat(produceIdempotentBatch(0)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    Thread.sleep(TRIGGER_DELAY);
+    assertThat(produceIdempotentBatch(0)).isEqualTo(Errors.NONE);
+
+    broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
+    client.sendBatch("t", 1, createIdempotentBatch(5));
+    broker.waitUntil(() -> !broker.partitions.heldAppends.isEmpty());
+    broker.runOnLoop(() -> {
+      broker.partitions.holdsAppends = false;
+      broker.partitions.heldAppends.forEach(
+          append -> append.callback().onComplete(PartitionError.OUT_OF_ORDER_SEQUENCE, -1));
+    });
+    assertThat(client.receiveProduceResult().errorCode())
+        .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
+    Thread.sleep(TRIGGER_DELAY);
+    assertThat(produceIdempotentBatch(1)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  private Errors produceIdempotentBatch(int sequence) {
+    return Errors.forCode(client.produceBatch("t", 0, createIdempotentBatch(sequence)).errorCode());
+  }
+
+  private static MemoryRecords createIdempotentBatch(int sequence) {
+    return MemoryRecords.withIdempotentRecords(
+        Compression.NONE,
+        1,
+        (short) 0,
+        sequence,
+        new SimpleRecord(System.currentTimeMillis(), new byte[1]));
   }
 
   private void resumeAfterAbsence() {

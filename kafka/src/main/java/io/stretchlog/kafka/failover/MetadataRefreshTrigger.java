@@ -140,6 +140,19 @@ public final class MetadataRefreshTrigger {
     return offsets.isEmpty() ? null : offsets.remove(BatchKey.of(groupId, batch));
   }
 
+  /**
+   * Records a batch whose predecessor is missing. A Java producer then still waits for a silent
+   * broker, although it knows the new gateway, so it needs another rebootstrap.
+   */
+  public void recordSequenceGap(Connection connection) {
+    if (ClientSoftware.isJavaClient(connection) && !failedBrokers.listSilentNodeIds().isEmpty()) {
+      State state = getState(connection);
+      state.remainingRefusalCount = 1;
+      state.nextRefusalNanos = loop.nanoTime() + REFUSAL_INTERVAL_NANOS;
+      ProducerRebootstrap.resetSteps(connection);
+    }
+  }
+
   void handleFetch(KafkaRequest request, RequestHandler handler) {
     if (failedBrokers.isEmpty() || !isRefusalDue(getState(request.getConnection()), 0)) {
       handler.handle(request);

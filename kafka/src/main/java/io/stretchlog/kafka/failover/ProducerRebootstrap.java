@@ -76,6 +76,11 @@ final class ProducerRebootstrap {
     return connection.getAttachment(State.class, State::new);
   }
 
+  /** Lets the next Metadata request of {@code connection} start the steps again. */
+  static void resetSteps(Connection connection) {
+    getState(connection).handledFailureNanos = 0;
+  }
+
   /** Call it for every request, after its handler has started. */
   void observeRequest(KafkaRequest request) {
     Connection connection = request.getConnection();

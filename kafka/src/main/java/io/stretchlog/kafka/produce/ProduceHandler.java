@@ -387,6 +387,9 @@ public final class ProduceHandler {
       @Override
       public void onComplete(PartitionError appendError, long baseOffset) {
         PartitionError error = sequenceErrors.filterError(groupId, appendError);
+        if (error == PartitionError.OUT_OF_ORDER_SEQUENCE) {
+          refreshTrigger.recordSequenceGap(request.getConnection());
+        }
         if (error != PartitionError.NONE) {
           failedSequences.recordFailure(topicKey, result.index(), bytes);
           failBatch(result, convertError(error));
