@@ -73,3 +73,25 @@ The refusal that triggers the refresh reordered producers without idempotence on
 
 Emptying the Java client's pipeline with a throttle time was not built: a throttled connection is not ready, so the
 client would probably send its Metadata request to the silent broker.
+
+## A rebootstrap can lose batches inside the client
+
+On `tenth` on separate machines, with a broker paused for 300 of every 400 ms, 1 to 2% of its region's messages
+waited 120 s and 99 sends failed. All others completed when those 99 expired. A run with packet loss had shown 103 s.
+
+The cause is read from the Java client's 4.4.0 source; it has no direct reproduction. `REBOOTSTRAP_REQUIRED` closes the
+listed brokers' connections while the client iterates over the responses of one poll. If a closed connection has
+a response in that poll, the iteration throws, and the list that held the cancelled requests is dropped. Their batches
+stay in flight until `delivery.timeout.ms`, and block their partitions.
+
+So only a silent broker is now abandoned that way. A degraded one answers by itself. That costs time under packet
+loss: 2 of 4 simulated seeds with lossy brokers missed the 3 s bound (3.1 and 3.5 s). **The race remains** if a broker
+answers in the very poll in which it is abandoned as silent.
+The same schedule then had no failed send, and the paused broker's region waited 3.6 s (one run).
+
+## A missed step cost the whole request timeout
+
+In one run of `GatewayChangeTest` on a busy machine, one of four Java producers waited 31.3 s for a silent broker.
+There are no client logs, so the step that it missed is unknown. The steps ran only once per failure. A producer that
+has the new metadata but still waits sends the successors of its missing batches, so a sequence gap now starts the
+steps again. That cannot help a producer whose Metadata request itself went to the silent broker.
