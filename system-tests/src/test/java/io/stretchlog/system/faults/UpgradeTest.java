@@ -84,9 +84,9 @@ class UpgradeTest {
 
   private void runMixedReleases() throws Exception {
     runCommand(previous, formatRollingUpgrade("a", current));
-    awaitReleases(Map.of("0.1.0", List.of(2, 3, 1002, 1003), "0.2.0", List.of(1, 6, 1001)));
+    awaitReleases(Map.of("0.1.0", List.of(2, 3, 1002, 1003), "0.2.1", List.of(1, 6, 1001)));
     assertThat(runCommand(current, "status"))
-        .contains("Feature level 0", "release 0.1.0 on", "release 0.2.0 on");
+        .contains("Feature level 0", "release 0.1.0 on", "release 0.2.1 on");
     // Every quorum now spans both releases.
     isolateRegion("b", List.of("a", "c"));
     isolateRegion("a", List.of("b", "c"));
@@ -114,7 +114,7 @@ class UpgradeTest {
       runCommand(current, formatRollingUpgrade(region, current));
       state.extendState(region);
     }
-    awaitReleases(Map.of("0.2.0", List.of(1, 2, 3, 6, 1001, 1002, 1003)));
+    awaitReleases(Map.of("0.2.1", List.of(1, 2, 3, 6, 1001, 1002, 1003)));
     await("the advice to finalize")
         .atMost(TIMEOUT)
         .until(() -> runCommand(current, "status").contains("run 'stretchlog upgrade finalize'"));
