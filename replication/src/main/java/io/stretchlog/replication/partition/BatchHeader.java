@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.utils.internals.Crc32C;
 
 /** Accesses the header fields of a Kafka batch of magic 2 in place. */
@@ -89,6 +90,18 @@ public final class BatchHeader {
     LONGS.set(copy, MAX_TIMESTAMP_POSITION, timestamp);
     updateCrc(copy);
     return copy;
+  }
+
+  static int getRecordCount(byte[] batch) {
+    return (int) INTS.get(batch, DefaultRecordBatch.RECORDS_COUNT_OFFSET);
+  }
+
+  /** Updates the header of {@code batch}, whose records have been replaced. */
+  static void describeRecords(byte[] batch, int recordCount, long maxTimestamp) {
+    INTS.set(batch, Records.SIZE_OFFSET, batch.length - Records.LOG_OVERHEAD);
+    INTS.set(batch, DefaultRecordBatch.RECORDS_COUNT_OFFSET, recordCount);
+    LONGS.set(batch, MAX_TIMESTAMP_POSITION, maxTimestamp);
+    updateCrc(batch);
   }
 
   public static void updateCrc(byte[] batch) {

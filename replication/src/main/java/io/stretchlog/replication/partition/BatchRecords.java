@@ -1,22 +1,32 @@
 package io.stretchlog.replication.partition;
 
 import io.stretchlog.storage.StoredBatch;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.BitSet;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.common.utils.internals.CloseableIterator;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Looks inside a stored batch. Records are decompressed one at a time. Thread-safe. */
-final class BatchRecords {
+/** Looks inside a stored batch. Records are streamed, never allocated. Thread-safe. */
+public final class BatchRecords {
+  /** Receives a cursor that is at the record of {@code offset}. */
+  interface RecordVisitor {
+    void visitRecord(long offset, RecordCursor cursor) throws IOException;
+  }
+
+  /** Decides on the record of {@code offset}, at which {@code cursor} is. */
+  interface RecordFilter {
+    boolean isRetained(long offset, RecordCursor cursor) throws IOException;
+  }
+
   private BatchRecords() {}
 
   /** Returns a batch without records, which moves a consumer's position past {@code offset}. */
@@ -38,22 +48,60 @@ final class BatchRecords {
     return new StoredBatch(offset, buffer.array());
   }
 
-  static void forEachRecord(StoredBatch batch, Consumer<Record> consumer) {
-    try (CloseableIterator<Record> records = openRecords(parseBatch(batch))) {
-      records.forEachRemaining(consumer);
+  /**
+   * Returns whether each record of {@code stored} has the key, value and headers of the record at
+   * the same position of {@code sent}, and both cover equally many offsets. Timestamps and
+   * compression may differ, and compaction may have removed records from {@code stored}. It
+   * decompresses both, so call it off the event loop.
+   *
+   * @param sent a validated batch
+   */
+  public static boolean hasSameRecords(StoredBatch stored, byte[] sent) {
+    if (BatchHeader.getLastOffsetDelta(stored.bytes()) != BatchHeader.getLastOffsetDelta(sent)) {
+      return false;
+    }
+    MessageDigest digest = KeyOffsetMap.createSha256();
+    try (RecordCursor storedRecords = new RecordCursor(stored.bytes());
+        RecordCursor sentRecords = new RecordCursor(sent)) {
+      while (storedRecords.advance()) {
+        do {
+          if (!sentRecords.advance()) {
+            return false;
+          }
+        } while (sentRecords.getOffsetDelta() != storedRecords.getOffsetDelta());
+        if (!Arrays.equals(
+            storedRecords.digestContent(digest), sentRecords.digestContent(digest))) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      throw createFailure(stored, e);
     }
   }
 
-  /** Tests the records in offset order and returns the first that matches, or null. */
-  static @Nullable Record findRecord(StoredBatch batch, Predicate<Record> predicate) {
-    try (CloseableIterator<Record> records = openRecords(parseBatch(batch))) {
-      while (records.hasNext()) {
-        Record record = records.next();
-        if (predicate.test(record)) {
-          return record;
+  static void forEachRecord(StoredBatch batch, RecordVisitor visitor) {
+    try (RecordCursor cursor = new RecordCursor(batch.bytes())) {
+      while (cursor.advance()) {
+        visitor.visitRecord(batch.baseOffset() + cursor.getOffsetDelta(), cursor);
+      }
+    } catch (IOException e) {
+      throw createFailure(batch, e);
+    }
+  }
+
+  /** Returns the first record that has at least {@code minOffset} and {@code minTimestamp}. */
+  static @Nullable OffsetResult findRecord(StoredBatch batch, long minOffset, long minTimestamp) {
+    try (RecordCursor cursor = new RecordCursor(batch.bytes())) {
+      while (cursor.advance()) {
+        long offset = batch.baseOffset() + cursor.getOffsetDelta();
+        if (offset >= minOffset && cursor.getTimestamp() >= minTimestamp) {
+          return new OffsetResult(PartitionError.NONE, offset, cursor.getTimestamp());
         }
       }
       return null;
+    } catch (IOException e) {
+      throw createFailure(batch, e);
     }
   }
 
@@ -61,52 +109,44 @@ final class BatchRecords {
    * Returns {@code batch} if it keeps all its records, null if it keeps none, and otherwise a batch
    * of the retained records with the same offset range, compression and producer.
    */
-  static @Nullable StoredBatch filterRecords(StoredBatch batch, Predicate<Record> isRetained) {
-    if (findRecord(batch, isRetained.negate()) == null) {
+  static @Nullable StoredBatch filterRecords(StoredBatch batch, RecordFilter filter) {
+    BitSet retainedDeltas = new BitSet();
+    forEachRecord(
+        batch,
+        (offset, cursor) ->
+            retainedDeltas.set(cursor.getOffsetDelta(), filter.isRetained(offset, cursor)));
+    if (retainedDeltas.cardinality() == BatchHeader.getRecordCount(batch.bytes())) {
       return batch;
     }
-    if (findRecord(batch, isRetained) == null) {
-      return null;
-    }
-    RecordBatch original = parseBatch(batch);
-    try (MemoryRecordsBuilder builder = createBuilder(original);
-        CloseableIterator<Record> records = openRecords(original)) {
-      records.forEachRemaining(record -> {
-        if (isRetained.test(record)) {
-          builder.append(record);
+    return retainedDeltas.isEmpty() ? null : copyRecords(batch, retainedDeltas);
+  }
+
+  private static StoredBatch copyRecords(StoredBatch batch, BitSet offsetDeltas) {
+    ByteBufferOutputStream output = new ByteBufferOutputStream(batch.bytes().length);
+    output.write(batch.bytes(), 0, StoredBatch.HEADER_BYTES);
+    long maxTimestamp = RecordBatch.NO_TIMESTAMP;
+    try (RecordCursor cursor = new RecordCursor(batch.bytes());
+        DataOutputStream compressor =
+            new DataOutputStream(
+                Compression.of(cursor.getHeader().compressionType())
+                    .build()
+                    .wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2))) {
+      while (cursor.advance()) {
+        if (offsetDeltas.get(cursor.getOffsetDelta())) {
+          maxTimestamp = Math.max(maxTimestamp, cursor.getTimestamp());
+          cursor.copyRecord(compressor);
         }
-      });
-      builder.overrideLastOffset(original.lastOffset());
-      ByteBuffer buffer = builder.build().buffer();
-      byte[] bytes = new byte[buffer.remaining()];
-      buffer.get(bytes);
-      return new StoredBatch(batch.baseOffset(), bytes);
+      }
+    } catch (IOException e) {
+      throw createFailure(batch, e);
     }
+    byte[] bytes = Arrays.copyOf(output.buffer().array(), output.position());
+    BatchHeader.describeRecords(bytes, offsetDeltas.cardinality(), maxTimestamp);
+    return new StoredBatch(batch.baseOffset(), bytes);
   }
 
-  private static MemoryRecordsBuilder createBuilder(RecordBatch original) {
-    boolean hasLogAppendTime = original.timestampType() == TimestampType.LOG_APPEND_TIME;
-    return MemoryRecords.builder(
-        ByteBuffer.allocate(original.sizeInBytes()),
-        original.magic(),
-        Compression.of(original.compressionType()).build(),
-        original.timestampType(),
-        original.baseOffset(),
-        hasLogAppendTime ? original.maxTimestamp() : RecordBatch.NO_TIMESTAMP,
-        original.producerId(),
-        original.producerEpoch(),
-        original.baseSequence(),
-        original.isTransactional(),
-        original.partitionLeaderEpoch());
-  }
-
-  private static RecordBatch parseBatch(StoredBatch batch) {
-    ByteBuffer buffer = ByteBuffer.allocate(batch.bytes().length);
-    batch.copyTo(buffer);
-    return MemoryRecords.readableRecords(buffer.flip()).batchIterator().next();
-  }
-
-  private static CloseableIterator<Record> openRecords(RecordBatch batch) {
-    return batch.streamingIterator(BufferSupplier.NO_CACHING);
+  private static UncheckedIOException createFailure(StoredBatch batch, IOException cause) {
+    return new UncheckedIOException(
+        "cannot decode the batch at offset " + batch.baseOffset(), cause);
   }
 }

@@ -1,11 +1,12 @@
 package io.stretchlog.replication.partition;
 
+import io.stretchlog.replication.partition.KeyOffsetMap.KeyDigest;
 import io.stretchlog.storage.PartitionLog;
 import io.stretchlog.storage.StoredBatch;
 import io.stretchlog.transport.EventLoop;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
-import org.apache.kafka.common.record.internal.Record;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,7 @@ final class CompactionPass {
   private long indexedOffset;
 
   private long indexedBytes;
+  private boolean isIndexFull;
 
   /** {@code limitOffset} must not exceed the replica's gap-free offset. */
   CompactionPass(
@@ -64,7 +66,7 @@ final class CompactionPass {
     indexedOffset = Math.max(indexedOffset, log.getStartOffset());
     if (replica.isDeleted() || replica.getCompaction().getGapEpoch() != startGapEpoch) {
       onFinished.run();
-    } else if (indexedOffset >= limitOffset || latestOffsets.getKeyCount() >= MAX_KEY_COUNT) {
+    } else if (indexedOffset >= limitOffset || isIndexFull) {
       log.rewrite(log.getEndOffset(), this::filterBatch, this::finishPass);
     } else {
       log.read(
@@ -84,14 +86,14 @@ final class CompactionPass {
   private void indexBatches(List<StoredBatch> batches, long nextOffset) {
     try {
       for (StoredBatch batch : batches) {
-        if (latestOffsets.getKeyCount() >= MAX_KEY_COUNT) {
-          nextOffset = batch.baseOffset();
-          break;
+        if (!isIndexFull) {
+          BatchRecords.forEachRecord(batch, this::indexRecord);
+          indexedBytes += batch.bytes().length;
         }
-        BatchRecords.forEachRecord(batch, this::indexRecord);
-        indexedBytes += batch.bytes().length;
       }
-      indexedOffset = Math.min(nextOffset, limitOffset);
+      if (!isIndexFull) {
+        indexedOffset = Math.min(nextOffset, limitOffset);
+      }
       loop.execute(this::indexNextBatches);
     } catch (RuntimeException e) {
       LOG.error("cannot compact group {} from offset {}", replica.getGroupId(), indexedOffset, e);
@@ -99,9 +101,18 @@ final class CompactionPass {
     }
   }
 
-  private void indexRecord(Record record) {
-    if (record.hasKey()) {
-      latestOffsets.putOffset(record.key(), record.offset());
+  /** The index can fill up inside a batch, since one batch can hold millions of keys. */
+  private void indexRecord(long offset, RecordCursor cursor) throws IOException {
+    if (isIndexFull || offset < indexedOffset || offset >= limitOffset) {
+      return;
+    }
+    KeyDigest key = latestOffsets.readKey(cursor);
+    if (key != null) {
+      latestOffsets.putOffset(key, offset);
+    }
+    if (latestOffsets.getKeyCount() >= MAX_KEY_COUNT) {
+      isIndexFull = true;
+      indexedOffset = offset + 1;
     }
   }
 
@@ -111,13 +122,18 @@ final class CompactionPass {
         : BatchRecords.filterRecords(batch, this::isRetained);
   }
 
-  private boolean isRetained(Record record) {
-    // The last record stays, so that a consumer always reaches the end offset.
-    if (!record.hasKey() || record.offset() >= logEndOffset - 1) {
+  private boolean isRetained(long offset, RecordCursor cursor) throws IOException {
+    // The last record stays, so that a consumer always reaches the end offset. A tombstone that is
+    // not indexed has not removed its key's values yet.
+    if (offset >= logEndOffset - 1 || offset >= indexedOffset) {
       return true;
     }
-    boolean isExpiredTombstone = !record.hasValue() && record.offset() < tombstoneHorizon;
-    return !isExpiredTombstone && !latestOffsets.isSuperseded(record.key(), record.offset());
+    KeyDigest key = latestOffsets.readKey(cursor);
+    if (key == null) {
+      return true;
+    }
+    boolean isExpiredTombstone = offset < tombstoneHorizon && cursor.readIsTombstone();
+    return !isExpiredTombstone && !latestOffsets.isSuperseded(key, offset);
   }
 
   private void finishPass(boolean isRewritten) {

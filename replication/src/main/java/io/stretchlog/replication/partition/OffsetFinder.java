@@ -3,8 +3,11 @@ package io.stretchlog.replication.partition;
 import io.stretchlog.replication.Groups;
 import io.stretchlog.storage.StoredBatch;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
-import org.apache.kafka.common.record.internal.Record;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Answers one offset lookup from a local replica. An answer that later records or a gap could
@@ -12,12 +15,14 @@ import org.apache.kafka.common.record.internal.Record;
  * {@code UNAVAILABLE}.
  */
 final class OffsetFinder {
+  private static final Logger LOG = LoggerFactory.getLogger(OffsetFinder.class);
   private static final int SCAN_BYTES = 256 << 10;
   private static final OffsetResult NOT_FOUND = OffsetResult.createForOffset(Partitions.UNKNOWN);
   private static final OffsetResult UNAVAILABLE =
       OffsetResult.createFailure(PartitionError.UNAVAILABLE);
 
   private final PartitionReplica replica;
+  private final PartitionReplica.Services services;
   private final boolean isConfirmed;
 
   /** Detects a gap that opened, and possibly closed, during the lookup. */
@@ -30,6 +35,7 @@ final class OffsetFinder {
   private OffsetFinder(
       PartitionReplica replica, boolean isConfirmed, Consumer<OffsetResult> callback) {
     this.replica = replica;
+    services = replica.getServices();
     this.isConfirmed = isConfirmed;
     this.callback = callback;
     startGapEpoch = replica.getCompaction().getGapEpoch();
@@ -108,18 +114,41 @@ final class OffsetFinder {
   private void scanBatches(
       List<StoredBatch> batches, long nextOffset, long timestamp, Consumer<OffsetResult> consumer) {
     long logStartOffset = replica.getLogStartOffset();
-    for (StoredBatch batch : batches) {
-      Record record =
-          batch.getMaxTimestamp() < timestamp
-              ? null
-              : BatchRecords.findRecord(
-                  batch, each -> each.timestamp() >= timestamp && each.offset() >= logStartOffset);
-      if (record != null) {
-        consumer.accept(new OffsetResult(PartitionError.NONE, record.offset(), record.timestamp()));
-        return;
-      }
-    }
-    long offset = Math.max(nextOffset, logStartOffset);
+    // A batch can decompress to 64 MiB, which would stall the loop.
+    services
+        .worker()
+        .execute(() -> {
+          try {
+            OffsetResult record = findRecord(batches, logStartOffset, timestamp);
+            services
+                .loop()
+                .execute(() -> {
+                  if (record != null) {
+                    consumer.accept(record);
+                  } else {
+                    scanFrom(
+                        Math.max(nextOffset, replica.getLogStartOffset()), timestamp, consumer);
+                  }
+                });
+          } catch (RuntimeException e) {
+            LOG.error(
+                "cannot search group {} for timestamp {}", replica.getGroupId(), timestamp, e);
+            services.loop().execute(() -> callback.accept(UNAVAILABLE));
+          }
+        });
+  }
+
+  private static @Nullable OffsetResult findRecord(
+      List<StoredBatch> batches, long minOffset, long minTimestamp) {
+    return batches.stream()
+        .filter(batch -> batch.getMaxTimestamp() >= minTimestamp)
+        .map(batch -> BatchRecords.findRecord(batch, minOffset, minTimestamp))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void scanFrom(long offset, long timestamp, Consumer<OffsetResult> consumer) {
     if (!replica.getLog().isCovered(offset)) {
       consumer.accept(NOT_FOUND);
       return;

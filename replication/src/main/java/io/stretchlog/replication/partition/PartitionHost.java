@@ -40,7 +40,7 @@ public final class PartitionHost implements Partitions {
   /**
    * Registers the peer services and starts the timers. Call it in the task that creates the node.
    *
-   * @param worker runs the CPU-heavy part of compaction off the loop
+   * @param worker decodes records for compaction and lookups off the loop
    * @param maxProducerCount limit on the producer states of all replicas together
    */
   public PartitionHost(
@@ -63,7 +63,7 @@ public final class PartitionHost implements Partitions {
             storage,
             config,
             replicas);
-    services = new PartitionReplica.Services(groups, storage.getSegments(), backfill);
+    services = new PartitionReplica.Services(loop, worker, groups, storage.getSegments(), backfill);
     reader = new ReplicaReader(loop, transport, groups, backfill);
     Rpc<ReplicaRequest, ReplicaResponse> rpc =
         new Rpc<>(

@@ -15,9 +15,11 @@ import io.stretchlog.storage.OffsetRange;
 import io.stretchlog.storage.PartitionLog;
 import io.stretchlog.storage.SegmentStore;
 import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.FeatureLevel;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
@@ -30,7 +32,8 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   static final long NO_TERM = -1;
 
   /** What all replicas of a broker share. */
-  record Services(Groups groups, SegmentStore segments, Backfill backfill) {}
+  record Services(
+      EventLoop loop, Executor worker, Groups groups, SegmentStore segments, Backfill backfill) {}
 
   private final long groupId;
   private final ReplicaId self;
@@ -365,6 +368,10 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   /** Returns the term that this replica leads, or {@link #NO_TERM}. */
   long getLeaderTerm() {
     return leaderTerm;
+  }
+
+  Services getServices() {
+    return services;
   }
 
   ReplicaId getSelf() {

@@ -5,9 +5,16 @@ import static io.stretchlog.replication.partition.TestBatches.createRecord;
 import static io.stretchlog.replication.partition.TestBatches.decodeRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.stretchlog.replication.partition.TestBatches.DecodedRecord;
 import io.stretchlog.storage.StoredBatch;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,13 +31,50 @@ class BatchRecordsTest {
                 createRecord(20, "b", null),
                 createRecord(30, "c", "3")));
 
-    StoredBatch filtered = BatchRecords.filterRecords(batch, record -> record.offset() == 101);
+    StoredBatch filtered = BatchRecords.filterRecords(batch, (offset, _) -> offset == 101);
 
     assertThat(decodeRecords(filtered)).containsExactly(new DecodedRecord(101, 20, "b", null));
     assertThat(filtered.baseOffset()).isEqualTo(100);
     assertThat(filtered.getEndOffset()).isEqualTo(103);
     assertThat(filtered.getMaxTimestamp()).isEqualTo(20);
-    assertThat(BatchRecords.filterRecords(batch, record -> true)).isSameAs(batch);
-    assertThat(BatchRecords.filterRecords(batch, record -> false)).isNull();
+    assertThat(BatchRecords.filterRecords(batch, (_, _) -> true)).isSameAs(batch);
+    assertThat(BatchRecords.filterRecords(batch, (_, _) -> false)).isNull();
+  }
+
+  @Test
+  void recordWithAMillionHeadersIsFoundAndCopiedWithoutAllocatingThem() {
+    Header[] headers = new Header[1_000_000];
+    Arrays.fill(headers, new RecordHeader("", new byte[0]));
+    SimpleRecord large = new SimpleRecord(20, new byte[1], new byte[1], headers);
+    byte[] bytes = createBatch(Compression.gzip().build(), createRecord(10, "a", "1"), large);
+    StoredBatch batch = new StoredBatch(100, bytes);
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    OffsetResult found = BatchRecords.findRecord(batch, 0, 15);
+    StoredBatch filtered = BatchRecords.filterRecords(batch, (offset, _) -> offset == 101);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8 << 20);
+    assertThat(found).isEqualTo(new OffsetResult(PartitionError.NONE, 101, 20));
+    assertThat(decodeRecords(filtered)).containsExactly(new DecodedRecord(101, 20, "\0", "\0"));
+    assertThat(BatchRecords.hasSameRecords(filtered, bytes)).isTrue();
+  }
+
+  @Test
+  void comparisonIgnoresTimestampsCompressionAndRemovedRecords() {
+    StoredBatch stored =
+        new StoredBatch(7, createBatch(createRecord(1, "a", "1"), createRecord(2, "b", "")));
+    StoredBatch compacted = BatchRecords.filterRecords(stored, (offset, _) -> offset == 8);
+    byte[] retry =
+        createBatch(
+            Compression.lz4().build(), createRecord(500, "a", "1"), createRecord(900, "b", ""));
+    byte[] other = createBatch(createRecord(1, "a", "1"), createRecord(2, "b", null));
+
+    assertThat(BatchRecords.hasSameRecords(stored, retry)).isTrue();
+    assertThat(BatchRecords.hasSameRecords(compacted, retry)).isTrue();
+    assertThat(BatchRecords.hasSameRecords(stored, other)).isFalse();
+    assertThat(BatchRecords.hasSameRecords(compacted, other)).isFalse();
+    assertThat(BatchRecords.hasSameRecords(stored, createBatch(createRecord(1, "a", "1"))))
+        .isFalse();
   }
 }

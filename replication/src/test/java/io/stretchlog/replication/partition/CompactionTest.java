@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.stretchlog.replication.partition.TestBatches.DecodedRecord;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 class CompactionTest {
@@ -147,6 +149,18 @@ class CompactionTest {
 
     assertThat(getValuesOfKey(2, "k")).hasSizeBetween(29, 66);
     assertThat(fixture.getHost(2).getStats().compactionPassCount()).isBetween(3L, 5L);
+  }
+
+  @Test
+  void passIndexesOnlyAPartOfABatchWithMoreKeysThanItsLimit() {
+    startCluster(Map.of("min.cleanable.dirty.ratio", "0", "delete.retention.ms", "86400000"));
+    SimpleRecord[] records = new SimpleRecord[500_002];
+    Arrays.setAll(records, index -> createRecord(1, "" + index % 500_001, ""));
+    fixture.append(1, 1, createBatch(Compression.zstd().build(), records));
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(fixture.getHost(2).getStats().compactionPassCount()).isEqualTo(2);
+    assertThat(fixture.consumeAll(2, 1)).hasSize(500_001).noneMatch(each -> each.offset() == 0);
   }
 
   private void startCluster(Map<String, String> overrides) {

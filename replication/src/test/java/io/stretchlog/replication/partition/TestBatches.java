@@ -9,6 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -52,15 +54,18 @@ public final class TestBatches {
 
   public static List<DecodedRecord> decodeRecords(StoredBatch batch) {
     List<DecodedRecord> records = new ArrayList<>();
-    BatchRecords.forEachRecord(
-        batch,
-        record ->
-            records.add(
-                new DecodedRecord(
-                    record.offset(),
-                    record.timestamp(),
-                    decodeText(record.key()),
-                    decodeText(record.value()))));
+    ByteBuffer buffer = ByteBuffer.allocate(batch.bytes().length);
+    batch.copyTo(buffer);
+    RecordBatch parsed = MemoryRecords.readableRecords(buffer.flip()).batchIterator().next();
+    parsed.ensureValid();
+    for (Record record : parsed) {
+      records.add(
+          new DecodedRecord(
+              record.offset(),
+              record.timestamp(),
+              decodeText(record.key()),
+              decodeText(record.value())));
+    }
     return records;
   }
 
