@@ -13,6 +13,9 @@ final class Follower {
   /** The log equals the leader's up to this index, which need not be durable yet. */
   private long verifiedIndex;
 
+  /** Covers every entry that was committed when this replica found its current leader. */
+  private long catchUpIndex = Long.MAX_VALUE;
+
   private long leaderDurableIndex;
   private long readRound;
   private long ackedIndex;
@@ -29,12 +32,22 @@ final class Follower {
     ackedIndex = 0;
   }
 
+  void onLeaderChanged() {
+    catchUpIndex = Long.MAX_VALUE;
+  }
+
+  boolean hasCaughtUp() {
+    return replica.getAppliedIndex() >= catchUpIndex;
+  }
+
   void requestAck() {
     isAckRequested = true;
   }
 
   void onAppend(ReplicaId leader, Append append) {
     RaftLog log = replica.log;
+    // Not the commit index: a new leader's can be below that of its predecessor.
+    catchUpIndex = Math.min(catchUpIndex, append.durableIndex());
     long previousIndex = append.previousIndex();
     // Committed entries match by definition, and their rows may be pruned.
     if (previousIndex > replica.getCommitIndex()
@@ -82,6 +95,9 @@ final class Follower {
     if (replica.getCommitIndex() < metadata.index()
         && !replica.installSnapshot(metadata, snapshot.state())) {
       return;
+    }
+    if (metadata.term() == snapshot.term()) {
+      catchUpIndex = Math.min(catchUpIndex, metadata.index());
     }
     verifiedIndex = Math.max(verifiedIndex, metadata.index());
     isAckRequested = true;

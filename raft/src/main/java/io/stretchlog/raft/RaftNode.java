@@ -230,6 +230,14 @@ public final class RaftNode {
     return replica.leadership != null && replica.leadership.isReady();
   }
 
+  /**
+   * Returns whether this replica has a leader, and has applied every entry that was committed when
+   * it last found that leader.
+   */
+  public boolean hasCaughtUpWithLeader() {
+    return isLeader() ? isLeaderReady() : replica.follower.hasCaughtUp();
+  }
+
   public long getLastIndex() {
     return replica.log.getLastIndex();
   }

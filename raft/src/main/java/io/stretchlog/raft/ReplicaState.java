@@ -240,6 +240,7 @@ final class ReplicaState {
   private void setLeader(@Nullable ReplicaId newLeader) {
     leader = newLeader;
     isLeaderChangeUnreported = true;
+    follower.onLeaderChanged();
     if (newLeader != null) {
       election.onLeaderFound(newLeader);
       reads.requestResend();

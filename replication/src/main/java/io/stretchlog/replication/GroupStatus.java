@@ -16,6 +16,7 @@ public record GroupStatus(
     int leaderNodeId,
     boolean isLeader,
     long lastIndex,
+    long lastTerm,
     long commitIndex,
     List<ReplicaId> voters,
     List<ReplicaId> outgoingVoters,

@@ -73,6 +73,15 @@ public interface Groups {
    */
   boolean isDetached(long groupId);
 
+  /** Returns whether {@link #hasCaughtUpWithLeader} has held since the replica was opened. */
+  boolean hasCaughtUp(long groupId);
+
+  /**
+   * Returns whether the local replica has a leader, and has applied every entry that was committed
+   * when it last found that leader. False from each loss or change of the leader until then.
+   */
+  boolean hasCaughtUpWithLeader(long groupId);
+
   /** Returns the node that leads the group as far as this node knows, or {@link #NO_NODE}. */
   int getLeaderNodeId(long groupId);
 

@@ -266,6 +266,18 @@ public final class ReplicationHost implements Groups {
   }
 
   @Override
+  public boolean hasCaughtUp(long groupId) {
+    Replica replica = replicas.get(groupId);
+    return replica != null && replica.hasAppliedLeaderLog();
+  }
+
+  @Override
+  public boolean hasCaughtUpWithLeader(long groupId) {
+    Replica replica = replicas.get(groupId);
+    return replica != null && replica.getRaft().hasCaughtUpWithLeader();
+  }
+
+  @Override
   public int getLeaderNodeId(long groupId) {
     Replica replica = replicas.get(groupId);
     return replica == null ? NO_NODE : replica.getLeaderNodeId();
@@ -289,6 +301,7 @@ public final class ReplicationHost implements Groups {
         replica.getLeaderNodeId(),
         raft.isLeaderReady(),
         raft.getLastIndex(),
+        raft.getLastTerm(),
         raft.getCommitIndex(),
         configuration.voters(),
         configuration.outgoingVoters(),

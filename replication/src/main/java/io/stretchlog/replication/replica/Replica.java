@@ -59,6 +59,7 @@ public final class Replica implements RaftHost {
   private long newlyAppliedBytes;
   private long commitHint;
   private long appliedSessionVersion;
+  private boolean hasAppliedLeaderLog;
   private boolean hasChangedGaps;
   private boolean isDirty;
   private boolean isClosed;
@@ -343,6 +344,12 @@ public final class Replica implements RaftHost {
     return electionGuard == null;
   }
 
+  /** See {@link Groups#hasCaughtUp}. */
+  public boolean hasAppliedLeaderLog() {
+    hasAppliedLeaderLog |= raft.hasCaughtUpWithLeader();
+    return hasAppliedLeaderLog;
+  }
+
   /** Treats the leader as disconnected until another is elected, or {@link #stopIgnoringNode}. */
   public void ignoreLeader() {
     int nodeId = getLeaderNodeId();
@@ -404,6 +411,7 @@ public final class Replica implements RaftHost {
       raft.onGapsChanged();
     }
     raft.flush();
+    hasAppliedLeaderLog |= raft.hasCaughtUpWithLeader();
     snapshotSender.releaseEntries();
     if (messenger.pollWithheldAppend()) {
       // The full follower then gets snapshots, whose log start lets it free space.
