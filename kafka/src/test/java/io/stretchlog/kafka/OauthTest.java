@@ -19,6 +19,7 @@ import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.config.internals.BrokerSecurityConfigs;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
@@ -56,7 +57,12 @@ class OauthTest {
     authority.write(directory.resolve("ca.pem"), directory.resolve("ca.key"));
     var tls =
         new ClientSecurityConfig.Tls(
-            directory.resolve("tls.pem"), directory.resolve("tls.key"), null);
+            directory.resolve("tls.pem"),
+            directory.resolve("tls.key"),
+            directory.resolve("ca.pem"));
+    var bootstrapUser =
+        new ClientSecurityConfig.BootstrapUser(
+            "bootstrap", Files.writeString(directory.resolve("password"), "secret"));
     var oauth =
         new ClientSecurityConfig.Oauth(
             directory.resolve("jwks.json").toUri().toString(), "provider", "stretchlog", null);
@@ -70,7 +76,7 @@ class OauthTest {
             throw new UncheckedIOException(e);
           }
           return config.withClientSecurity(
-              new ClientSecurityConfig(tls, false, null, List.of("User:root"), oauth));
+              new ClientSecurityConfig(tls, true, bootstrapUser, List.of("User:root"), oauth));
         });
     broker.createTopic("t", 1);
   }
@@ -84,6 +90,35 @@ class OauthTest {
   void subjectOfAValidTokenIsThePrincipal() throws Exception {
     assertThat(listTopics(signToken(createClaims("root"), providerKey))).containsExactly("t");
     assertThat(listTopics(signToken(createClaims("guest"), providerKey))).isEmpty();
+  }
+
+  @Test
+  void subjectNeverGetsTheRightsOfAScramUserOrACertificate() throws Exception {
+    try (RawClient root = connect();
+        RawClient alice = connect()) {
+      authenticate(root, signToken(createClaims("root"), providerKey));
+      assertThat(authenticate(alice, signToken(createClaims("alice"), providerKey)).errorCode())
+          .isZero();
+      var creation = new AlterUserScramCredentialsRequestData();
+      creation
+          .upsertions()
+          .add(
+              new AlterUserScramCredentialsRequestData.ScramCredentialUpsertion()
+                  .setName("alice")
+                  .setMechanism((byte) 1)
+                  .setIterations(4096)
+                  .setSalt(new byte[8])
+                  .setSaltedPassword(new byte[32]));
+      root.exchange(creation, 0);
+      assertThat(alice.isClosedByBroker()).isTrue();
+    }
+    for (String subject : List.of("bootstrap", "alice", "CN=operator")) {
+      try (RawClient client = connect()) {
+        assertThat(
+                authenticate(client, signToken(createClaims(subject), providerKey)).errorMessage())
+            .contains("'" + subject + "' is the name of a SCRAM user or of a client certificate");
+      }
+    }
   }
 
   @Test

@@ -131,6 +131,13 @@ public final class UserHandlers {
       throw new UnacceptableCredentialException(
           "A user name has 1 to " + MAX_FIELD_LENGTH + " characters");
     }
+    if (security.isBootstrapUser(name)) {
+      throw new UnacceptableCredentialException(
+          "The password of the bootstrap user '"
+              + name
+              + "' is in client_security.bootstrap_user.password_file: change that file or remove"
+              + " bootstrap_user, and restart the brokers");
+    }
     Map<String, String> updates = new TreeMap<>();
     for (ScramCredentialUpsertion upsertion : upsertions) {
       ScramMechanism mechanism = requireMechanism(upsertion.mechanism());

@@ -46,11 +46,16 @@ public final class Authentication {
     }
   }
 
+  /** Returns whether a client may use {@code api} before it has authenticated. */
+  public static boolean isLoginApi(ApiKeys api) {
+    return api == ApiKeys.API_VERSIONS
+        || api == ApiKeys.SASL_HANDSHAKE
+        || api == ApiKeys.SASL_AUTHENTICATE;
+  }
+
   /** Returns whether a request of {@code api} may be served now. */
   public boolean admitRequest(ApiKeys api) {
-    if (api == ApiKeys.API_VERSIONS
-        || api == ApiKeys.SASL_HANDSHAKE
-        || api == ApiKeys.SASL_AUTHENTICATE) {
+    if (isLoginApi(api)) {
       return true;
     }
     isFinal = isFinal || isAuthenticated;
@@ -108,7 +113,7 @@ public final class Authentication {
             } else {
               onFailure.accept(
                   new SaslAuthenticationException(
-                      "Authentication failed: the user has changed or was deleted"));
+                      "Authentication failed: the user or its credential has changed"));
             }
           });
         } catch (RuntimeException e) {
@@ -127,7 +132,7 @@ public final class Authentication {
       expectsToken = true;
       return true;
     }
-    if (evaluated.isCredentialDeleted() || (isFinal && !principal.getName().equals(userName))) {
+    if (evaluated.isCredentialRevoked() || (isFinal && !principal.getName().equals(userName))) {
       return false;
     }
     principal = new KafkaPrincipal(KafkaPrincipal.USER_TYPE, userName);
@@ -147,9 +152,9 @@ public final class Authentication {
     return expiryMillis != SaslExchange.NO_EXPIRY;
   }
 
-  /** Returns whether the SCRAM credential that this connection has named no longer exists. */
+  /** Returns whether the credential that this connection has named is no longer valid. */
   public boolean isRevoked() {
-    return exchange != null && exchange.isCredentialDeleted();
+    return exchange != null && exchange.isCredentialRevoked();
   }
 
   public KafkaPrincipal getPrincipal() {

@@ -3,6 +3,7 @@ package io.stretchlog.kafka.security;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslHandler;
+import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.config.ClientSecurityConfig;
@@ -25,6 +26,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
@@ -94,7 +96,7 @@ public final class ClientSecurity implements AutoCloseable {
       }
     }
     if (config.oauth() != null) {
-      OauthValidator validator = new OauthValidator(config.oauth());
+      OauthValidator validator = new OauthValidator(config.oauth(), this::isOtherPrincipal);
       addWorkerMechanism(OauthValidator.MECHANISM, validator::startExchange);
       closeActions.add(validator::close);
     }
@@ -129,18 +131,21 @@ public final class ClientSecurity implements AutoCloseable {
     acls = new AclSet(image);
     metadata.addListener((_, newImage, delta) -> {
       image = newImage;
-      if (Stream.concat(delta.settings().keySet().stream(), delta.removedSettings().stream())
-          .anyMatch(key -> key.startsWith(AclSet.KEY_PREFIX))) {
+      if (changesSettings(delta, AclSet.KEY_PREFIX)) {
         acls = new AclSet(newImage);
       }
-      if (delta.removedSettings().stream()
-          .anyMatch(key -> key.startsWith(ScramCredentials.KEY_PREFIX))) {
+      if (changesSettings(delta, ScramCredentials.KEY_PREFIX)) {
         credentialRemovalListeners.forEach(Runnable::run);
       }
     });
   }
 
-  /** Runs {@code listener} on the event loop after a SCRAM credential has been deleted. */
+  private static boolean changesSettings(MetadataDelta delta, String keyPrefix) {
+    return Stream.concat(delta.settings().keySet().stream(), delta.removedSettings().stream())
+        .anyMatch(key -> key.startsWith(keyPrefix));
+  }
+
+  /** Runs {@code listener} on the event loop after a SCRAM credential has been set or deleted. */
   public void addCredentialRemovalListener(Runnable listener) {
     credentialRemovalListeners.add(listener);
   }
@@ -175,6 +180,29 @@ public final class ClientSecurity implements AutoCloseable {
     return credential != null
         ? credential
         : ScramCredentials.findCredential(image, userName, mechanism);
+  }
+
+  /** Returns whether {@code name} belongs to a SCRAM user, or can be a certificate's subject. */
+  private boolean isOtherPrincipal(String name) {
+    return (config.scram()
+            && Stream.of(ScramMechanism.values())
+                .anyMatch(mechanism -> findCredential(name, mechanism) != null))
+        || (config.tls() != null
+            && config.tls().clientCaFile() != null
+            && isDistinguishedName(name));
+  }
+
+  private static boolean isDistinguishedName(String name) {
+    try {
+      return new X500Principal(name).getName().equals(name);
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
+  }
+
+  /** Returns whether the password of {@code userName} comes from the configuration's file. */
+  public boolean isBootstrapUser(String userName) {
+    return config.bootstrapUser() != null && config.bootstrapUser().name().equals(userName);
   }
 
   /** Returns whether clients authenticate, and so whether ACLs apply. */

@@ -4,6 +4,7 @@ import io.stretchlog.metadata.config.ClientSecurityConfig;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import javax.security.auth.login.AppConfigurationEntry;
 import javax.security.auth.login.AppConfigurationEntry.LoginModuleControlFlag;
 import javax.security.sasl.SaslException;
@@ -27,10 +28,18 @@ final class OauthValidator implements AutoCloseable {
   static final String MECHANISM = OAuthBearerLoginModule.OAUTHBEARER_MECHANISM;
 
   private final ClientSecurityConfig.Oauth config;
+  private final Predicate<String> isOtherPrincipal;
   private volatile @Nullable OAuthBearerValidatorCallbackHandler handler;
 
-  OauthValidator(ClientSecurityConfig.Oauth config) {
+  /**
+   * Creates the validator.
+   *
+   * @param isOtherPrincipal accepts the names that identify a client of another mechanism, whose
+   *     rights no subject may get
+   */
+  OauthValidator(ClientSecurityConfig.Oauth config, Predicate<String> isOtherPrincipal) {
     this.config = config;
+    this.isOtherPrincipal = isOtherPrincipal;
   }
 
   /** The tokens of all exchanges must be evaluated on one thread, which may block. */
@@ -74,6 +83,7 @@ final class OauthValidator implements AutoCloseable {
 
   private final class Exchange implements SaslExchange {
     private @Nullable OAuthBearerSaslServer server;
+    private volatile @Nullable String subject;
 
     @Override
     public byte[] evaluateToken(byte[] token) {
@@ -81,7 +91,17 @@ final class OauthValidator implements AutoCloseable {
         server = new OAuthBearerSaslServer(loadHandler());
       }
       try {
-        return server.evaluateResponse(token);
+        byte[] answer = server.evaluateResponse(token);
+        if (server.isComplete()) {
+          subject = server.getAuthorizationID();
+        }
+        if (isCredentialRevoked()) {
+          throw new SaslAuthenticationException(
+              "Authentication failed: the token's subject '"
+                  + subject
+                  + "' is the name of a SCRAM user or of a client certificate");
+        }
+        return answer;
       } catch (SaslException e) {
         throw new SaslAuthenticationException(
             "Authentication failed: malformed " + MECHANISM + " message");
@@ -90,7 +110,13 @@ final class OauthValidator implements AutoCloseable {
 
     @Override
     public @Nullable String getAuthenticatedUserName() {
-      return server != null && server.isComplete() ? server.getAuthorizationID() : null;
+      return subject;
+    }
+
+    @Override
+    public boolean isCredentialRevoked() {
+      String name = subject;
+      return name != null && isOtherPrincipal.test(name);
     }
 
     @Override

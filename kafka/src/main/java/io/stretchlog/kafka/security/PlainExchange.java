@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * takes milliseconds.
  */
 final class PlainExchange implements SaslExchange {
-  private record Match(String userName, ScramMechanism mechanism) {}
+  private record Match(String userName, ScramMechanism mechanism, ScramCredential credential) {}
 
   private final CredentialStore credentials;
   private final PlainSaslServer server = new PlainSaslServer(this::handleCallbacks);
@@ -37,10 +37,10 @@ final class PlainExchange implements SaslExchange {
   }
 
   @Override
-  public boolean isCredentialDeleted() {
+  public boolean isCredentialRevoked() {
     Match matched = match;
     return matched != null
-        && credentials.findCredential(matched.userName(), matched.mechanism()) == null;
+        && credentials.isRevoked(matched.userName(), matched.mechanism(), matched.credential());
   }
 
   private void handleCallbacks(Callback[] callbacks) {
@@ -50,7 +50,7 @@ final class PlainExchange implements SaslExchange {
       ScramCredential credential = credentials.findCredential(userName, mechanism);
       if (credential != null
           && matchesPassword(mechanism, credential, new String(result.password()))) {
-        match = new Match(userName, mechanism);
+        match = new Match(userName, mechanism, credential);
         result.authenticated(true);
         return;
       }

@@ -17,8 +17,8 @@ interface SaslExchange {
   /** Returns null until the client has proved its identity. */
   @Nullable String getAuthenticatedUserName();
 
-  /** Returns whether the credential that the client has named no longer exists. */
-  default boolean isCredentialDeleted() {
+  /** Returns whether the credential that the client has named has been changed or deleted. */
+  default boolean isCredentialRevoked() {
     return false;
   }
 

@@ -53,11 +53,12 @@ final class ScramExchange implements SaslExchange {
   }
 
   @Override
-  public boolean isCredentialDeleted() {
+  public boolean isCredentialRevoked() {
     return challenge != null
-        && credentials.findCredential(
-                ScramFormatter.username(challenge.clientFirst().saslName()), mechanism)
-            == null;
+        && credentials.isRevoked(
+            ScramFormatter.username(challenge.clientFirst().saslName()),
+            mechanism,
+            challenge.credential());
   }
 
   private byte[] createChallenge(ClientFirstMessage clientFirst) {
