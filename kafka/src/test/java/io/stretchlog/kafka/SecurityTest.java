@@ -135,6 +135,15 @@ class SecurityTest {
         new AccessControlEntry("User:alice", "*", operation, permission));
   }
 
+  private static void setPassword(Admin admin, String userName, String password) throws Exception {
+    var info = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4096);
+    admin
+        .alterUserScramCredentials(
+            List.of(new UserScramCredentialUpsertion(userName, info, password)))
+        .all()
+        .get();
+  }
+
   private static Set<String> listTopics(TestBroker broker, Map<String, Object> config)
       throws Exception {
     try (Admin admin = broker.createAdmin(config)) {
@@ -207,6 +216,52 @@ class SecurityTest {
       }
       assertThatThrownBy(() -> listTopics(broker, alice))
           .hasCauseInstanceOf(SaslAuthenticationException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SCRAM-SHA-512", "PLAIN"})
+  void aPasswordChangeEndsOnlyThatUsersSessions(String mechanism) throws Exception {
+    Map<String, Object> alice = configureScram("alice", "old");
+    alice.put("sasl.mechanism", mechanism);
+    try (var broker = startBroker(true, true);
+        Admin root = broker.createAdmin(configureScram("root", "root-secret"))) {
+      setPassword(root, "alice", "old");
+      try (Admin connected = broker.createAdmin(alice)) {
+        connected.listTopics().names().get();
+        setPassword(root, "bob", "other");
+        assertThat(broker.callOnLoop(broker.service::getStats).listener().rejectedConnectionCount())
+            .isZero();
+
+        setPassword(root, "alice", "new");
+        assertThatThrownBy(() -> connected.listTopics().names().get())
+            .hasCauseInstanceOf(SaslAuthenticationException.class);
+      }
+      assertThat(listTopics(broker, configureScram("alice", "new"))).isEmpty();
+    }
+  }
+
+  @Test
+  void refusesToChangeOrDeleteTheBootstrapUsersPassword() throws Exception {
+    try (var broker = startBroker(true, true);
+        Admin root = broker.createAdmin(configureScram("root", "root-secret"))) {
+      assertThatThrownBy(() -> setPassword(root, "root", "new"))
+          .hasMessageContaining("password_file");
+      var deletion = new UserScramCredentialDeletion("root", ScramMechanism.SCRAM_SHA_512);
+      assertThatThrownBy(() -> root.alterUserScramCredentials(List.of(deletion)).all().get())
+          .hasMessageContaining("password_file");
+    }
+  }
+
+  @Test
+  void parsesOnlyTheLoginsRequestsUntilItIsComplete() throws Exception {
+    try (var broker = startBroker(false, true);
+        var client = broker.connect()) {
+      client.sendRequest(new ApiVersionsRequestData(), 2);
+      client.sendRequest(new MetadataRequestData(), 12);
+      assertThat(client.<ApiVersionsResponseData>receiveResponse().apiKeys()).isNotEmpty();
+      assertThat(client.isClosedByBroker()).isTrue();
+      assertThat(broker.callOnLoop(broker.service::getStats).listener().requestCount()).isOne();
     }
   }
 

@@ -40,6 +40,9 @@ import org.apache.kafka.common.security.auth.KafkaPrincipal;
 public final class AclHandlers {
   private static final int MAX_KEY_LENGTH = 2048;
 
+  /** DeleteAcls compares each of its filters with each ACL. */
+  private static final int MAX_COMPARISON_COUNT = 10_000_000;
+
   private final ClientSecurity security;
   private final ControllerClient controller;
 
@@ -132,10 +135,17 @@ public final class AclHandlers {
     checkAccess(request, AclOperation.ALTER);
     DeleteAclsResponseData response = new DeleteAclsResponseData();
     Set<String> removals = new TreeSet<>();
-    for (AclBindingFilter filter : ((DeleteAclsRequest) request.getBody()).filters()) {
+    List<AclBindingFilter> filters = ((DeleteAclsRequest) request.getBody()).filters();
+    int aclCount = security.getAcls().findBindings(AclBindingFilter.ANY).size();
+    AdminLimits.checkCount(
+        filters.size(), Math.max(1, MAX_COMPARISON_COUNT / Math.max(1, aclCount)), "filters");
+    long matchCount = 0;
+    for (AclBindingFilter filter : filters) {
       DeleteAclsFilterResult result = new DeleteAclsFilterResult();
       response.filterResults().add(result);
       for (AclBinding binding : security.getAcls().findBindings(filter)) {
+        AdminLimits.checkCount(
+            ++matchCount, Math.max(aclCount, AdminLimits.MAX_RESULT_COUNT), "matches");
         removals.add(AclSet.formatKey(binding));
         result.matchingAcls().add(DeleteAclsResponse.matchingAcl(binding, ApiError.NONE));
       }

@@ -15,7 +15,7 @@ import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -88,7 +88,13 @@ public final class ConfigHandlers {
   private void handleDescribeConfigs(KafkaRequest request) {
     DescribeConfigsResponseData response = new DescribeConfigsResponseData();
     var resources = ((DescribeConfigsRequest) request.getBody()).data().resources();
-    for (DescribeConfigsResource resource : new LinkedHashSet<>(resources)) {
+    AdminLimits.checkResourceCount(resources.size(), view);
+    // A HashSet of the resources, which are not Comparable, would be slow if they collide.
+    Set<String> describedResources = new HashSet<>();
+    for (DescribeConfigsResource resource : resources) {
+      if (!describedResources.add(resource.toString())) {
+        continue;
+      }
       DescribeConfigsResult result =
           new DescribeConfigsResult()
               .setResourceType(resource.resourceType())

@@ -7,6 +7,7 @@ import io.stretchlog.metadata.ControllerResult;
 import java.util.List;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DeleteTopicsRequest;
 
 /**
  * Delays admin requests until the broker's metadata is current. Their handlers read topics, users
@@ -66,7 +67,11 @@ public final class MetadataBarrier {
   }
 
   private static RequestHandler createRefusal(ControllerResult failure) {
-    return _ -> {
+    return request -> {
+      if (request.getBody() instanceof DeleteTopicsRequest body) {
+        request.respond(TopicHandlers.createDeletionResponse(body, Errors.REQUEST_TIMED_OUT));
+        return;
+      }
       throw Errors.REQUEST_TIMED_OUT.exception(
           "Nothing was changed: the broker cannot confirm that its metadata is current ("
               + failure.message()

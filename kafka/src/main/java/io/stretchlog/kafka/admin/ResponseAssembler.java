@@ -40,6 +40,8 @@ final class ResponseAssembler {
 
   /** Adds a part that fills in its share of the response and then runs its argument. */
   void addPart(Consumer<Runnable> part) {
+    AdminLimits.checkCount(
+        waitingParts.size() + 1L, AdminLimits.MAX_RESULT_COUNT, "topics, partitions or resources");
     waitingParts.add(part);
   }
 

@@ -2,6 +2,7 @@ package io.stretchlog.kafka.admin;
 
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.kafka.api.KeyedResults;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.kafka.security.AuthorizedOperations;
@@ -10,9 +11,11 @@ import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.TopicConfig;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
 import org.apache.kafka.common.errors.InvalidRequestException;
@@ -28,7 +31,6 @@ import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
-import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
@@ -59,19 +61,24 @@ public final class TopicHandlers {
     CreateTopicsRequestData body = ((CreateTopicsRequest) request.getBody()).data();
     CreateTopicsResponseData response = new CreateTopicsResponseData();
     ResponseAssembler assembler = ResponseAssembler.createForController(request, response);
-    for (CreatableTopic topic : body.topics()) {
-      if (response.topics().find(topic.name()) != null) {
-        continue;
-      }
+    AdminLimits.checkResourceCount(body.topics().size(), view);
+    Map<String, List<CreatableTopic>> entriesByName =
+        body.topics().stream()
+            .collect(
+                Collectors.groupingBy(
+                    CreatableTopic::name, LinkedHashMap::new, Collectors.toList()));
+    List<CreatableTopicResult> results = new ArrayList<>();
+    for (List<CreatableTopic> entries : entriesByName.values()) {
+      CreatableTopic topic = entries.getFirst();
       CreatableTopicResult result = new CreatableTopicResult().setName(topic.name());
-      response.topics().add(result);
+      results.add(result);
       assembler.addControllerCall(
           callback -> {
             if (!AuthorizedOperations.canCreateTopic(request, topic.name())) {
               throw new TopicAuthorizationException(
                   request.getPrincipal() + " may not CREATE the topic");
             }
-            if (body.topics().findAll(topic).size() > 1) {
+            if (entries.size() > 1) {
               throw new InvalidRequestException("The request names the topic more than once");
             }
             controller.createTopic(convertTopic(topic), body.validateOnly(), callback);
@@ -83,6 +90,8 @@ public final class TopicHandlers {
             }
           });
     }
+    KeyedResults.fillTable(
+        response.topics(), results, CreatableTopicResult::name, CreatableTopicResult::setName);
     assembler.startParts();
   }
 
@@ -129,13 +138,16 @@ public final class TopicHandlers {
   }
 
   private void handleDeleteTopics(KafkaRequest request) {
-    DeleteTopicsResponseData response = new DeleteTopicsResponseData();
+    DeleteTopicsRequest body = (DeleteTopicsRequest) request.getBody();
+    if (body.numberOfTopics() > AdminLimits.MAX_RESULT_COUNT) {
+      request.respond(createDeletionResponse(body, Errors.INVALID_REQUEST));
+      return;
+    }
+    DeleteTopicsResponseData response = createDeletionResponse(body, Errors.NONE);
     ResponseAssembler assembler = ResponseAssembler.createForController(request, response);
-    for (DeleteTopicState topic : ((DeleteTopicsRequest) request.getBody()).topics()) {
-      String name = topic.name();
-      TopicRoute route = name == null ? view.findTopic(topic.topicId()) : view.findTopic(name);
-      var result = new DeletableTopicResult().setName(name).setTopicId(topic.topicId());
-      response.responses().add(result);
+    for (DeletableTopicResult result : response.responses()) {
+      String name = result.name();
+      TopicRoute route = name == null ? view.findTopic(result.topicId()) : view.findTopic(name);
       assembler.addControllerCall(
           callback -> {
             if (route == null && name == null) {
@@ -152,6 +164,23 @@ public final class TopicHandlers {
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
     assembler.startParts();
+  }
+
+  /** Replaces Kafka's error response, whose table is slow for topics that are named by id. */
+  static DeleteTopicsResponseData createDeletionResponse(DeleteTopicsRequest body, Errors error) {
+    DeleteTopicsResponseData response = new DeleteTopicsResponseData();
+    KeyedResults.fillTable(
+        response.responses(),
+        body.topics().stream()
+            .map(topic ->
+                new DeletableTopicResult()
+                    .setName(topic.name())
+                    .setTopicId(topic.topicId())
+                    .setErrorCode(error.code()))
+            .toList(),
+        DeletableTopicResult::name,
+        DeletableTopicResult::setName);
+    return response;
   }
 
   private void handleCreatePartitions(KafkaRequest request) {

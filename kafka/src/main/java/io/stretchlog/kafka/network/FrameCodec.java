@@ -11,8 +11,10 @@ import io.netty.channel.socket.SocketChannelConfig;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.stretchlog.kafka.security.Authentication;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * Turns a socket's bytes into {@link Frame}s and {@link Reply}s into bytes, and stops reading while
@@ -40,6 +42,7 @@ final class FrameCodec extends ChannelDuplexHandler {
   private boolean isDecoding;
   private boolean isClosed;
   private boolean isInputEnded;
+  private boolean hasCertificate;
 
   FrameCodec(ListenerContext listener, ClientConnection connection) {
     this.listener = listener;
@@ -68,8 +71,10 @@ final class FrameCodec extends ChannelDuplexHandler {
       while (!isClosed && !isBlocked && input.readableBytes() >= getRequiredBytes()) {
         if (frameSize == NO_FRAME) {
           isBlocked = !startFrame(context);
-        } else {
+        } else if (mayParseFrame()) {
           finishFrame(context);
+        } else {
+          isBlocked = true;
         }
       }
     } catch (RuntimeException e) {
@@ -143,6 +148,24 @@ final class FrameCodec extends ChannelDuplexHandler {
     listener.requestBudget().release(reservedBytes);
   }
 
+  /**
+   * Before a login, only its own requests are parsed. Returns false while an earlier request, which
+   * may complete the login, is unanswered.
+   */
+  private boolean mayParseFrame() {
+    if (connection.isAuthenticated() || hasCertificate || connection.expectsSaslToken()) {
+      return true;
+    }
+    ApiKeys api = ApiKeys.forId(input.slice(input.readerIndex(), frameSize).readShort());
+    if (Authentication.isLoginApi(api)) {
+      return true;
+    }
+    if (chargedBytes > frameSize + FRAME_OVERHEAD_BYTES) {
+      return false;
+    }
+    throw new InvalidRequestException(api + " request before authentication");
+  }
+
   private void finishFrame(ChannelHandlerContext context) {
     int size = frameSize;
     int charge = size + FRAME_OVERHEAD_BYTES;
@@ -153,6 +176,7 @@ final class FrameCodec extends ChannelDuplexHandler {
                 input.nioBuffer(input.readerIndex(), size), listener.registry(), charge);
     input.skipBytes(size);
     frameSize = NO_FRAME;
+    chargeParsedSize(frame.chargedBytes() - charge);
     if (!frame.expectsResponse()
         && context.channel().config() instanceof SocketChannelConfig config
         && !config.isAllowHalfClosure()) {
@@ -161,6 +185,23 @@ final class FrameCodec extends ChannelDuplexHandler {
       config.setAllowHalfClosure(true).setSoLinger(0);
     }
     connection.onFrame(frame);
+  }
+
+  /**
+   * Charges what a request's objects take beyond its bytes. Frames are admitted before that is
+   * known, so the budget's limit does not bound it, and twice the limit does.
+   */
+  private void chargeParsedSize(int extraBytes) {
+    if (extraBytes == 0) {
+      return;
+    }
+    MemoryBudget budget = listener.requestBudget();
+    if (extraBytes > SMALL_FRAME_BYTES && budget.getUsedBytes() > 2 * budget.getLimitBytes()) {
+      throw new InvalidRequestException(
+          "no memory for a request whose fields take " + extraBytes + " bytes more than its size");
+    }
+    budget.acquire(extraBytes);
+    chargedBytes += extraBytes;
   }
 
   @Override
@@ -196,6 +237,7 @@ final class FrameCodec extends ChannelDuplexHandler {
       try {
         SslHandler tls = context.pipeline().get(SslHandler.class);
         connection.onCertificate(tls.engine().getSession().getPeerPrincipal().getName());
+        hasCertificate = true;
       } catch (SSLPeerUnverifiedException expected) {
         // The client presented no certificate.
       }

@@ -16,10 +16,13 @@ final class RequestParser {
    */
   static final int MAX_FIELD_COUNT = 1_000_000;
 
+  private static final int HEAP_BYTES_PER_FIELD = 50;
+
   private RequestParser() {}
 
   /**
-   * Parses the bytes that follow a request's size prefix.
+   * Parses the bytes that follow a request's size prefix. The frame's charge is the larger of
+   * {@code chargedBytes} and its objects' size.
    *
    * @throws RuntimeException if they are malformed, or the API or version is not served
    */
@@ -33,10 +36,13 @@ final class RequestParser {
       throw new InvalidRequestException(
           "API " + header.apiKey() + " version " + header.apiVersion() + " is not advertised");
     }
+    KeyCollisionGuard.checkRequest(header.apiKey(), header.apiVersion(), bytes);
+    Reader reader = new Reader(bytes);
     AbstractRequest body =
-        AbstractRequest.parseRequest(header.apiKey(), header.apiVersion(), new Reader(bytes))
-            .request;
-    return new Frame.Request(header, body, api, chargedBytes);
+        AbstractRequest.parseRequest(header.apiKey(), header.apiVersion(), reader).request;
+    int fieldCount = reader.fieldCount + header.data().unknownTaggedFields().size();
+    return new Frame.Request(
+        header, body, api, Math.max(chargedBytes, fieldCount * HEAP_BYTES_PER_FIELD));
   }
 
   private static final class Reader extends ByteBufferAccessor {

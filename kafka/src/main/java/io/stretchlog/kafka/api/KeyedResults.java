@@ -1,0 +1,33 @@
+package io.stretchlog.kafka.api;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.apache.kafka.common.utils.internals.ImplicitLinkedHashCollection;
+import org.jspecify.annotations.Nullable;
+
+/** Fills a response's hash table in linear time, also if the names are equal, null or collide. */
+public final class KeyedResults {
+  private static final int HASH_MULTIPLIER = 0x9E3779B1;
+
+  private KeyedResults() {}
+
+  /**
+   * Replaces the content of {@code table}. Each result is inserted under a temporary name, so the
+   * table can afterwards be iterated and serialized, but not searched or extended.
+   */
+  public static <E extends ImplicitLinkedHashCollection.Element> void fillTable(
+      ImplicitLinkedHashCollection<E> table,
+      List<E> results,
+      Function<E, @Nullable String> nameGetter,
+      BiConsumer<E, @Nullable String> nameSetter) {
+    // With room for one more element, the table never grows.
+    table.clear(results.size() + 1);
+    for (E result : results) {
+      String name = nameGetter.apply(result);
+      nameSetter.accept(result, Integer.toString(table.size() * HASH_MULTIPLIER));
+      table.mustAdd(result);
+      nameSetter.accept(result, name);
+    }
+  }
+}
