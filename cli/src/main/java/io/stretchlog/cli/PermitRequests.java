@@ -13,12 +13,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Requests a permit and follows it, withdrawing it if the command ends first. */
 final class PermitRequests {
+  /** A condition that is checked before each confirmation; it throws if the node must not stop. */
+  interface LastCheck {
+    void run(ClusterAdmin admin) throws IOException, InterruptedException;
+  }
+
   private final ClusterOptions cluster;
   private final Output output;
+  private final LastCheck lastCheck;
 
   PermitRequests(ClusterOptions cluster, Output output) {
+    this(cluster, output, _ -> {});
+  }
+
+  PermitRequests(ClusterOptions cluster, Output output, LastCheck lastCheck) {
     this.cluster = cluster;
     this.output = output;
+    this.lastCheck = lastCheck;
   }
 
   /** Has the node's supervisor restart it, and returns once it is in sync. */
@@ -89,6 +100,7 @@ final class PermitRequests {
         try {
           if (expected == Permit.State.STOPPING
               && (permit.state() == Permit.State.GRANTED || permit.state() == expected)) {
+            lastCheck.run(admin);
             permit = admin.callOnce(client -> client.confirmPermit(permitId));
             break;
           }
@@ -150,8 +162,13 @@ final class PermitRequests {
 
   private String withdraw(long permitId) throws IOException, InterruptedException {
     try {
-      cluster.run(client -> client.withdrawPermit(permitId));
-      return "Withdrew permit " + permitId + "; the node was not stopped.";
+      PermitInfo permit = cluster.call(client -> client.withdrawPermit(permitId));
+      return "Withdrew permit "
+          + permitId
+          + "; the node was not stopped."
+          + (permit.state() == Permit.State.WITHDRAWING && !permit.isRestart()
+              ? " If its process is dead and cannot confirm that, see 'stretchlog permit revoke'."
+              : "");
     } catch (AdminException e) {
       if (!e.getError().equals(ControllerError.CONFLICT.name())) {
         throw e;

@@ -1,8 +1,10 @@
 package io.stretchlog.cli;
 
+import io.stretchlog.controller.api.AdminException;
 import io.stretchlog.controller.api.PermitInfo;
 import io.stretchlog.controller.api.RollingRestartInfo;
 import io.stretchlog.local.ClusterAdmin;
+import io.stretchlog.metadata.ControllerError;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +35,7 @@ final class RollingRestartCommand extends AdminCommand {
     Progress progress = new Progress(output, timeout);
     try (ClusterAdmin admin = cluster.connect()) {
       admin.checkConnection();
-      RollingRestartInfo restart = admin.call(client -> client.startRollingRestart(region));
+      RollingRestartInfo restart = startRestart(admin, progress);
       long id = restart.rollingRestartId();
       try (AbortAction abort = new AbortAction(output, () -> cancel(id))) {
         String state = describe(restart);
@@ -58,6 +60,25 @@ final class RollingRestartCommand extends AdminCommand {
       String summary =
           "Restarted " + restart.nodeCount() + " nodes in " + progress.formatElapsed() + ".";
       output.print(restart, () -> output.printLine(summary));
+    }
+  }
+
+  /** Waits until no node to be restarted has another permit. */
+  private RollingRestartInfo startRestart(ClusterAdmin admin, Progress progress)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return admin.callWrite(client -> client.startRollingRestart(region));
+      } catch (AdminException e) {
+        if (!e.getError().equals(ControllerError.BLOCKED.name())) {
+          throw e;
+        }
+        if (progress.isExpired()) {
+          throw new CommandException(
+              "timed out after " + progress.formatElapsed() + ": " + e.getMessage());
+        }
+        progress.reportAndPause(String.valueOf(e.getMessage()));
+      }
     }
   }
 

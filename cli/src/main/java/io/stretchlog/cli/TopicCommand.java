@@ -55,7 +55,7 @@ final class TopicCommand {
       }
       try (ClusterAdmin admin = cluster.connect()) {
         TopicInfo topic =
-            admin.call(client ->
+            admin.callWrite(client ->
                 client.createTopic(name, Objects.requireNonNullElse(partitionCount, -1), configs));
         if (!admin.awaitLeaders(name, LEADER_TIMEOUT)) {
           output.printNotice(
@@ -129,10 +129,12 @@ final class TopicCommand {
 
     @Override
     void execute() throws IOException, InterruptedException {
-      TopicInfo topic =
-          cluster.call(client ->
-              client.alterTopic(
-                  name, new TopicInfo.AlterRequest(partitionCount, setConfigs, resetConfigs)));
+      TopicInfo topic;
+      try (ClusterAdmin admin = cluster.connect()) {
+        topic =
+            admin.alterTopic(
+                name, new TopicInfo.AlterRequest(partitionCount, setConfigs, resetConfigs));
+      }
       output.print(
           topic,
           () ->
@@ -154,7 +156,9 @@ final class TopicCommand {
 
     @Override
     void execute() throws IOException, InterruptedException {
-      cluster.run(client -> client.deleteTopic(name));
+      try (ClusterAdmin admin = cluster.connect()) {
+        admin.deleteTopic(name);
+      }
       output.printMessage("Deleted topic " + name + ".");
     }
   }

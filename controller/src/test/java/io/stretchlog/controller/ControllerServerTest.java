@@ -142,6 +142,12 @@ class ControllerServerTest {
         "/v1/permits|{\"nodeId\":\"x\"}|400|invalid",
         "/v1/topics|{\"name\":\"t\",\"partitionCount\":1,\"configs\":{\"a\":null}}|400|is null",
         "/v1/topics|{\"name\":\"../t\",\"partitionCount\":1}|400|topic name",
+        "/v1/upgrade/finalize|{\"dryRun\":true}|400|dryRun",
+        "/v1/rolling-restarts?region=a|{}|400|no query parameters",
+        "/v1/topics|{\"name\":\"t\",\"partitionCount\":1.9}|400|invalid",
+        "/v1/rebalancing|{\"isEnabled\":\"\"}|400|invalid",
+        "/v1/rebalancing|{\"isEnabled\":true,\"isEnabled\":false}|400|Duplicate",
+        "/v1/topics/t|{\"resetConfigs\":[\"retention.msx\"]}|400|retention.msx",
         "/v1/permits/99999999999999999999/confirm|{}|404|has no POST"
       })
   void badRequestGetsAnErrorThatNamesTheCause(

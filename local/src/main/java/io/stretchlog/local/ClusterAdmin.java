@@ -3,6 +3,8 @@ package io.stretchlog.local;
 import io.stretchlog.controller.api.AdminClient;
 import io.stretchlog.controller.api.AdminException;
 import io.stretchlog.controller.api.ClusterStatus;
+import io.stretchlog.controller.api.ErrorResponse;
+import io.stretchlog.controller.api.TopicInfo;
 import io.stretchlog.controller.api.UpgradeStatus;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.config.ClusterConfig;
@@ -11,10 +13,12 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -115,8 +119,69 @@ public final class ClusterAdmin implements AutoCloseable {
     }
   }
 
+  /**
+   * Like {@link #call}, for a request that changes the cluster. A refusal may be the effect of an
+   * earlier attempt that got no answer; the error then says so.
+   */
+  public <T> T callWrite(Call<T> call) throws IOException, InterruptedException {
+    AtomicInteger attemptCount = new AtomicInteger();
+    try {
+      return call(client -> {
+        attemptCount.incrementAndGet();
+        return call.send(client);
+      });
+    } catch (AdminException e) {
+      if (attemptCount.get() < 2) {
+        throw e;
+      }
+      throw new AdminException(
+          e.getHttpStatus(),
+          new ErrorResponse(
+              e.getError(),
+              e.getMessage() + ". An earlier attempt got no answer, and may have taken effect"));
+    }
+  }
+
+  /** Deletes the topic that has {@code name} now, and never a later one of that name. */
+  public void deleteTopic(String name) throws IOException, InterruptedException {
+    UUID topicId = call(client -> client.getTopic(name)).id();
+    run(client -> {
+      try {
+        // A controller of an earlier release ignores the id in the request.
+        requireTopicId(client, name, topicId);
+        client.deleteTopic(name, topicId);
+      } catch (AdminException e) {
+        if (e.getHttpStatus() != 404) {
+          throw e;
+        }
+      }
+    });
+  }
+
+  /** Alters the topic that has {@code name} now, and does not repeat that on a later one. */
+  public TopicInfo alterTopic(String name, TopicInfo.AlterRequest request)
+      throws IOException, InterruptedException {
+    UUID topicId = call(client -> client.getTopic(name)).id();
+    return callWrite(client -> {
+      requireTopicId(client, name, topicId);
+      return client.alterTopic(name, request);
+    });
+  }
+
+  private static void requireTopicId(AdminClient client, String name, UUID topicId)
+      throws IOException {
+    if (!client.getTopic(name).id().equals(topicId)) {
+      throw new AdminException(
+          404,
+          new ErrorResponse(
+              ControllerError.UNKNOWN_TOPIC_OR_PARTITION.name(),
+              "topic '" + name + "' has been deleted and created again"));
+    }
+  }
+
+  /** Like {@link #callWrite}, without a result. */
   public void run(Action action) throws IOException, InterruptedException {
-    call(client -> {
+    callWrite(client -> {
       action.send(client);
       return true;
     });

@@ -79,4 +79,14 @@ abstract class GateFixture {
     cluster.waitUntil("node " + nodeId + " stops", () -> !cluster.isRunning(nodeId), 5_000);
     cluster.start(nodeId);
   }
+
+  /** Stops the load, so that the broker stays in sync, and leaves it no free byte. */
+  void fillDisk(int brokerId) {
+    load.stop();
+    cluster.scheduler.runForMillis(3_000);
+    cluster.getDisk(brokerId).setFreeBytes(0);
+    cluster.scheduler.runForMillis(5_000);
+    assertThat(admin.getStatus().collectImpairments().values())
+        .anyMatch(impairment -> impairment.reason().equals("disk_full"));
+  }
 }

@@ -1,9 +1,12 @@
 package io.stretchlog.controller.admin;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.protobuf.ByteString;
 import io.stretchlog.controller.state.RequestException;
 import io.stretchlog.metadata.ControllerError;
@@ -18,7 +21,14 @@ import org.jspecify.annotations.Nullable;
 /** One admin request on the leader: its path parameters, its JSON body and its response. */
 public final class AdminCall {
   static final ObjectMapper JSON =
-      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+      JsonMapper.builder()
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+          .build();
+
+  private record EmptyBody() {}
 
   private final Wire.AdminRequest request;
   private final List<String> parameters;
@@ -85,16 +95,25 @@ public final class AdminCall {
     }
   }
 
+  void requireEmptyBody() {
+    parseBody(EmptyBody.class);
+  }
+
   /**
-   * Refuses a scheduler, unless it is that of {@code region}; null stands for the whole cluster.
+   * Returns whether the caller is the operator or the scheduler of {@code region}; null stands for
+   * the whole cluster.
    */
+  boolean hasAuthority(@Nullable String region) {
+    return request.getSchedulerRegion().isEmpty() || request.getSchedulerRegion().equals(region);
+  }
+
+  /** Refuses a caller without {@link #hasAuthority}. */
   void requireAuthority(@Nullable String region) {
-    String schedulerRegion = request.getSchedulerRegion();
-    if (!schedulerRegion.isEmpty() && !schedulerRegion.equals(region)) {
+    if (!hasAuthority(region)) {
       throw new RequestException(
           ControllerError.FORBIDDEN,
           "the scheduler of region "
-              + schedulerRegion
+              + request.getSchedulerRegion()
               + " may act only on the nodes of its own region");
     }
   }

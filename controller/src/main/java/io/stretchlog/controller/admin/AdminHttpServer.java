@@ -36,6 +36,9 @@ public final class AdminHttpServer implements AutoCloseable {
   private static final long RESPONSE_TIMEOUT_SECONDS = 25;
   private static final String BEARER_PREFIX = "Bearer ";
 
+  /** No region can have this name, so a viewer has authority over none. */
+  private static final String VIEWER_REGION = "(viewer)";
+
   /** Executes a request; may be called on any thread. */
   @FunctionalInterface
   public interface Backend {
@@ -126,6 +129,12 @@ public final class AdminHttpServer implements AutoCloseable {
                 new ErrorResponse(
                     "UNAUTHENTICATED",
                     "send the token of region " + region + " as 'Authorization: Bearer TOKEN'")));
+      } else if (exchange.getRequestURI().getRawQuery() != null) {
+        sendError(
+            exchange,
+            new ControllerResult(
+                ControllerError.INVALID_REQUEST,
+                "the admin API takes no query parameters; send the fields in a JSON body"));
       } else if (constant != null && exchange.getRequestMethod().equals("GET")) {
         sendJson(exchange, 200, constant);
       } else if (!requestSlots.tryAcquire()) {
@@ -145,8 +154,8 @@ public final class AdminHttpServer implements AutoCloseable {
   }
 
   /**
-   * Returns "" for an operator, this region for its scheduler or a viewer's GET, and null for
-   * anyone else.
+   * Returns "" for an operator, this region for its scheduler, {@link #VIEWER_REGION} for a
+   * viewer's GET, and null for anyone else.
    */
   private @Nullable String authenticate(String method, @Nullable String header) {
     if (adminToken == null) {
@@ -161,11 +170,10 @@ public final class AdminHttpServer implements AutoCloseable {
     if (isEqual(token, adminToken)) {
       return "";
     }
-    boolean isViewer =
-        method.equals("GET") && isEqual(token, AdminTokens.deriveViewerToken(adminToken));
-    return isViewer || isEqual(token, AdminTokens.deriveSchedulerToken(adminToken, region))
-        ? region
-        : null;
+    if (method.equals("GET") && isEqual(token, AdminTokens.deriveViewerToken(adminToken))) {
+      return VIEWER_REGION;
+    }
+    return isEqual(token, AdminTokens.deriveSchedulerToken(adminToken, region)) ? region : null;
   }
 
   private static boolean isEqual(byte[] token, String expected) {

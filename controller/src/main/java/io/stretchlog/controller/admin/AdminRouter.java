@@ -17,6 +17,7 @@ import io.stretchlog.controller.placement.Assignments;
 import io.stretchlog.controller.placement.NodeChanges;
 import io.stretchlog.controller.placement.TopicChanges;
 import io.stretchlog.controller.state.MetadataWriter;
+import io.stretchlog.controller.state.RequestException;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataCodec;
@@ -25,12 +26,15 @@ import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Permit;
+import io.stretchlog.metadata.Topic;
+import io.stretchlog.metadata.TopicConfig;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -106,7 +110,19 @@ public final class AdminRouter {
                 "the admin API has no " + request.getMethod() + " " + request.getPath())));
   }
 
+  /** Adds a route that refuses a body with fields, rather than acting as if they were absent. */
   private void addRoute(String method, String pathTemplate, Consumer<AdminCall> handler) {
+    addRouteWithBody(
+        method,
+        pathTemplate,
+        call -> {
+          call.requireEmptyBody();
+          handler.accept(call);
+        });
+  }
+
+  /** Adds a route whose handler parses the body. */
+  private void addRouteWithBody(String method, String pathTemplate, Consumer<AdminCall> handler) {
     routes.add(
         new Route(
             method,
@@ -127,17 +143,9 @@ public final class AdminRouter {
         call ->
             call.respond(
                 status.describeTopic(Assignments.requireTopic(getImage(), call.getText(0)))));
-    addRoute("POST", "/v1/topics", this::createTopic);
-    addRoute("POST", "/v1/topics/NAME", this::alterTopic);
-    addRoute(
-        "DELETE",
-        "/v1/topics/NAME",
-        call ->
-            updateAsOperator(
-                call,
-                (image, delta) ->
-                    topics.deleteTopic(
-                        image, delta, Assignments.requireTopic(image, call.getText(0)).id())));
+    addRouteWithBody("POST", "/v1/topics", this::createTopic);
+    addRouteWithBody("POST", "/v1/topics/NAME", this::alterTopic);
+    addRouteWithBody("DELETE", "/v1/topics/NAME", this::deleteTopic);
   }
 
   private void addPermitRoutes() {
@@ -149,10 +157,14 @@ public final class AdminRouter {
         "GET",
         "/v1/permits/ID",
         call -> {
-          permits.renewLease(call.getNumber(0));
+          // Only a caller that could have made the request keeps it alive.
+          if (call.hasAuthority(
+              PermitChanges.requirePermit(getImage(), call.getNumber(0)).region())) {
+            permits.renewLease(call.getNumber(0));
+          }
           call.respond(describePermit(call.getNumber(0)));
         });
-    addRoute("POST", "/v1/permits", this::requestPermit);
+    addRouteWithBody("POST", "/v1/permits", this::requestPermit);
     addRoute(
         "POST",
         "/v1/permits/ID/confirm",
@@ -177,7 +189,7 @@ public final class AdminRouter {
           long permitId = call.getNumber(0);
           permits.revokePermit(permitId, call.respondAfterCommit(() -> describePermit(permitId)));
         });
-    addRoute("POST", "/v1/rolling-restarts", this::startRollingRestart);
+    addRouteWithBody("POST", "/v1/rolling-restarts", this::startRollingRestart);
     addRoute(
         "GET",
         "/v1/rolling-restarts/ID",
@@ -201,7 +213,7 @@ public final class AdminRouter {
         "/v1/moves",
         call ->
             call.respond(getImage().getMovingGroups().stream().map(this::describeMove).toList()));
-    addRoute(
+    addRouteWithBody(
         "POST",
         "/v1/moves",
         call -> {
@@ -242,21 +254,24 @@ public final class AdminRouter {
         call -> {
           int brokerId = authorizeNode(call, call.getNumber(0));
           writer.update(
-              (image, delta) -> NodeChanges.recommissionBroker(image, delta, brokerId),
+              (image, delta) -> {
+                PermitChanges.requireNoRemoval(image, brokerId);
+                NodeChanges.recommissionBroker(image, delta, brokerId);
+              },
               call.respondAfterCommit(Map::of));
         });
     addRoute(
         "GET",
         "/v1/rebalancing",
         call -> call.respond(new MoveInfo.Rebalancing(Rebalancer.isEnabled(getImage()))));
-    addRoute(
+    addRouteWithBody(
         "POST",
         "/v1/rebalancing",
         call -> {
           boolean isEnabled = call.parseBody(MoveInfo.Rebalancing.class, "isEnabled").isEnabled();
           updateAsOperator(call, (image, delta) -> Rebalancer.setEnabled(delta, isEnabled));
         });
-    addRoute(
+    addRouteWithBody(
         "POST",
         "/v1/recoveries",
         call -> {
@@ -284,10 +299,30 @@ public final class AdminRouter {
         call.respondAfterCommit(() -> summarizeTopic(request.name())));
   }
 
+  private void deleteTopic(AdminCall call) {
+    UUID expectedId = call.parseBody(TopicInfo.DeleteRequest.class).topicId();
+    updateAsOperator(
+        call,
+        (image, delta) -> {
+          Topic topic = Assignments.requireTopic(image, call.getText(0));
+          if (expectedId != null && !expectedId.equals(topic.id())) {
+            throw new RequestException(
+                ControllerError.UNKNOWN_TOPIC_OR_PARTITION,
+                "topic '" + topic.name() + "' has id " + topic.id() + ", not " + expectedId);
+          }
+          topics.deleteTopic(image, delta, topic.id());
+        });
+  }
+
   private void alterTopic(AdminCall call) {
     call.requireAuthority(null);
     String name = call.getText(0);
     TopicInfo.AlterRequest request = call.parseBody(TopicInfo.AlterRequest.class);
+    try {
+      request.resetConfigs().forEach(TopicConfig::requireKey);
+    } catch (IllegalArgumentException e) {
+      throw new RequestException(ControllerError.INVALID_CONFIG, String.valueOf(e.getMessage()));
+    }
     Wire.AlterTopicConfig configChange =
         Wire.AlterTopicConfig.newBuilder()
             .setTopic(name)
@@ -316,9 +351,7 @@ public final class AdminRouter {
     authorizeNode(call, request.nodeId());
     AtomicLong permitId = new AtomicLong();
     writer.update(
-        (image, delta) ->
-            permitId.set(
-                PermitChanges.requestPermit(image, delta, request, loop.currentTimeMillis())),
+        (image, delta) -> permitId.set(permits.requestPermit(image, delta, request)),
         call.respondAfterCommit(() -> {
           permits.renewLease(permitId.get());
           Permit permit = PermitChanges.requirePermit(getImage(), permitId.get());

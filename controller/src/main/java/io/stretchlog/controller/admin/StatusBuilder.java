@@ -26,6 +26,7 @@ import io.stretchlog.replication.agent.BrokerAgent;
 import io.stretchlog.replication.health.NodeStatus.Reason;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -35,7 +36,6 @@ import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +78,7 @@ public final class StatusBuilder {
     List<LinkStatus> links = describeLinks(image, current);
     List<RegionStatus> regions =
         image.getRegions().stream()
-            .map(region -> describeRegion(region, brokers, links, totals, isStale))
+            .map(region -> describeRegion(region, brokers, totals, isStale))
             .toList();
     boolean isReady =
         !isStale
@@ -216,26 +216,16 @@ public final class StatusBuilder {
         : null;
   }
 
-  private static RegionStatus describeRegion(
-      String region,
-      List<NodeStatus> allBrokers,
-      List<LinkStatus> links,
-      Totals totals,
-      boolean isStale) {
+  private RegionStatus describeRegion(
+      String region, List<NodeStatus> allBrokers, Totals totals, boolean isStale) {
     List<NodeStatus> brokers =
         allBrokers.stream()
             .filter(broker ->
                 broker.region().equals(region) && broker.state() != Node.State.DECOMMISSIONED)
             .toList();
     // The reports do not say which groups use a relayed session, so all of them count.
-    boolean isRelay =
-        links.stream()
-            .anyMatch(link ->
-                link.relayedPeerCount() > 0
-                    && !link.fromRegion().equals(region)
-                    && !link.toRegion().equals(region));
     int dependentCount =
-        isRelay
+        reports.isRelay(region)
             ? (int) totals.image.streamGroups().count()
             : totals.dependentCounts.getOrDefault(region, 0);
     return new RegionStatus(
@@ -296,7 +286,10 @@ public final class StatusBuilder {
   private final class Totals {
     final MetadataImage image;
     final ReportedHealth health;
-    final Set<Integer> permittedNodeIds;
+
+    /** As in the gate, a node with an active permit or a full disk is no part of a quorum. */
+    final Set<Integer> excludedNodeIds = new HashSet<>();
+
     final Map<Integer, Integer> replicaCounts = new HashMap<>();
     final Map<Integer, Integer> outOfSyncCounts = new HashMap<>();
     final Map<String, Integer> dependentCounts = new HashMap<>();
@@ -309,26 +302,28 @@ public final class StatusBuilder {
     Totals(MetadataImage image, ReportedHealth health) {
       this.image = image;
       this.health = health;
-      permittedNodeIds =
-          image.getOpenPermits().stream()
-              .filter(permit -> permit.state().isActive())
-              .map(Permit::nodeId)
-              .collect(Collectors.toSet());
+      image.getOpenPermits().stream()
+          .filter(permit -> permit.state().isActive())
+          .forEach(permit -> excludedNodeIds.add(permit.nodeId()));
+      image.getNodes().stream()
+          .map(Node::nodeId)
+          .filter(reports::isDiskFull)
+          .forEach(excludedNodeIds::add);
     }
 
     void addGroup(Partition partition) {
       List<ReplicaId> outOfSync = health.listOutOfSyncReplicas(partition);
-      // As in the gate, a node with an active permit counts as down.
-      List<ReplicaId> unavailable =
-          permittedNodeIds.isEmpty()
-              ? outOfSync
-              : partition.replicas().stream()
-                  .filter(replica ->
-                      outOfSync.contains(replica) || permittedNodeIds.contains(replica.nodeId()))
-                  .toList();
-      for (ReplicaId replica : partition.replicas()) {
+      List<ReplicaId> replicas = partition.replicas();
+      for (int index = 0; index < replicas.size(); index++) {
+        ReplicaId replica = replicas.get(index);
+        ReplicaId second = replicas.get((index + 1) % replicas.size());
+        ReplicaId third = replicas.get((index + 2) % replicas.size());
         replicaCounts.merge(replica.nodeId(), 1, Integer::sum);
-        if (unavailable.size() > (unavailable.contains(replica) ? 1 : 0)) {
+        if (outOfSync.contains(second)
+            || outOfSync.contains(third)
+            || isExcluded(partition, second)
+            || isExcluded(partition, third)
+            || !health.hasSession(second.nodeId(), third.nodeId())) {
           dependentCounts.merge(replica.region(), 1, Integer::sum);
         }
       }
@@ -345,6 +340,12 @@ public final class StatusBuilder {
         risks.add(
             new PartitionRisk(image.formatName(partition), leaderNodeId, listNodeIds(outOfSync)));
       }
+    }
+
+    private boolean isExcluded(Partition partition, ReplicaId replica) {
+      return !excludedNodeIds.isEmpty()
+          && ReportedHealth.isAnyPossibleVoter(
+              partition, replica, voter -> excludedNodeIds.contains(voter.nodeId()));
     }
   }
 }

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +143,12 @@ public final class AdminClient implements AutoCloseable {
 
   public void deleteTopic(String name) throws IOException {
     send("DELETE", "/v1/topics/" + encode(name), null, Object.class);
+  }
+
+  /** Like {@link #deleteTopic(String)}, but fails with 404 unless the topic has {@code topicId}. */
+  public void deleteTopic(String name, UUID topicId) throws IOException {
+    send(
+        "DELETE", "/v1/topics/" + encode(name), new TopicInfo.DeleteRequest(topicId), Object.class);
   }
 
   public PermitInfo requestPermit(PermitRequest request) throws IOException {

@@ -56,4 +56,11 @@ public record TopicInfo(
         (name, value) -> Objects.requireNonNull(value, "topic setting " + name + " is null"));
     return copy;
   }
+
+  /**
+   * The body of {@code DELETE /v1/topics/NAME}.
+   *
+   * @param topicId if set, only the topic with this id is deleted
+   */
+  public record DeleteRequest(@Nullable UUID topicId) {}
 }

@@ -47,6 +47,15 @@ public final class Evidence {
             .anyMatch(response -> response.getConnectedNodeIdsList().contains(nodeId));
   }
 
+  /** Returns whether the node's answer lists its sessions, and none with {@code peerId}. */
+  boolean lacksSession(int nodeId, int peerId) {
+    Wire.AgentResponse response = responses.get(nodeId);
+    // Release 0.1 lists none.
+    return response != null
+        && response.getConnectedNodeIdsCount() > 0
+        && !response.getConnectedNodeIdsList().contains(peerId);
+  }
+
   public List<Answer> getAnswers(long groupId) {
     return answersByGroupId.getOrDefault(groupId, List.of());
   }

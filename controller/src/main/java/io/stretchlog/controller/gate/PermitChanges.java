@@ -1,6 +1,7 @@
 package io.stretchlog.controller.gate;
 
 import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.controller.state.RequestException;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.MetadataDelta;
@@ -46,7 +47,11 @@ public final class PermitChanges {
    * Records a request, unless the node has an open permit that covers it. Returns the permit's id.
    */
   public static long requestPermit(
-      MetadataImage image, MetadataDelta.Builder delta, PermitRequest request, long nowMillis) {
+      MetadataImage image,
+      MetadataDelta.Builder delta,
+      PermitRequest request,
+      NodeReports reports,
+      long nowMillis) {
     Node node = requireNode(image, request.nodeId());
     if (request.reason().length() > MAX_REASON_LENGTH) {
       throw new RequestException(
@@ -56,20 +61,21 @@ public final class PermitChanges {
               + " characters; the limit is "
               + MAX_REASON_LENGTH);
     }
+    if (request.isRestart() && isRemoved(node, reports)) {
+      throw new RequestException(
+          ControllerError.CONFLICT,
+          BlockerList.formatNode(node) + " is decommissioned and has no process to restart");
+    }
     Permit open = image.findOpenPermit(node.nodeId());
+    Permit.State state = Permit.State.WAITING;
     if (open != null) {
       boolean isEnding =
           open.state() == Permit.State.RECOVERING || open.state() == Permit.State.WITHDRAWING;
-      if (isEnding || (request.wipesDisk() && !open.wipesDisk())) {
-        throw new RequestException(
-            ControllerError.BLOCKED,
-            BlockerList.formatNode(node)
-                + " still has permit "
-                + open.permitId()
-                + ", which is "
-                + open.state());
+      if (!isEnding && (open.wipesDisk() || !request.wipesDisk())) {
+        return open.permitId();
       }
-      return open.permitId();
+      state = chooseReplacementState(node, open, request, reports);
+      delta.putPermit(open.withState(Permit.State.WITHDRAWN));
     }
     long permitId = getNextPermitId(image);
     delta.putPermit(
@@ -78,7 +84,7 @@ public final class PermitChanges {
             node.nodeId(),
             node.region(),
             node.incarnation(),
-            Permit.State.WAITING,
+            state,
             request.wipesDisk(),
             request.isRestart(),
             0,
@@ -91,9 +97,44 @@ public final class PermitChanges {
   }
 
   /**
+   * Lets a request replace an active permit that the node may never be able to end. The replacement
+   * is active too, so the node stays counted as down, and it needs its own last check.
+   */
+  private static Permit.State chooseReplacementState(
+      Node node, Permit open, PermitRequest request, NodeReports reports) {
+    boolean isRecovering = open.state() == Permit.State.RECOVERING;
+    if (open.state().isActive() && reports.isDead(node)) {
+      return Permit.State.GRANTED;
+    }
+    if (isRecovering && request.wipesDisk() && !open.wipesDisk()) {
+      return Permit.State.DRAINING;
+    }
+    if (open.state().isActive() && reports.isDiskFull(node.nodeId())) {
+      // Only a grant makes a process that has already received SIGTERM wait for the gate.
+      return open.needsLastCheck() ? Permit.State.GRANTED : Permit.State.DRAINING;
+    }
+    throw refuseSecondPermit(node, open);
+  }
+
+  private static RequestException refuseSecondPermit(Node node, Permit open) {
+    return new RequestException(
+        ControllerError.BLOCKED,
+        BlockerList.formatNode(node)
+            + " still has permit "
+            + open.permitId()
+            + ", which is "
+            + open.state());
+  }
+
+  /** Returns whether the node holds no replica, and no process is expected to return. */
+  static boolean isRemoved(Node node, NodeReports reports) {
+    return node.state() == Node.State.DECOMMISSIONED && reports.isDead(node);
+  }
+
+  /**
    * Records a restart of each node of {@code region}, or of all regions if it is null, and returns
-   * the rolling restart's id. A node that has an open permit is about to restart anyway, and is
-   * skipped.
+   * the rolling restart's id. None of them may have an open permit, which need not end in a
+   * restart.
    */
   public static long startRollingRestart(
       MetadataImage image, MetadataDelta.Builder delta, @Nullable String region, long nowMillis) {
@@ -132,10 +173,9 @@ public final class PermitChanges {
         throw new RequestException(
             ControllerError.CONFLICT,
             "rolling restart " + open.rollingRestartId() + " is still running");
+      } else {
+        throw refuseSecondPermit(node, open);
       }
-    }
-    if (delta.isEmpty()) {
-      throw new RequestException(ControllerError.CONFLICT, "every node already has an open permit");
     }
     pruneFinalPermits(image, delta);
     return rollingRestartId;
@@ -191,9 +231,15 @@ public final class PermitChanges {
    * Withdraws even a confirmed permit, on the operator's assertion that no scheduler will act on
    * it.
    *
-   * @param process the node's connected process, or null
+   * <p>A dead process cannot confirm a withdrawal, so the assertion replaces its confirmation.
    */
-  static void revokePermit(MetadataDelta.Builder delta, Permit permit, @Nullable NodeInfo process) {
+  static void revokePermit(
+      MetadataImage image, MetadataDelta.Builder delta, Permit permit, NodeReports reports) {
+    if (permit.state() == Permit.State.WITHDRAWING
+        && reports.isDead(image.getNode(permit.nodeId()))) {
+      delta.putPermit(permit.withState(Permit.State.WITHDRAWN));
+      return;
+    }
     if (permit.state() == Permit.State.WITHDRAWING || permit.state() == Permit.State.WITHDRAWN) {
       return;
     }
@@ -206,6 +252,7 @@ public final class PermitChanges {
               + permit.state()
               + "; only a STOPPING permit can be revoked");
     }
+    NodeInfo process = reports.findProcess(permit.nodeId());
     if (process == null || process.incarnation() != permit.incarnation()) {
       throw new RequestException(
           ControllerError.CONFLICT,
@@ -223,6 +270,22 @@ public final class PermitChanges {
       delta.putPermit(permit.withState(Permit.State.WITHDRAWING));
     } else if (permit.state() == Permit.State.WAITING || permit.state() == Permit.State.DRAINING) {
       delta.putPermit(permit.withState(Permit.State.WITHDRAWN));
+    }
+  }
+
+  /** Refuses to return replicas to a decommissioned broker whose removal has a permit. */
+  public static void requireNoRemoval(MetadataImage image, int brokerId) {
+    Node broker = requireNode(image, brokerId);
+    Permit open = image.findOpenPermit(brokerId);
+    if (broker.state() == Node.State.DECOMMISSIONED && open != null && open.wipesDisk()) {
+      throw new RequestException(
+          ControllerError.CONFLICT,
+          BlockerList.formatNode(broker)
+              + " is being removed under permit "
+              + open.permitId()
+              + "; first cancel the removal with 'stretchlog permit withdraw "
+              + open.permitId()
+              + "'");
     }
   }
 

@@ -1,11 +1,13 @@
 package io.stretchlog.controller.gate;
 
 import io.stretchlog.controller.api.Blocker;
+import io.stretchlog.controller.api.PermitRequest;
 import io.stretchlog.controller.state.MetadataWriter;
 import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.controller.state.RequestException;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
+import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
@@ -98,12 +100,18 @@ public final class PermitCoordinator {
     leases.renewLease(PermitChanges.requirePermit(writer.getCommittedImage(), permitId));
   }
 
+  /** See {@link PermitChanges#requestPermit}. */
+  public long requestPermit(
+      MetadataImage image, MetadataDelta.Builder delta, PermitRequest request) {
+    return PermitChanges.requestPermit(image, delta, request, reports, loop.currentTimeMillis());
+  }
+
   /** See {@link PermitChanges#revokePermit}. */
   public void revokePermit(long permitId, Consumer<ControllerResult> callback) {
     writer.update(
         (image, delta) -> {
           Permit permit = PermitChanges.requirePermit(image, permitId);
-          PermitChanges.revokePermit(delta, permit, reports.findProcess(permit.nodeId()));
+          PermitChanges.revokePermit(image, delta, permit, reports);
         },
         callback);
   }
@@ -234,10 +242,13 @@ public final class PermitCoordinator {
             List.of(Blocker.of("its requester has not polled it", Groups.NO_NODE)));
       } else if (isUngranted && gate.isExempt(image, permit)) {
         changeState(permit, Permit.State.GRANTED);
-      } else if (!isUngranted
-          && node.state() == Node.State.DECOMMISSIONED
+      } else if (!isUngranted && PermitChanges.isRemoved(node, reports)) {
+        endPermitOfRemovedBroker(permit);
+      } else if (permit.state() == Permit.State.WITHDRAWING
+          && permit.isRestart()
           && reports.isDead(node)) {
-        changeState(permit, Permit.State.RELEASED);
+        // The region's scheduler confirms before every signal, so none is pending.
+        changeState(permit, Permit.State.WITHDRAWN);
       } else if (permit.state() == Permit.State.DRAINING
           || (permit.state() == Permit.State.RECOVERING && checkStartup(image, permit))) {
         selected.add(permit);
@@ -247,6 +258,20 @@ public final class PermitCoordinator {
     }
     selected.addAll(chooseWaitingPermits(image, admissible));
     return selected;
+  }
+
+  /** No new process will release the permit. A grant stays while its requester may confirm it. */
+  private void endPermitOfRemovedBroker(Permit permit) {
+    if (permit.isRestart() || permit.state() == Permit.State.WITHDRAWING) {
+      changeState(permit, Permit.State.WITHDRAWN);
+    } else if (permit.state() != Permit.State.GRANTED) {
+      changeState(permit, Permit.State.RELEASED);
+    } else {
+      leases.startLease(permit);
+      if (leases.isExpired(permit)) {
+        expireRequest(permit);
+      }
+    }
   }
 
   /**
@@ -364,7 +389,8 @@ public final class PermitCoordinator {
     }
     drainBlockedSinceNanos.remove(permit.permitId());
     Wire.AgentResponse response = evidence.findResponse(permit.nodeId());
-    if (response == null || response.getIsDrained()) {
+    // A node with a full disk cannot store its permit, and has lost its leaders and clients anyway.
+    if (response == null || response.getIsDrained() || reports.isDiskFull(permit.nodeId())) {
       // Without a response, the evidence check has passed only because the node is dead.
       changeState(permit, Permit.State.GRANTED);
     } else {

@@ -37,9 +37,14 @@ final class PermitLeases {
   /** Starts the lease of a request that this leader has not seen before. */
   void adoptRequest(Permit permit) {
     if (needsLease(permit)) {
-      leasesByPermitId.computeIfAbsent(
-          permit.permitId(), _ -> new Lease(loop.nanoTime(), OptionalLong.empty()));
+      startLease(permit);
     }
+  }
+
+  /** Starts a lease unless the permit has one. */
+  void startLease(Permit permit) {
+    leasesByPermitId.computeIfAbsent(
+        permit.permitId(), _ -> new Lease(loop.nanoTime(), OptionalLong.empty()));
   }
 
   /** Returns whether the requester has yet to poll for the process that the permit now names. */

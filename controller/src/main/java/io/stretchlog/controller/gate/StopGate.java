@@ -13,6 +13,7 @@ import io.stretchlog.replication.health.NodeStatus;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The conditions under which a node may stop, and under which its permit is released. All fail
@@ -170,7 +171,10 @@ final class StopGate {
         && !reports.getStatus(permit.nodeId()).state().isWorseThan(NodeStatus.State.SLOW);
   }
 
-  /** Checks that each of the node's groups is in sync in both other regions, in every voter set. */
+  /**
+   * Checks that each of the node's groups can commit without it: in every voter set, the voters of
+   * both other regions are in sync, can append, and reach each other.
+   */
   void checkEvidence(
       MetadataImage image,
       Permit permit,
@@ -191,9 +195,52 @@ final class StopGate {
         required.addAll(view.voters());
         required.addAll(view.outgoingVoters());
         required.removeIf(member -> member.region().equals(permit.region()));
-        blockers.requireInSync(evidence, partition, view, required);
+        if (blockers.requireInSync(evidence, partition, view, required)) {
+          checkRemainingVoters(permit, partition, view, evidence, blockers);
+        }
       }
     }
+    checkRelay(image, permit, blockers);
+  }
+
+  private void checkRemainingVoters(
+      Permit permit, Partition partition, GroupView view, Evidence evidence, BlockerList blockers) {
+    List<ReplicaId> voters =
+        Stream.concat(view.voters().stream(), view.outgoingVoters().stream())
+            .filter(voter -> !voter.region().equals(permit.region()))
+            .distinct()
+            .toList();
+    for (ReplicaId voter : voters) {
+      // A full node adds nothing to a quorum, and two of them must not block each other's repair.
+      if (reports.isDiskFull(voter.nodeId()) && !reports.isDiskFull(permit.nodeId())) {
+        blockers.addNode(voter.nodeId(), "cannot append, because its disk is full", partition);
+      }
+      for (ReplicaId peer : voters) {
+        if (voter.region().compareTo(peer.region()) < 0
+            && evidence.lacksSession(voter.nodeId(), peer.nodeId())) {
+          blockers.addNode(voter.nodeId(), "has no session with node " + peer.nodeId(), partition);
+        }
+      }
+    }
+  }
+
+  /** Any node of the region can relay, so one that stays is enough. */
+  private void checkRelay(MetadataImage image, Permit permit, BlockerList blockers) {
+    if (!reports.isRelay(permit.region())) {
+      return;
+    }
+    for (Node node : image.getNodes()) {
+      Permit open = image.findOpenPermit(node.nodeId());
+      if (node.region().equals(permit.region())
+          && node.nodeId() != permit.nodeId()
+          && reports.isUp(node.nodeId())
+          && (open == null
+              || !open.state().isActive()
+              || open.state() == Permit.State.RECOVERING)) {
+        return;
+      }
+    }
+    blockers.addNode(permit.nodeId(), "is the last relay between the two other regions", null);
   }
 
   /**

@@ -5,6 +5,7 @@ import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.TopicConfigKey;
+import io.stretchlog.raft.ReplicaId;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,19 +22,21 @@ final class BrokerLoads {
   /** The load that a target may have in excess of the least loaded one, if it adds no peer. */
   private static final double NEW_PEER_PENALTY = 2;
 
+  private record TopicRegion(UUID topicId, String region) {}
+
   private final MetadataImage image;
   private final LongToDoubleFunction weights;
   private final Map<Integer, Double> loads = new HashMap<>();
   private final Map<Integer, Integer> replicaCounts = new HashMap<>();
   private final Map<Integer, Set<Integer>> peerIds = new HashMap<>();
-  private final Map<Integer, Set<UUID>> topicIds = new HashMap<>();
+  private final Map<TopicRegion, Set<Integer>> brokerIdsByTopicRegion = new HashMap<>();
 
   /** {@code weights} gives the load of one replica of a group. */
   BrokerLoads(MetadataImage image, LongToDoubleFunction weights) {
     this.image = image;
     this.weights = weights;
     for (Partition partition : image.getPartitions()) {
-      partition.getTargetVoters().forEach(voter -> addReplica(partition, voter.nodeId()));
+      partition.getTargetVoters().forEach(voter -> addReplica(partition, voter));
     }
   }
 
@@ -59,11 +62,16 @@ final class BrokerLoads {
             .count();
   }
 
-  /** Returns whether the topic may use every broker, or already uses {@code target}. */
+  /** Returns whether the topic already uses {@code target}, or may use one more broker. */
   boolean isWithinSpread(Partition partition, Node target) {
-    return image.getTopic(partition.topicId()).config().getLong(TopicConfigKey.BROKERS_PER_REGION)
-            == 0
-        || topicIds.getOrDefault(target.nodeId(), Set.of()).contains(partition.topicId());
+    long maxBrokerCount =
+        image.getTopic(partition.topicId()).config().getLong(TopicConfigKey.BROKERS_PER_REGION);
+    Set<Integer> usedIds =
+        brokerIdsByTopicRegion.getOrDefault(
+            new TopicRegion(partition.topicId(), target.region()), Set.of());
+    return maxBrokerCount == 0
+        || usedIds.size() < maxBrokerCount
+        || usedIds.contains(target.nodeId());
   }
 
   /**
@@ -82,13 +90,16 @@ final class BrokerLoads {
     Move move = Objects.requireNonNull(partition.move());
     loads.merge(move.source().nodeId(), -getWeight(partition), Double::sum);
     replicaCounts.merge(move.source().nodeId(), -1, Integer::sum);
-    addReplica(partition, move.target().nodeId());
+    addReplica(partition, move.target());
   }
 
-  private void addReplica(Partition partition, int nodeId) {
+  private void addReplica(Partition partition, ReplicaId voter) {
+    int nodeId = voter.nodeId();
     loads.merge(nodeId, getWeight(partition), Double::sum);
     replicaCounts.merge(nodeId, 1, Integer::sum);
-    topicIds.computeIfAbsent(nodeId, unused -> new HashSet<>()).add(partition.topicId());
+    brokerIdsByTopicRegion
+        .computeIfAbsent(new TopicRegion(partition.topicId(), voter.region()), _ -> new HashSet<>())
+        .add(nodeId);
     Set<Integer> peers = peerIds.computeIfAbsent(nodeId, unused -> new HashSet<>());
     partition.replicas().forEach(replica -> peers.add(replica.nodeId()));
   }

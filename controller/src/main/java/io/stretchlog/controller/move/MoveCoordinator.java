@@ -125,7 +125,13 @@ public final class MoveCoordinator {
         continue;
       }
       BlockerList blockers = new BlockerList(image);
-      MoveStep.Action action = MoveStep.decideAction(image, partition, evidence, blockers);
+      MoveStep.Action action =
+          MoveStep.decideAction(
+              image,
+              partition,
+              evidence,
+              nodeId -> reports.getStatus(nodeId).isDegraded(),
+              blockers);
       blockersByGroupId.put(partition.groupId(), blockers.toList());
       if (action instanceof MoveStep.UpdatePlacement update) {
         delta.putPartition(update.partition());

@@ -12,6 +12,7 @@ import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.Groups;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class MoveStep {
   private final Partition partition;
   private final GroupView view;
   private final Evidence evidence;
+  private final IntPredicate isDegraded;
   private final BlockerList blockers;
 
   private MoveStep(
@@ -41,11 +43,13 @@ final class MoveStep {
       Partition partition,
       GroupView view,
       Evidence evidence,
+      IntPredicate isDegraded,
       BlockerList blockers) {
     this.image = image;
     this.partition = partition;
     this.view = view;
     this.evidence = evidence;
+    this.isDegraded = isDegraded;
     this.blockers = blockers;
   }
 
@@ -54,7 +58,11 @@ final class MoveStep {
    * wait.
    */
   static @Nullable Action decideAction(
-      MetadataImage image, Partition partition, Evidence evidence, BlockerList blockers) {
+      MetadataImage image,
+      Partition partition,
+      Evidence evidence,
+      IntPredicate isDegraded,
+      BlockerList blockers) {
     GroupView view = blockers.requireView(evidence, partition);
     if (view == null) {
       return null;
@@ -63,13 +71,13 @@ final class MoveStep {
       blockers.add("a configuration change is being committed", Groups.NO_NODE, partition);
       return null;
     }
-    return new MoveStep(image, partition, view, evidence, blockers).decideAction();
+    return new MoveStep(image, partition, view, evidence, isDegraded, blockers).decideAction();
   }
 
   private @Nullable Action decideAction() {
     Move move = partition.move();
     if (move != null && view.hasVoters(partition.getTargetVoters())) {
-      return completeMove(move);
+      return completeMove();
     }
     boolean isCancelling = move != null && move.phase() == Move.Phase.CANCELLING;
     List<ReplicaId> expectedVoters =
@@ -93,8 +101,17 @@ final class MoveStep {
     boolean replacesLostReplica =
         view.voters().stream()
             .anyMatch(voter -> !remainingVoters.contains(voter) && image.isLost(voter));
+    // The same holds for the quorum if a decommissioning broker is down or cannot keep up.
+    boolean replacesFailedReplica =
+        replacesLostReplica
+            || view.voters().stream()
+                .anyMatch(voter ->
+                    !remainingVoters.contains(voter)
+                        && RepairPlanner.isUnusable(image, voter)
+                        && (evidence.findResponse(voter.nodeId()) == null
+                            || (isDegraded.test(voter.nodeId()) && !view.isInSync(voter))));
     if (!blockers.requireInSync(evidence, partition, view, remainingVoters)
-        || !(replacesLostReplica || requireNoPermit(remainingVoters))) {
+        || !(replacesFailedReplica || requireNoPermit(remainingVoters))) {
       return null;
     }
     if (!view.learners().contains(newVoter)) {
@@ -102,6 +119,11 @@ final class MoveStep {
     }
     if (!blockers.requireInSync(evidence, partition, view, List.of(newVoter))
         || !(replacesLostReplica || requireNoPermit(List.of(newVoter)))) {
+      return null;
+    }
+    if (!replacesLostReplica && isDegraded.test(newVoter.nodeId())) {
+      // A target with a full disk is in sync until the next write.
+      blockers.addNode(newVoter.nodeId(), "is degraded", partition);
       return null;
     }
     Move move = partition.move();
@@ -116,24 +138,18 @@ final class MoveStep {
    * Ending the move deletes the source, so every new voter must be gap-free past the final
    * configuration.
    */
-  private @Nullable Action completeMove(Move move) {
-    // A lost replica or an unusable target may never be in sync, and needs this move to end before
+  private @Nullable Action completeMove() {
+    // An unusable replica may never be in sync, and needs this move to end before
     // it is replaced. It is excused as long as two voters hold everything.
     List<ReplicaId> required =
         view.voters().stream()
-            .filter(voter -> view.isInSync(voter) || !isAwaitingReplacement(voter, move))
+            .filter(voter -> view.isInSync(voter) || !RepairPlanner.isUnusable(image, voter))
             .toList();
     if (!blockers.requireInSync(
         evidence, partition, view, required.size() > 1 ? required : view.voters())) {
       return null;
     }
     return new UpdatePlacement(partition.withReplicas(partition.getTargetVoters()));
-  }
-
-  private boolean isAwaitingReplacement(ReplicaId voter, Move move) {
-    return voter.equals(move.target())
-        ? RepairPlanner.isUnusable(image, voter)
-        : image.isLost(voter);
   }
 
   private boolean requireNoPermit(List<ReplicaId> voters) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Evens out the load of the brokers within each region. A replica weighs 1 plus its write rate
  * relative to the mean; leadership follows the replica. It starts moves only while every partition
- * is in sync and no permit is open.
+ * is in sync, no broker is degraded and no permit is open.
  */
 public final class Rebalancer {
   private static final String DISABLED_KEY = "controller/rebalancing-disabled";
@@ -137,7 +137,8 @@ public final class Rebalancer {
   private boolean isHealthy(
       MetadataImage image, SortedMap<Integer, Wire.NodeReport> currentReports) {
     if (!image.getOpenPermits().isEmpty()
-        || !image.getBrokers().stream().allMatch(broker -> reports.isUp(broker.nodeId()))) {
+        || !image.getBrokers().stream()
+            .allMatch(broker -> reports.canReceiveReplicas(broker.nodeId()))) {
       return false;
     }
     ReportedHealth health = new ReportedHealth(image, currentReports);

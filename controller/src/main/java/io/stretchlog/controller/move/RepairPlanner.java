@@ -46,25 +46,33 @@ final class RepairPlanner {
   }
 
   private void planGroup(Partition partition) {
-    ReplicaId lost = null;
+    ReplicaId failed = null;
     ReplicaId unusable = null;
     for (ReplicaId replica : partition.replicas()) {
       if (isUnusable(image, replica)) {
         unusable = replica;
-        lost = image.isLost(replica) ? replica : lost;
+        failed = hasFailed(replica) ? replica : failed;
       }
     }
     Move move = partition.move();
     if (move != null) {
-      // A group has one move at a time, and no swap is admitted while another replica is lost.
-      boolean isPreempted = lost != null && !image.isLost(move.source());
+      // A group has one move at a time, and no swap is admitted while another replica has failed.
+      boolean isPreempted = failed != null && !hasFailed(move.source());
       if (move.phase() != Move.Phase.CANCELLING
           && (isPreempted || isUnusable(image, move.target()))) {
         delta.putPartition(partition.withMove(move.withPhase(Move.Phase.CANCELLING)));
       }
     } else if (unusable != null) {
-      replaceReplica(partition, image.getNode((lost != null ? lost : unusable).nodeId()));
+      replaceReplica(partition, image.getNode((failed != null ? failed : unusable).nodeId()));
     }
+  }
+
+  /** Returns whether only a move can bring the replica's region back in sync. */
+  private boolean hasFailed(ReplicaId replica) {
+    Node node = image.getNode(replica.nodeId());
+    return image.isLost(replica)
+        || (node.state() != Node.State.ACTIVE
+            && (reports.isDead(node) || reports.isDiskFull(node.nodeId())));
   }
 
   private void replaceReplica(Partition partition, Node node) {
@@ -77,7 +85,7 @@ final class RepairPlanner {
             node.region(),
             region ->
                 image.getActiveBrokers(region).stream()
-                    .filter(broker -> reports.isUp(broker.nodeId()))
+                    .filter(broker -> reports.canReceiveReplicas(broker.nodeId()))
                     .toList());
     if (!targets.isEmpty()) {
       if (loads == null) {

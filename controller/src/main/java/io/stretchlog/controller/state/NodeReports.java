@@ -107,6 +107,26 @@ public final class NodeReports {
     return health.getStatus(nodeId);
   }
 
+  /** Returns whether the node's replicas cannot append, although they may still be in sync. */
+  public boolean isDiskFull(int nodeId) {
+    return getStatus(nodeId).reason() == NodeStatus.Reason.DISK_FULL;
+  }
+
+  /** Returns whether the node may be chosen as the target of a move. */
+  public boolean canReceiveReplicas(int nodeId) {
+    return isUp(nodeId) && !getStatus(nodeId).isDegraded();
+  }
+
+  /** Returns whether brokers of the two other regions reach each other through {@code region}. */
+  public boolean isRelay(String region) {
+    return reports.values().stream()
+        .filter(received ->
+            !received.sender().region().equals(region)
+                && findReport(received.sender().nodeId()) != null)
+        .flatMap(received -> received.report().getLinksList().stream())
+        .anyMatch(link -> link.getRelayedPeerCount() > 0 && !link.getRegion().equals(region));
+  }
+
   /** Returns whether the node is reachable and has finished starting. */
   public boolean isUp(int nodeId) {
     Wire.NodeReport report = findReport(nodeId);

@@ -1,6 +1,7 @@
 package io.stretchlog.controller.state;
 
 import io.stretchlog.metadata.MetadataImage;
+import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Predicate;
 
 /**
  * The state of every group according to the nodes' recent reports. It is not evidence for the gate.
@@ -20,17 +22,20 @@ public final class ReportedHealth {
   private final Map<Long, Integer> leaderNodeIds = new HashMap<>();
   private final Map<Long, List<Integer>> laggingNodeIds = new HashMap<>();
   private final MetadataImage image;
-  private final Set<Integer> reportingNodeIds;
+  private final Map<Integer, Set<Integer>> peerIdsByReportingNodeId = new HashMap<>();
 
   public ReportedHealth(MetadataImage image, SortedMap<Integer, Wire.NodeReport> reports) {
     this.image = image;
-    reportingNodeIds = new HashSet<>(reports.keySet());
     reports.forEach((nodeId, report) -> {
+      peerIdsByReportingNodeId.put(nodeId, new HashSet<>(report.getConnectedNodeIdsList()));
       report.getLedGroupIdsList().forEach(groupId -> leaderNodeIds.put(groupId, nodeId));
       report.getHandedOverGroupsMap().forEach(leaderNodeIds::putIfAbsent);
-      report
-          .getLaggingGroupsList()
-          .forEach(group -> laggingNodeIds.put(group.getGroupId(), group.getNodeIdsList()));
+      // A former leader and its successor may both report a group.
+      for (Wire.LaggingGroup group : report.getLaggingGroupsList()) {
+        laggingNodeIds
+            .computeIfAbsent(group.getGroupId(), _ -> new ArrayList<>())
+            .addAll(group.getNodeIdsList());
+      }
     });
   }
 
@@ -47,12 +52,33 @@ public final class ReportedHealth {
     List<Integer> lagging = laggingNodeIds.getOrDefault(partition.groupId(), List.of());
     List<ReplicaId> outOfSync = new ArrayList<>(0);
     for (ReplicaId replica : partition.replicas()) {
-      if (lagging.contains(replica.nodeId())
-          || !reportingNodeIds.contains(replica.nodeId())
-          || image.isLost(replica)) {
+      if (isAnyPossibleVoter(
+          partition,
+          replica,
+          voter ->
+              lagging.contains(voter.nodeId())
+                  || !peerIdsByReportingNodeId.containsKey(voter.nodeId())
+                  || image.isLost(voter))) {
         outOfSync.add(replica);
       }
     }
     return outOfSync;
+  }
+
+  /** Returns whether either node reports a session with the other. */
+  public boolean hasSession(int nodeId, int peerId) {
+    return peerIdsByReportingNodeId.getOrDefault(nodeId, Set.of()).contains(peerId)
+        || peerIdsByReportingNodeId.getOrDefault(peerId, Set.of()).contains(nodeId);
+  }
+
+  /** Tests {@code replica}, and the target of its move if that may already vote in its place. */
+  public static boolean isAnyPossibleVoter(
+      Partition partition, ReplicaId replica, Predicate<ReplicaId> condition) {
+    Move move = partition.move();
+    return condition.test(replica)
+        || (move != null
+            && move.phase() != Move.Phase.COPYING
+            && move.source().equals(replica)
+            && condition.test(move.target()));
   }
 }

@@ -43,6 +43,8 @@ class MoveStepTest {
   private final Map<ReplicaId, Long> terms =
       new LinkedHashMap<>(Map.of(a, 5L, b, 5L, c, 5L, newB, 5L));
 
+  private int degradedNodeId;
+
   @Test
   void sourceIsKeptWhileAnyNewVoterHasAGap() {
     List<ReplicaId> newVoters = List.of(a, newB, c);
@@ -71,6 +73,18 @@ class MoveStepTest {
     assertThat(send.command().getChangeMembership().getExpectedConfigurationIndex()).isEqualTo(9);
     assertThat(MetadataCodec.decodeReplicas(send.command().getChangeMembership().getVotersList()))
         .containsExactlyInAnyOrder(a, newB, c);
+  }
+
+  @Test
+  void degradedTargetDoesNotBecomeAVoter() {
+    degradedNodeId = newB.nodeId();
+    assertThat(
+            decideAction(
+                Move.Phase.SWAPPING, List.of(a, b, c), List.of(newB), List.of(a, b, c, newB)))
+        .isNull();
+    assertThat(blockers.toList())
+        .extracting(Blocker::reason)
+        .containsExactly("broker 5 (region b) is degraded");
   }
 
   @Test
@@ -142,6 +156,7 @@ class MoveStepTest {
         image,
         phase == null ? unmoved : unmoved.withMove(new Move(b, newB, phase)),
         evidence,
+        nodeId -> nodeId == degradedNodeId,
         blockers);
   }
 }

@@ -123,7 +123,9 @@ final class GroupScanner {
           member.isConnected()
               && member.gapFreeIndex() == member.matchIndex()
               && member.matchIndex() >= (previous == null ? 1 : previous.commitIndex());
-      if (!isInSync && status.voters().contains(member.replica())) {
+      if (!isInSync
+          && (status.voters().contains(member.replica())
+              || status.outgoingVoters().contains(member.replica()))) {
         lagging = lagging == null ? Wire.LaggingGroup.newBuilder().setGroupId(groupId) : lagging;
         lagging.addNodeIds(member.replica().nodeId());
       }

@@ -1,0 +1,79 @@
+package io.stretchlog.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stretchlog.controller.admin.AdminCall;
+import io.stretchlog.controller.admin.AdminHttpServer;
+import io.stretchlog.controller.api.AdminClient;
+import io.stretchlog.controller.api.TopicInfo;
+import io.stretchlog.metadata.ControllerError;
+import io.stretchlog.metadata.ControllerResult;
+import io.stretchlog.metadata.MetadataCodec;
+import io.stretchlog.metadata.wire.Wire;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Writes whose outcome is unknown, against a controller that names topics only by name. */
+class ClusterAdminTest {
+  private final AtomicInteger writeCount = new AtomicInteger();
+  private AdminHttpServer server;
+  private ClusterAdmin admin;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server =
+        new AdminHttpServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            null,
+            "a",
+            null,
+            (request, callback) -> callback.accept(executeRequest(request).build()));
+    server.start();
+    admin =
+        new ClusterAdmin(
+            List.of(
+                new AdminClient(
+                    URI.create("http://localhost:" + server.getAddress().getPort()), null)));
+  }
+
+  @AfterEach
+  void stopServer() {
+    admin.close();
+    server.close();
+  }
+
+  @Test
+  void deletionIsNotRepeatedOnARecreatedTopic() throws IOException, InterruptedException {
+    admin.deleteTopic("orders");
+    assertThat(writeCount).hasValue(1);
+  }
+
+  @Test
+  void alterationIsNotRepeatedOnARecreatedTopic() {
+    assertThatThrownBy(() ->
+            admin.alterTopic(
+                "orders", new TopicInfo.AlterRequest(0, Map.of("retention.ms", "1"), List.of())))
+        .hasMessageContainingAll("created again", "may have taken effect");
+    assertThat(writeCount).hasValue(1);
+  }
+
+  /** The first write gets no result, and the topic has another id after it. */
+  private Wire.ControllerResponse.Builder executeRequest(Wire.AdminRequest request) {
+    if (!request.getMethod().equals("GET") && writeCount.incrementAndGet() == 1) {
+      return MetadataCodec.encodeResult(
+          new ControllerResult(ControllerError.UNAVAILABLE, "no answer"));
+    }
+    return AdminCall.encodeSuccess(
+        new TopicInfo("orders", new UUID(0, writeCount.get()), 1, Map.of(), List.of()));
+  }
+}

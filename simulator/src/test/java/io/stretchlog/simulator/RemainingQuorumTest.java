@@ -1,0 +1,93 @@
+package io.stretchlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.controller.api.ClusterStatus.RegionStatus;
+import io.stretchlog.controller.api.TopicInfo;
+import io.stretchlog.metadata.ControllerError;
+import io.stretchlog.metadata.Partition;
+import io.stretchlog.metadata.Permit.State;
+import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.replication.GroupStatus;
+import org.junit.jupiter.api.Test;
+
+/** The gate, the status and the moves count only voters that can commit without the node. */
+class RemainingQuorumTest extends GateFixture {
+  @Test
+  void lastCheckFailsOnceAPeersDiskIsFull() {
+    startCluster(1);
+    long permitId = admin.requestPermit(2);
+    awaitState(permitId, State.GRANTED);
+    fillDisk(1);
+    assertThat(admin.confirmPermit(permitId).result().message())
+        .contains("broker 1 (region a) cannot append");
+    admin.withdrawPermit(permitId);
+    awaitState(permitId, State.WITHDRAWN);
+    assertThat(admin.getStatus().regions())
+        .map(RegionStatus::canBeLost)
+        .containsExactly(true, false, false);
+  }
+
+  @Test
+  void lastRelayIsNotStopped() {
+    startCluster(1);
+    cluster.network.cut("b", "c");
+    cluster.scheduler.runForMillis(15_000);
+    long brokerPermitId = admin.requestPermit(1);
+    awaitState(brokerPermitId, State.GRANTED);
+    assertThat(admin.confirmPermit(brokerPermitId).error()).isEqualTo(ControllerError.NONE);
+    cluster.kill(1);
+    long permitId = admin.requestPermit(1001);
+    assertBlocked(permitId, "is the last relay");
+    cluster.start(1);
+    awaitState(permitId, State.GRANTED);
+  }
+
+  @Test
+  void statusCountsAFailedTargetThatVotes() {
+    startCluster(2);
+    Partition partition = cluster.getPartition("orders", 0);
+    int targetId = 1 + 4 - partition.replicas().getFirst().nodeId();
+    admin.startMove("orders", 0, targetId);
+    cluster.scheduler.runUntil(
+        () -> {
+          GroupStatus status =
+              cluster
+                  .getProcess(partition.replicas().getLast().nodeId())
+                  .getGroups()
+                  .getStatus(partition.groupId());
+          return status.outgoingVoters().isEmpty()
+              && status.voters().stream().anyMatch(voter -> voter.nodeId() == targetId);
+        },
+        30_000);
+    cluster.kill(targetId);
+    cluster.scheduler.runForMillis(BLOCKED_MILLIS);
+    assertThat(admin.listMoves()).hasSize(1);
+    assertThat(
+            admin
+                .call("GET", "/v1/topics/orders", null)
+                .parse(TopicInfo.class)
+                .partitions()
+                .getFirst()
+                .inSyncReplicaIds())
+        .containsExactlyElementsOf(
+            partition.replicas().stream().skip(1).map(ReplicaId::nodeId).toList());
+  }
+
+  @Test
+  void noReplicaMovesToAFullBroker() {
+    startCluster(2);
+    load.stop();
+    for (int index = 0; index < 12; index++) {
+      admin.startMove("orders", index, 4);
+    }
+    cluster.waitUntil(
+        "the moves end", () -> cluster.getImage().getMovingGroups().isEmpty(), 30_000);
+    fillDisk(1);
+    cluster.scheduler.runForMillis(90_000);
+    assertThat(admin.listMoves()).as("rebalancing").isEmpty();
+    admin.call("POST", "/v1/brokers/4/decommission", null);
+    cluster.scheduler.runForMillis(5_000);
+    assertThat(admin.listMoves()).as("decommission").isEmpty();
+  }
+}
