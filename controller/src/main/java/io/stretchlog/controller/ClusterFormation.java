@@ -11,8 +11,10 @@ import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.transport.NodeInfo;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +33,7 @@ public final class ClusterFormation {
   private final List<Integer> controllerIds;
   private final boolean isFirstController;
   private final boolean isMarked;
+  private final Set<Integer> loggedNodeIds = new HashSet<>();
 
   ClusterFormation(
       Groups groups,
@@ -46,9 +49,17 @@ public final class ClusterFormation {
     isMarked = files.read(MARKER_FILE) != null;
   }
 
-  /** Marks a controller's directory for a new cluster, unless it already has an identity. */
+  /**
+   * Marks a controller's directory for a new cluster. Repeating it changes nothing.
+   *
+   * @throws IOException if a controller has already run on the unmarked directory
+   */
   public static void markDirectory(Disk disk) throws IOException {
-    DataDirectory.writeInitialValue(disk, MARKER_FILE, new byte[] {1});
+    if (!DataDirectory.writeInitialValue(disk, MARKER_FILE, new byte[] {1})) {
+      throw new IOException(
+          "Data directory %s is not formatted, because a controller has already run on it. If the cluster has never formed, stop that controller, empty the directory and repeat init. A controller of an existing cluster needs no init"
+              .formatted(disk));
+    }
   }
 
   /** Returns whether a group that has no metadata yet is new, as opposed to recovered. */
@@ -72,6 +83,11 @@ public final class ClusterFormation {
     for (int nodeId : controllerIds) {
       Wire.NodeReport report = reports.findReport(nodeId);
       NodeInfo process = reports.findProcess(nodeId);
+      if (report != null && !report.getAwaitsFormation() && loggedNodeIds.add(nodeId)) {
+        LOGGER.warn(
+            "No new cluster forms: init has not formatted the data directory of controller {}",
+            nodeId);
+      }
       if (report == null || process == null || !report.getAwaitsFormation()) {
         return;
       }

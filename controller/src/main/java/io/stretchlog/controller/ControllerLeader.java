@@ -115,6 +115,11 @@ final class ControllerLeader {
   void handleRequest(
       NodeInfo peer, Wire.ControllerRequest request, Consumer<ControllerResult> callback) {
     try {
+      HistoryCheck.requireAncestor(
+          writer.getPendingImage(),
+          peer.nodeId(),
+          options.listInitialVoters().stream().anyMatch(voter -> voter.nodeId() == peer.nodeId()),
+          request);
       switch (request.getRequestCase()) {
         case CONFIRM_STOP -> permits.confirmStop(peer, request.getValidateOnly(), callback);
         case ELECT_LEADER ->
@@ -186,7 +191,6 @@ final class ControllerLeader {
     if (!peer.equals(new NodeInfo(node.peerAddress(), node.diskId(), node.incarnation()))) {
       throw new RequestException(ControllerError.CONFLICT, peer + " cannot register as " + node);
     }
-    ControllerRecovery.checkEpoch(image, node, request.getMetadataVersion());
     NodeChanges.registerNode(image, delta, node);
     if (image.findNode(node.nodeId()) == null) {
       lastRegistrationNanos = loop.nanoTime();

@@ -122,7 +122,13 @@ public final class ControllerNode {
     agent.addReportSource(formation::extendReport);
     recovery =
         new ControllerRecovery(
-            loop, groups, reports, agent.getAgentRpc(), options.listInitialVoters());
+            loop,
+            groups,
+            reports,
+            agent.getAgentRpc(),
+            controllers,
+            storage.getSmallFiles(),
+            options.listInitialVoters());
   }
 
   public void start() {
@@ -220,21 +226,20 @@ public final class ControllerNode {
                     .build());
     ControllerLeader currentLeader = leader;
     if (request.hasReport()) {
-      reports.addReport(peer, request.getReport());
-      formation.formGroupIfComplete();
-      respond.accept(Wire.ControllerResponse.newBuilder());
+      handleReport(peer, request, respond);
     } else if (request.hasFetchAfterVersion()) {
       publisher.fetchDeltas(
           peer.nodeId(),
           request.getFetchAfterVersion(),
-          deltas -> respond.accept(createDeltasResponse(deltas)));
+          deltas -> respond.accept(createDeltasResponse(peer, request, deltas)));
+    } else if (request.hasRecovery() && isController(peer)) {
+      recovery.handleStep(request.getRecovery(), respond);
     } else if (currentLeader == null) {
       respond.accept(createNotLeaderResponse());
     } else if (!request.hasAdmin()) {
       currentLeader.handleRequest(
           peer, request, result -> respond.accept(MetadataCodec.encodeResult(result)));
-    } else if (options.agent().controllers().stream()
-        .noneMatch(address -> address.nodeId() == peer.nodeId())) {
+    } else if (!isController(peer)) {
       respond.accept(
           MetadataCodec.encodeResult(
               new ControllerResult(
@@ -256,7 +261,41 @@ public final class ControllerNode {
     }
   }
 
-  private Wire.ControllerResponse.Builder createDeltasResponse(Wire.DeltaList deltas) {
+  private boolean isController(NodeInfo peer) {
+    return options.agent().controllers().stream()
+        .anyMatch(address -> address.nodeId() == peer.nodeId());
+  }
+
+  private void handleReport(
+      NodeInfo peer,
+      Wire.ControllerRequest request,
+      Consumer<Wire.ControllerResponse.Builder> respond) {
+    ControllerResult admission =
+        HistoryCheck.checkSender(state.getImage(), peer.nodeId(), isController(peer), request);
+    if (admission.isSuccess()) {
+      reports.addReport(peer, request.getReport());
+      formation.formGroupIfComplete();
+    }
+    if (admission.error() != ControllerError.CONFLICT || leader == null) {
+      respond.accept(Wire.ControllerResponse.newBuilder());
+      return;
+    }
+    // The refusal stops a controller, and only a quorum shows which of two histories is in use.
+    groups.confirmRead(
+        GROUP_ID,
+        isConfirmed ->
+            respond.accept(
+                MetadataCodec.encodeResult(isConfirmed ? admission : ControllerResult.SUCCESS)));
+  }
+
+  private Wire.ControllerResponse.Builder createDeltasResponse(
+      NodeInfo peer, Wire.ControllerRequest request, Wire.DeltaList deltas) {
+    // Checked now and not on arrival, because the image can change while the fetch is held.
+    ControllerResult admission =
+        HistoryCheck.checkSender(state.getImage(), peer.nodeId(), false, request);
+    if (!admission.isSuccess()) {
+      return MetadataCodec.encodeResult(admission);
+    }
     Wire.ControllerResponse.Builder response =
         Wire.ControllerResponse.newBuilder().setDeltas(deltas);
     Wire.ReplicaSyncState syncState = reports.getReplicaSyncState();

@@ -80,11 +80,13 @@ public record MetadataDelta(
     private final List<String> removedSettings = new ArrayList<>();
     private final List<Permit> permits = new ArrayList<>();
     private final List<Long> removedPermitIds = new ArrayList<>();
+    private MetadataHistory history;
     private long version;
     private long nextGroupId;
 
     public Builder(MetadataImage base) {
       baseVersion = base.getVersion();
+      history = base.getHistory();
       version = baseVersion + 1;
       nextGroupId = base.getNextGroupId();
     }
@@ -93,6 +95,17 @@ public record MetadataDelta(
     public void advanceCounters(long newVersion, long newNextGroupId) {
       version = newVersion;
       nextGroupId = newNextGroupId;
+    }
+
+    /** Makes this delta the first of a branch with the positive id {@code branchId}. */
+    public void startBranch(long branchId) {
+      putSetting(MetadataHistory.BRANCHES_KEY, history.formatWithBranch(version, branchId));
+    }
+
+    /** Records that this delta recovers {@code source}. Call {@link #advanceCounters} first. */
+    public void recordRecovery(MetadataImage source) {
+      history = source.getHistory();
+      putSetting(MetadataHistory.RECOVERY_VERSION_KEY, Long.toString(version));
     }
 
     /** Returns a group id that has never been used. */

@@ -1,5 +1,6 @@
 package io.stretchlog.metadata;
 
+import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.transport.FeatureLevel;
 import java.util.Collection;
@@ -39,6 +40,7 @@ public final class MetadataImage {
   private TreePMap<Long, Partition> movingGroups = TreePMap.empty();
   private TreePMap<String, String> settings = TreePMap.empty();
   private TreePMap<Long, Permit> permits = TreePMap.empty();
+  private MetadataHistory history = MetadataHistory.EMPTY;
   private List<Permit> openPermits = List.of();
   private Map<Integer, Node> nodesById = Map.of();
   private List<Node> brokers = List.of();
@@ -59,6 +61,12 @@ public final class MetadataImage {
     controllerGroup = base.controllerGroup;
     movingGroups = base.movingGroups;
     settings = base.settings.minusAll(delta.removedSettings()).plusAll(delta.settings());
+    history =
+        delta.settings().isEmpty() && delta.removedSettings().isEmpty()
+            ? base.history
+            : MetadataHistory.parse(
+                settings.get(MetadataHistory.BRANCHES_KEY),
+                settings.get(MetadataHistory.RECOVERY_VERSION_KEY));
     permits = base.permits.minusAll(delta.removedPermitIds());
     delta.nodes().forEach(node -> nodes = nodes.plus(node.nodeId(), node));
     delta.removedTopicIds().forEach(this::removeTopic);
@@ -124,6 +132,25 @@ public final class MetadataImage {
   /** Returns the number of deltas applied since the cluster was created; 0 for {@link #EMPTY}. */
   public long getVersion() {
     return version;
+  }
+
+  /** Returns the id that all images since one {@code init} share, or 0 if there is none yet. */
+  public long getHistoryId() {
+    return history.getId();
+  }
+
+  public MetadataHistory getHistory() {
+    return history;
+  }
+
+  /** Returns what identifies this image to {@link #compareCopy}. */
+  public Wire.MetadataPosition encodePosition() {
+    return history.encodePosition(version);
+  }
+
+  /** Returns how another node's image relates to this one. */
+  public MetadataHistory.Relation compareCopy(Wire.MetadataPosition copy) {
+    return history.compareCopy(copy, version);
   }
 
   /** Returns the lowest unused group id. A lower id without a partition has been deleted. */

@@ -71,6 +71,105 @@ class ControllerRecoveryTest {
   }
 
   @Test
+  void executionRefusesACopyThatIsOlderThanThePlans() {
+    createTopicThatBroker6Misses();
+    replaceControllerDisks();
+    cluster.start(6);
+    cluster.scheduler.runForMillis(3_000);
+    assertThat(recoverControllers(false).unreachableBrokerIds()).isEmpty();
+    IntStream.rangeClosed(1, 5).forEach(cluster::kill);
+    cluster.scheduler.runForMillis(1_000);
+
+    assertThat(requestRecovery(cluster.getAdmin("c"), true).error())
+        .isEqualTo(ControllerError.BLOCKED);
+
+    assertThat(recoverControllers(false).sourceBrokerId()).isEqualTo(6);
+    assertThat(recoverControllers(true).isExecuted()).isTrue();
+  }
+
+  @Test
+  void leaderLoadsNoCopyThatIsOlderThanTheAcceptedOne() {
+    createTopicThatBroker6Misses();
+    replaceControllerDisks();
+    recoverControllers(true);
+    IntStream.rangeClosed(1, 5).forEach(cluster::kill);
+    cluster.scheduler.runForMillis(1_000);
+    CONTROLLER_IDS.forEach(cluster::powerOff);
+    CONTROLLER_IDS.forEach(cluster::start);
+    cluster.start(6);
+    cluster.scheduler.runForMillis(60_000);
+
+    IntStream.rangeClosed(1, 5).forEach(cluster::start);
+
+    cluster.awaitInSync();
+    assertThat(cluster.getImage().findTopic("orders")).isNotNull();
+  }
+
+  @Test
+  void controllerAtANewAddressUsesTheCopyThatOnlyTheOthersReach() {
+    createTopicThatBroker6Misses();
+    long version = cluster.getImage().getVersion();
+    cluster.relocate(1003, "c");
+    replaceControllerDisks();
+
+    ControllerRecoveryInfo recovery =
+        requestRecovery(cluster.getAdmin("c"), true).parse(ControllerRecoveryInfo.class);
+
+    assertThat(recovery.metadataVersion()).isEqualTo(version);
+    cluster.start(6);
+    cluster.awaitInSync();
+    assertThat(cluster.getImage().findTopic("orders")).isNotNull();
+  }
+
+  @Test
+  void secondRecoveryFromTheSameCopySupersedesTheFirstAndReusesNoGroupId() {
+    cluster.kill(6);
+    replaceControllerDisks();
+    recoverControllers(true);
+    cluster.scheduler.runForMillis(30_000);
+    admin.createTopic("lost", 1);
+    cluster.scheduler.runForMillis(3_000);
+    long lostGroupId = cluster.getPartition("lost", 0).groupId();
+    IntStream.rangeClosed(1, 5).forEach(cluster::kill);
+    cluster.start(6);
+    replaceControllerDisks();
+    recoverControllers(true);
+    cluster.scheduler.runForMillis(30_000);
+    admin.createTopic("orders", 1);
+
+    IntStream.rangeClosed(1, 5).forEach(cluster::start);
+
+    cluster.awaitInSync();
+    MetadataImage image = cluster.getProcess(1).getImage();
+    assertThat(image.findTopic("lost")).isNull();
+    assertThat(image.findTopic("orders").groupIds()).doesNotContain(lostGroupId);
+  }
+
+  @Test
+  void controllerThatHasRunSinceBeforeTheRecoveryStops() {
+    SimulatedProcess old = cluster.getProcess(1003);
+    old.node().pause();
+    cluster.fatalErrorHandler =
+        (_, error) -> {
+          cluster.fatalErrors.add(error);
+          old.node().kill();
+        };
+    CONTROLLER_IDS.subList(0, 2).forEach(cluster::kill);
+    CONTROLLER_IDS.forEach(cluster::wipeDisk);
+    cluster.relocate(1003, "c");
+    CONTROLLER_IDS.forEach(cluster::start);
+    cluster.scheduler.runForMillis(5_000);
+    recoverControllers(true);
+    cluster.awaitInSync();
+    cluster.kill(1003);
+
+    old.node().resume();
+
+    cluster.scheduler.runUntil(() -> !cluster.fatalErrors.isEmpty(), 10_000);
+    assertThat(cluster.fatalErrors.getFirst()).hasMessageContaining("predates a recovery");
+  }
+
+  @Test
   void planChangesNothing() {
     long version = cluster.getImage().getVersion();
     replaceControllerDisks();
@@ -105,6 +204,12 @@ class ControllerRecoveryTest {
     }
 
     assertThat(cluster.fatalErrors.getLast()).hasMessageContaining("predates a recovery");
+  }
+
+  private void createTopicThatBroker6Misses() {
+    cluster.kill(6);
+    admin.createTopic("orders", 3);
+    cluster.scheduler.runForMillis(3_000);
   }
 
   private void replaceControllerDisks() {

@@ -88,13 +88,17 @@ public final class DataDirectory {
     requireEqual(disk, "identity", identity == null ? format(disk, expected) : identity, expected);
   }
 
-  /** Stores a value of the {@link SmallFileStore}, unless the directory already has an identity. */
-  public static void writeInitialValue(Disk disk, String name, byte[] value) throws IOException {
+  /**
+   * Stores a value of the {@link SmallFileStore}, unless the directory already has an identity.
+   * Returns whether the directory has a value of that name.
+   */
+  public static boolean writeInitialValue(Disk disk, String name, byte[] value) throws IOException {
     if (readIdentity(disk) == null) {
       try (Closeable _ = disk.lock()) {
         AtomicFiles.replace(disk, SmallFiles.toPath(name), List.of(value).iterator());
       }
     }
+    return disk.exists(SmallFiles.toPath(name));
   }
 
   private static DiskIdentity format(Disk disk, DiskIdentity identity) throws IOException {

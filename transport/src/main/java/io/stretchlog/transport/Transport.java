@@ -133,6 +133,12 @@ public interface Transport {
    */
   long getPeerClockMillis(int nodeId);
 
+  /**
+   * Returns whether the node's last answer was that it has a session with another running process
+   * that has this node's id. A session is never displaced by such a process.
+   */
+  boolean isRefusedAsDuplicate(int nodeId);
+
   /** Returns whether the session with the node is up and runs through the third region. */
   boolean isRelayed(int nodeId);
 

@@ -1,5 +1,7 @@
 package io.stretchlog.controller.admin;
 
+import static io.stretchlog.metadata.MetadataHistory.VERSIONS_PER_EPOCH;
+
 import io.stretchlog.controller.api.ControllerRecoveryInfo;
 import io.stretchlog.controller.state.MetadataWriter;
 import io.stretchlog.controller.state.NodeReports;
@@ -14,14 +16,22 @@ import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.Groups;
+import io.stretchlog.replication.agent.ControllerChannel;
 import io.stretchlog.replication.agent.LoopbackRpc;
+import io.stretchlog.storage.SmallFileStore;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The operator's last resort when the controller group has lost its majority for good. Three
@@ -30,52 +40,64 @@ import java.util.function.Consumer;
  * that brokers already serve.
  */
 public final class ControllerRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControllerRecovery.class);
   private static final String WARNING =
       "Metadata changes that no reachable broker has stored are lost for good. If an unreachable"
           + " broker has newer metadata, it deletes the replicas that only its copy names.";
 
-  /** A recovery continues at the next multiple, which is above the version of every broker. */
-  private static final long VERSIONS_PER_EPOCH = 1_000_000_000_000L;
+  private static final String ACCEPTED_VERSION_FILE = "accepted-recovery";
+
+  /** Exceeds the rate of changes, so that a later recovery from the same copy starts higher. */
+  private static final long VERSIONS_PER_SECOND = 100;
 
   /** Exceeds the number of group ids that the lost changes can have allocated. */
-  private static final long SKIPPED_GROUP_ID_COUNT = 100_000_000;
+  private static final long MIN_SKIPPED_GROUP_ID_COUNT = 100_000_000;
+
+  /** The count is random, so that two recoveries from the same copy allocate different ids. */
+  private static final long MAX_SKIPPED_GROUP_ID_COUNT = 1L << 41;
 
   private static final long FETCH_TIMEOUT_MILLIS = 10_000;
   private static final long RETRY_DELAY_MILLIS = 4_000;
   private static final int MAX_BROKER_WAIT_COUNT = 5;
 
+  /** {@code plannedVersion} is the version of the last plan that any controller remembers. */
   private record BrokerCopy(
-      int brokerId, MetadataImage image, List<Integer> unreachableBrokerIds) {}
+      int brokerId, MetadataImage image, List<Integer> unreachableBrokerIds, long plannedVersion) {}
 
   private final EventLoop loop;
   private final Groups groups;
   private final NodeReports reports;
   private final LoopbackRpc<Wire.AgentRequest, Wire.AgentResponse> agents;
+  private final ControllerChannel controllers;
+  private final SmallFileStore files;
   private final List<ReplicaId> initialVoters;
+
+  /** An execution refuses a copy that is older than the one that the last plan showed. */
+  private long plannedVersion;
+
+  /** A leader loads no copy that is older than the one that the operator accepted. */
+  private long acceptedVersion;
 
   public ControllerRecovery(
       EventLoop loop,
       Groups groups,
       NodeReports reports,
       LoopbackRpc<Wire.AgentRequest, Wire.AgentResponse> agents,
-      List<ReplicaId> initialVoters) {
+      ControllerChannel controllers,
+      SmallFileStore files,
+      List<ReplicaId> initialVoters)
+      throws IOException {
     this.loop = loop;
     this.groups = groups;
     this.reports = reports;
     this.agents = agents;
+    this.controllers = controllers;
+    this.files = files;
     this.initialVoters = initialVoters;
-  }
-
-  /** Refuses a controller whose disk holds the log of a group from before a recovery. */
-  public static void checkEpoch(MetadataImage image, Node node, long nodeMetadataVersion) {
-    if (!node.isBroker()
-        && nodeMetadataVersion > 0
-        && nodeMetadataVersion / VERSIONS_PER_EPOCH != image.getVersion() / VERSIONS_PER_EPOCH) {
-      throw new RequestException(
-          ControllerError.CONFLICT,
-          "the data directory of controller %d predates a recovery of the controllers. Move its content away to rejoin with an empty disk"
-              .formatted(node.nodeId()));
-    }
+    byte[] stored = files.read(ACCEPTED_VERSION_FILE);
+    acceptedVersion =
+        stored == null ? 0 : Wire.RecoveryRequest.parseFrom(stored).getAcceptedVersion();
+    plannedVersion = acceptedVersion;
   }
 
   /** Plans the recovery, and forms the new group if the request accepts the loss. */
@@ -86,23 +108,57 @@ public final class ControllerRecovery {
       call.requireAuthority(null);
       boolean isExecuted = call.parseBody(ControllerRecoveryInfo.Request.class).acceptDataLoss();
       List<ReplicaId> voters = initialVoters.stream().map(this::requireEmptyReplacement).toList();
+      Consumer<String> onFailure =
+          reason -> call.fail(new ControllerResult(ControllerError.BLOCKED, reason));
       fetchNewestCopy(
-          copy ->
-              call.runGuarded(() -> {
-                if (isExecuted) {
-                  formGroup(voters);
-                }
-                call.respond(
-                    new ControllerRecoveryInfo(
-                        isExecuted,
-                        WARNING,
-                        copy.brokerId(),
-                        copy.image().getVersion(),
-                        copy.image().getTopics().size(),
-                        copy.unreachableBrokerIds()));
-              }),
-          reason -> call.fail(new ControllerResult(ControllerError.BLOCKED, reason)));
+          copy -> {
+            long version = copy.image().getVersion();
+            if (isExecuted && version < copy.plannedVersion()) {
+              onFailure.accept(
+                  "the plan had metadata version %d, but brokers %s are not reachable and the newest copy now has version %d. Start them, or print the plan again"
+                      .formatted(copy.plannedVersion(), copy.unreachableBrokerIds(), version));
+              return;
+            }
+            Wire.RecoveryRequest.Builder step = Wire.RecoveryRequest.newBuilder();
+            callControllers(
+                isExecuted ? step.setAcceptedVersion(version) : step.setPlannedVersion(version),
+                _ -> call.runGuarded(() -> completeRequest(call, isExecuted, voters, copy)),
+                onFailure);
+          },
+          onFailure);
     });
+  }
+
+  private void completeRequest(
+      AdminCall call, boolean isExecuted, List<ReplicaId> voters, BrokerCopy copy) {
+    if (isExecuted) {
+      formGroup(voters);
+    }
+    call.respond(
+        new ControllerRecoveryInfo(
+            isExecuted,
+            WARNING,
+            copy.brokerId(),
+            copy.image().getVersion(),
+            copy.image().getTopics().size(),
+            copy.unreachableBrokerIds()));
+  }
+
+  /** Executes a step that a controller, possibly this one, asks of all three. */
+  public void handleStep(
+      Wire.RecoveryRequest request, Consumer<Wire.ControllerResponse.Builder> responder) {
+    Wire.ControllerResponse.Builder success =
+        Wire.ControllerResponse.newBuilder().setRecovery(Wire.RecoveryResponse.newBuilder());
+    if (request.hasAcceptedVersion()) {
+      acceptedVersion = request.getAcceptedVersion();
+      plannedVersion = acceptedVersion;
+      files.write(ACCEPTED_VERSION_FILE, request.toByteArray(), () -> responder.accept(success));
+    } else if (request.hasPlannedVersion()) {
+      plannedVersion = request.getPlannedVersion();
+      responder.accept(success);
+    } else {
+      fetchReachableCopy(responder);
+    }
   }
 
   /** Returns whether a recovery has formed this group, and its metadata must still be loaded. */
@@ -128,7 +184,12 @@ public final class ControllerRecovery {
             loop.scheduleMillis(RETRY_DELAY_MILLIS, () -> attemptLoad(writer, count, onLoaded));
     fetchNewestCopy(
         copy -> {
-          if (copy.unreachableBrokerIds().isEmpty() || waitCount >= MAX_BROKER_WAIT_COUNT) {
+          if (copy.image().getVersion() < acceptedVersion) {
+            LOGGER.warn(
+                "The recovery waits for metadata version {} from one of brokers {}",
+                acceptedVersion,
+                copy.unreachableBrokerIds());
+          } else if (copy.unreachableBrokerIds().isEmpty() || waitCount >= MAX_BROKER_WAIT_COUNT) {
             writer.update((image, delta) -> {
               if (image.getVersion() == 0) {
                 copyImage(copy.image(), delta);
@@ -137,17 +198,26 @@ public final class ControllerRecovery {
           }
           retry.accept(waitCount + 1);
         },
-        _ -> retry.accept(waitCount));
+        reason -> {
+          LOGGER.warn("The recovery cannot load the metadata yet: {}", reason);
+          retry.accept(waitCount);
+        });
   }
 
   private void copyImage(MetadataImage source, MetadataDelta.Builder delta) {
+    // With a wrong clock, the brokers of an earlier recovery are refused instead of superseded.
+    long epochOffset =
+        Math.clamp(
+            loop.currentTimeMillis() / 1000 * VERSIONS_PER_SECOND, 0, VERSIONS_PER_EPOCH / 2);
     delta.advanceCounters(
-        (source.getVersion() / VERSIONS_PER_EPOCH + 1) * VERSIONS_PER_EPOCH,
-        source.getNextGroupId() + SKIPPED_GROUP_ID_COUNT);
+        (source.getVersion() / VERSIONS_PER_EPOCH + 1) * VERSIONS_PER_EPOCH + epochOffset,
+        source.getNextGroupId()
+            + loop.getRandom().nextLong(MIN_SKIPPED_GROUP_ID_COUNT, MAX_SKIPPED_GROUP_ID_COUNT));
     source.getNodes().forEach(delta::putNode);
     source.getTopics().forEach(delta::putTopic);
     source.getPartitions().forEach(delta::putPartition);
     source.getSettings().forEach(delta::putSetting);
+    delta.recordRecovery(source);
     source.getPermits().forEach(delta::putPermit);
     for (ReplicaId voter : getVoters()) {
       Node old = source.getNode(voter.nodeId());
@@ -187,37 +257,110 @@ public final class ControllerRecovery {
     }
   }
 
+  /** Asks all three controllers, because a broker may know the address of only some of them. */
   private void fetchNewestCopy(Consumer<BrokerCopy> onSuccess, Consumer<String> onFailure) {
+    callControllers(
+        Wire.RecoveryRequest.newBuilder().setFetchNewestCopy(true),
+        responses -> {
+          MetadataImage newest = MetadataImage.EMPTY;
+          int brokerId = Groups.NO_NODE;
+          long lastPlannedVersion = 0;
+          Set<Integer> reportingNodeIds = new HashSet<>();
+          for (Wire.RecoveryResponse response : responses) {
+            lastPlannedVersion = Math.max(lastPlannedVersion, response.getPlannedVersion());
+            reportingNodeIds.addAll(response.getReportingNodeIdsList());
+            MetadataImage image =
+                response.getMetadata().isEmpty()
+                    ? MetadataImage.EMPTY
+                    : MetadataImage.EMPTY.apply(MetadataCodec.decodeDelta(response.getMetadata()));
+            if (image.getVersion() > newest.getVersion()) {
+              newest = image;
+              brokerId = response.getBrokerId();
+            }
+          }
+          if (newest.getVersion() == 0) {
+            onFailure.accept("no reachable broker has a copy of the metadata");
+            return;
+          }
+          List<Integer> unreachableIds =
+              newest.getBrokers().stream()
+                  .map(Node::nodeId)
+                  .filter(nodeId -> !reportingNodeIds.contains(nodeId))
+                  .toList();
+          onSuccess.accept(new BrokerCopy(brokerId, newest, unreachableIds, lastPlannedVersion));
+        },
+        onFailure);
+  }
+
+  /** Calls one controller after the other, and ends at the first failure. */
+  private void callControllers(
+      Wire.RecoveryRequest.Builder step,
+      Consumer<List<Wire.RecoveryResponse>> onSuccess,
+      Consumer<String> onFailure) {
+    callNextController(
+        Wire.ControllerRequest.newBuilder().setRecovery(step).build(),
+        new ArrayList<>(),
+        onSuccess,
+        onFailure);
+  }
+
+  private void callNextController(
+      Wire.ControllerRequest request,
+      List<Wire.RecoveryResponse> responses,
+      Consumer<List<Wire.RecoveryResponse>> onSuccess,
+      Consumer<String> onFailure) {
+    if (responses.size() == initialVoters.size()) {
+      onSuccess.accept(responses);
+      return;
+    }
+    int nodeId = initialVoters.get(responses.size()).nodeId();
+    controllers.call(
+        nodeId,
+        request,
+        2 * FETCH_TIMEOUT_MILLIS,
+        response -> {
+          if (response.hasRecovery()) {
+            responses.add(response.getRecovery());
+            callNextController(request, responses, onSuccess, onFailure);
+          } else if (MetadataCodec.decodeResult(response).error() == ControllerError.BLOCKED) {
+            onFailure.accept(response.getMessage());
+          } else {
+            onFailure.accept("controller " + nodeId + " must run release 0.2.1 or later");
+          }
+        },
+        failure -> onFailure.accept("controller " + nodeId + " did not answer: " + failure));
+  }
+
+  private void fetchReachableCopy(Consumer<Wire.ControllerResponse.Builder> responder) {
+    Map<Integer, Wire.NodeReport> current = reports.getReports();
+    Wire.RecoveryResponse.Builder response =
+        Wire.RecoveryResponse.newBuilder()
+            .setPlannedVersion(plannedVersion)
+            .addAllReportingNodeIds(current.keySet());
     Integer brokerId =
-        reports.getReports().entrySet().stream()
+        current.entrySet().stream()
             .filter(entry -> entry.getValue().getMetadataVersion() > 0)
             .max(Comparator.comparingLong(entry -> entry.getValue().getMetadataVersion()))
             .map(Map.Entry::getKey)
             .orElse(null);
     if (brokerId == null) {
-      onFailure.accept("no reachable broker has a copy of the metadata");
+      responder.accept(Wire.ControllerResponse.newBuilder().setRecovery(response));
       return;
     }
     agents.call(
         brokerId,
         Wire.AgentRequest.newBuilder().setNeedsMetadata(true).build(),
         FETCH_TIMEOUT_MILLIS,
-        response -> {
-          MetadataImage image =
-              MetadataImage.EMPTY.apply(MetadataCodec.decodeDelta(response.getMetadata()));
-          if (image.getVersion() == 0) {
-            onFailure.accept("broker " + brokerId + " has lost its copy of the metadata");
-            return;
-          }
-          List<Integer> unreachableIds =
-              image.getBrokers().stream()
-                  .map(Node::nodeId)
-                  .filter(nodeId -> reports.findReport(nodeId) == null)
-                  .toList();
-          onSuccess.accept(new BrokerCopy(brokerId, image, unreachableIds));
-        },
+        copy ->
+            responder.accept(
+                Wire.ControllerResponse.newBuilder()
+                    .setRecovery(response.setBrokerId(brokerId).setMetadata(copy.getMetadata()))),
         failure ->
-            onFailure.accept("broker " + brokerId + " did not send its metadata: " + failure));
+            responder.accept(
+                MetadataCodec.encodeResult(
+                    new ControllerResult(
+                        ControllerError.BLOCKED,
+                        "broker " + brokerId + " did not send its metadata: " + failure))));
   }
 
   private List<ReplicaId> getVoters() {

@@ -37,6 +37,7 @@ public final class MetadataWriter {
   private final Groups groups;
   private final MetadataStateMachine state;
   private final long term;
+  private final long branchId;
   private final LinkedHashSet<Write> pendingWrites = new LinkedHashSet<>();
   private MetadataImage pendingImage;
   private long pendingEntryId;
@@ -48,6 +49,7 @@ public final class MetadataWriter {
     this.groups = groups;
     this.state = state;
     this.term = term;
+    branchId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
     pendingImage = state.getImage();
   }
 
@@ -110,6 +112,9 @@ public final class MetadataWriter {
       return;
     }
     if (!builder.isEmpty()) {
+      if (image.getHistory().getBranchId() != branchId) {
+        builder.startBranch(branchId);
+      }
       propose(image, builder.build(), callback);
     } else if (pendingWrites.isEmpty()) {
       loop.execute(() -> callback.accept(ControllerResult.SUCCESS));

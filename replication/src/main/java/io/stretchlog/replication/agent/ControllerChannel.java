@@ -3,6 +3,7 @@ package io.stretchlog.replication.agent;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataCodec;
+import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.replication.Groups;
 import io.stretchlog.transport.EventLoop;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A node's calls to the controllers. It tracks their leader from the hints in their responses. */
 public final class ControllerChannel {
@@ -34,6 +36,7 @@ public final class ControllerChannel {
 
   private int leaderNodeId = Groups.NO_NODE;
   private int nextCandidateIndex;
+  private Supplier<MetadataImage> imageSupplier = () -> MetadataImage.EMPTY;
 
   ControllerChannel(EventLoop loop, Transport transport, List<PeerAddress> controllers) {
     this.loop = loop;
@@ -48,6 +51,11 @@ public final class ControllerChannel {
       boolean isLocal = controller.region().equals(transport.getLocalNode().region());
       controllerIds.add(isLocal ? 0 : controllerIds.size(), controller.nodeId());
     }
+  }
+
+  /** Makes every request name the node's image, so that a controller can refuse a foreign one. */
+  void setImageSupplier(Supplier<MetadataImage> supplier) {
+    imageSupplier = supplier;
   }
 
   /** Sets the server side; only a controller has one. */
@@ -67,11 +75,14 @@ public final class ControllerChannel {
         request, loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis), true, callback);
   }
 
-  /** Sends {@code request} to every reachable controller, and ignores failures. */
-  void callAll(Wire.ControllerRequest request, long timeoutMillis) {
+  /** Sends {@code request} to every reachable controller, and ignores those that do not answer. */
+  void callAll(
+      Wire.ControllerRequest request,
+      long timeoutMillis,
+      Consumer<Wire.ControllerResponse> onResponse) {
     for (int controllerId : controllerIds) {
       if (rpc.isReachable(controllerId)) {
-        call(controllerId, request, timeoutMillis, response -> {}, failure -> {});
+        call(controllerId, request, timeoutMillis, onResponse, failure -> {});
       }
     }
   }
@@ -92,7 +103,8 @@ public final class ControllerChannel {
     call(controllerId, request, timeoutMillis, onResponse, onFailure);
   }
 
-  private void call(
+  /** Sends {@code request} once to one controller, which may be this node. */
+  public void call(
       int controllerId,
       Wire.ControllerRequest request,
       long timeoutMillis,
@@ -100,7 +112,7 @@ public final class ControllerChannel {
       Consumer<RpcFailure> onFailure) {
     rpc.call(
         controllerId,
-        request,
+        request.toBuilder().setPosition(imageSupplier.get().encodePosition()).build(),
         timeoutMillis,
         response -> {
           leaderHints.put(controllerId, response.getLeaderNodeId());

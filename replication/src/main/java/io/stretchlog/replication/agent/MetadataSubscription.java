@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A broker's copy of the metadata. It long-polls a controller and makes each change durable before
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * worker.
  */
 final class MetadataSubscription implements MetadataSource {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MetadataSubscription.class);
   private static final String SNAPSHOT_FILE = "metadata-snapshot";
   private static final String DELTAS_FILE = "metadata-deltas";
   private static final int MAX_DELTAS_FILE_BYTES = 64 << 10;
@@ -32,6 +35,7 @@ final class MetadataSubscription implements MetadataSource {
   private static final long FETCH_TIMEOUT_MILLIS = 3_600_000;
 
   private static final long RETRY_DELAY_MILLIS = 100;
+  private static final long REFUSAL_DELAY_MILLIS = 2_000;
 
   private record Step(MetadataImage image, MetadataDelta delta) {}
 
@@ -107,7 +111,12 @@ final class MetadataSubscription implements MetadataSource {
               response.hasReplicaSyncState()
                   ? ReplicaSyncState.decodeState(response.getReplicaSyncState())
                   : null;
-          handleDeltas(response.getDeltas());
+          if (MetadataCodec.decodeResult(response).isSuccess()) {
+            handleDeltas(response.getDeltas());
+          } else {
+            LOGGER.error("This broker keeps its stored metadata: {}", response.getMessage());
+            loop.scheduleMillis(REFUSAL_DELAY_MILLIS, this::fetchDeltas);
+          }
         },
         failure -> {
           syncState = null;

@@ -11,6 +11,7 @@ import io.stretchlog.replication.Groups;
 import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.PeerAddress;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ public final class NodeAgent {
   private final Transport transport;
   private final MetadataSource metadata;
   private final ControllerChannel controllers;
+  private final List<PeerAddress> controllerAddresses;
   private final NodeHealth health;
   private final Owner owner;
   private final Node self;
@@ -77,6 +79,8 @@ public final class NodeAgent {
     this.metadata = metadata;
     this.controllers = controllers;
     this.owner = owner;
+    controllerAddresses = config.controllers();
+    controllers.setImageSupplier(metadata::getImage);
     health = groups.getHealth();
     NodeInfo local = transport.getLocalNode();
     self =
@@ -171,6 +175,16 @@ public final class NodeAgent {
     if (isClosed) {
       return;
     }
+    List<PeerAddress> refusers =
+        controllerAddresses.stream()
+            .filter(controller -> transport.isRefusedAsDuplicate(controller.nodeId()))
+            .toList();
+    if (refusers.size() > controllerAddresses.size() / 2) {
+      owner.onRejected(
+          "another process runs as node %d, and has sessions with the controllers %s. Stop one of the two for good"
+              .formatted(self.nodeId(), refusers.stream().map(PeerAddress::nodeId).toList()));
+      return;
+    }
     if (++reportCount % REPORTS_PER_ADDRESS_CHANGE == 0) {
       peers.alternateControllerAddresses();
     }
@@ -215,7 +229,14 @@ public final class NodeAgent {
     transport.getPeers().forEach(peer -> report.addConnectedNodeIds(peer.nodeId()));
     reportSources.forEach(source -> source.accept(report));
     controllers.callAll(
-        Wire.ControllerRequest.newBuilder().setReport(report).build(), REQUEST_TIMEOUT_MILLIS);
+        Wire.ControllerRequest.newBuilder().setReport(report).build(),
+        REQUEST_TIMEOUT_MILLIS,
+        response -> {
+          ControllerResult result = MetadataCodec.decodeResult(response);
+          if (result.error() == ControllerError.CONFLICT && !isClosed) {
+            owner.onRejected(result.message());
+          }
+        });
   }
 
   private Wire.AgentResponse.Builder createProbeResponse(Wire.AgentRequest request) {

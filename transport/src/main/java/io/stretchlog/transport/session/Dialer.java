@@ -121,6 +121,7 @@ final class Dialer {
 
     @Override
     public void onFrame(Handshake unused, PeerFrame frame) throws IOException {
+      context.directory().setRefusingAsDuplicate(nodeId, frame.getIsDuplicate());
       if (frame.hasRefusal()) {
         throw new IOException("refused: " + frame.getRefusal());
       }

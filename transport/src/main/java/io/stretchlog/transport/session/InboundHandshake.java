@@ -56,6 +56,13 @@ final class InboundHandshake implements Handshake.Listener {
       return refuse(String.valueOf(e.getMessage()));
     }
     PeerControl control = plane.getPeerControl(peer.nodeId());
+    NodeInfo otherProcess = control.findOtherProcess(peer);
+    if (otherProcess != null) {
+      return refuse("another process with this node id has the session: " + otherProcess.address())
+          .toBuilder()
+          .setIsDuplicate(control.recordDuplicate(peer))
+          .build();
+    }
     if (control.isWinningSimultaneousDial()) {
       return refuse("a session in the other direction is starting");
     }

@@ -36,6 +36,11 @@ final class PeerControl {
   private @Nullable Dialer dialer;
   private @Nullable DirectPathProbe probe;
   private int probeCount = MIN_PROBE_COUNT;
+
+  /** The last process that was refused in favor of the session's, and when that first happened. */
+  private @Nullable NodeInfo duplicate;
+
+  private long duplicateRefusedNanos;
   private long lastReturnNanos = -FLAP_WINDOW_NANOS;
 
   PeerControl(NodeContext context, ControlPlane plane, RunningClock clock, int nodeId) {
@@ -76,6 +81,30 @@ final class PeerControl {
         && session != null
         && session.state.dialedRoute != null
         && !session.isConfirmed();
+  }
+
+  /**
+   * Returns the process that has the session, if {@code peer} may be running beside it. A process
+   * with the same address and disk is a restart, because it holds the lock of that directory.
+   */
+  @Nullable NodeInfo findOtherProcess(NodeInfo peer) {
+    NodeInfo current = session == null ? null : session.state.peer;
+    return current == null
+            || (current.diskId() == peer.diskId() && current.address().equals(peer.address()))
+        ? null
+        : current;
+  }
+
+  /** Returns whether the session's process has been heard well after {@code peer} first dialed. */
+  boolean recordDuplicate(NodeInfo peer) {
+    long nowNanos = clock.readNanos();
+    if (!peer.equals(duplicate)) {
+      duplicate = peer;
+      duplicateRefusedNanos = nowNanos;
+    }
+    return session != null
+        && nowNanos - session.getSilenceNanos() - duplicateRefusedNanos
+            > TimeUnit.MILLISECONDS.toNanos(context.options().stallTimeoutMillis());
   }
 
   void addWelcomed(Handshake handshake) {
@@ -140,6 +169,8 @@ final class PeerControl {
     endSession("the peer started a new session");
     ControlSession started = new ControlSession(context, plane, clock, state, peerFlags);
     session = started;
+    duplicate = null;
+    context.directory().setRefusingAsDuplicate(nodeId, false);
     restartDialer(0);
     context.directory().learn(state.peer.address());
     plane.publishSessionStart(state, peerFlags);

@@ -3,14 +3,17 @@ package io.stretchlog.transport.session;
 import io.stretchlog.transport.PeerAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
-/** The known addresses of other nodes. Thread-safe. */
+/** The known addresses of other nodes, and which of them refuse this process. Thread-safe. */
 final class PeerDirectory {
   private record Entry(PeerAddress address, boolean declared) {}
 
   private final Map<Integer, Entry> entries = new ConcurrentSkipListMap<>();
+  private final Set<Integer> refusingNodeIds = ConcurrentHashMap.newKeySet();
 
   /** Records a declared address, and returns whether it is new or different. */
   boolean declare(PeerAddress address) {
@@ -24,6 +27,18 @@ final class PeerDirectory {
         address.nodeId(),
         new Entry(address, false),
         (previous, learned) -> previous.declared() ? previous : learned);
+  }
+
+  void setRefusingAsDuplicate(int nodeId, boolean isRefusing) {
+    if (isRefusing) {
+      refusingNodeIds.add(nodeId);
+    } else {
+      refusingNodeIds.remove(nodeId);
+    }
+  }
+
+  boolean isRefusingAsDuplicate(int nodeId) {
+    return refusingNodeIds.contains(nodeId);
   }
 
   void remove(int nodeId) {

@@ -271,6 +271,11 @@ public final class SessionTransport implements Transport {
   }
 
   @Override
+  public boolean isRefusedAsDuplicate(int nodeId) {
+    return context.directory().isRefusingAsDuplicate(nodeId);
+  }
+
+  @Override
   public boolean isRelayed(int nodeId) {
     DataSession session = dataPlane.findVisible(nodeId);
     return session != null && session.state.relayed;
