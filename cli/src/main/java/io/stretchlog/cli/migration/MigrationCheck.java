@@ -9,13 +9,18 @@ import io.stretchlog.kafka.security.QuotaType;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.GroupType;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -69,6 +74,7 @@ public final class MigrationCheck {
     runQuery("topics", this::checkTopics);
     runQuery("broker settings", this::checkBrokers);
     runQuery("groups", this::checkGroups);
+    runQuery("committed offsets", this::checkCommittedOffsets);
     runQuery("transactions", this::checkTransactions);
     runQuery("ACLs", this::checkAcls);
     runQuery("SCRAM users", this::checkUsers);
@@ -98,6 +104,7 @@ public final class MigrationCheck {
     for (TopicDescription topic : source.describeTopics(names).allTopicNames().get().values()) {
       partitionCount += topic.partitions().size();
       TopicCheck check = new TopicCheck(topic.name(), findings);
+      check.checkName();
       topic.partitions().forEach(partition -> check.checkReplicaCount(partition.replicas().size()));
     }
     int partitionLimit = Tuning.DEFAULTS.get(Settings.CONTROLLER_MAX_PARTITION_COUNT);
@@ -135,6 +142,17 @@ public final class MigrationCheck {
             "auto.create.topics.enable=true: topics are created on first use only with"
                 + " tuning.kafka.auto_create_topics");
       }
+      ConfigEntry retention = broker.getValue().get("offsets.retention.minutes");
+      if (retention != null
+          && Long.parseLong(retention.value())
+              > Tuning.DEFAULTS.get(Settings.GROUPS_OFFSETS_RETENTION_MINUTES)) {
+        findings.addFinding(
+            BLOCKER,
+            "broker",
+            broker.getKey().name(),
+            "offsets.retention.minutes=%s: set tuning.groups.offsets_retention_minutes, or idle groups lose their offsets sooner"
+                .formatted(retention.value()));
+      }
     }
   }
 
@@ -159,6 +177,43 @@ public final class MigrationCheck {
                 + " topic.creation.default.* properties");
       }
     }
+  }
+
+  /** MirrorMaker translates an offset only by a record at or before it that it has copied. */
+  private void checkCommittedOffsets() throws ExecutionException, InterruptedException {
+    var offsetsByGroup = GroupOffsets.readAllGroups(source);
+    Set<String> topics = source.listTopics().names().get();
+    Set<TopicPartition> partitions =
+        offsetsByGroup.values().stream()
+            .flatMap(offsets -> offsets.keySet().stream())
+            .filter(partition -> topics.contains(partition.topic()))
+            .collect(Collectors.toSet());
+    var starts = listOffsets(partitions, OffsetSpec.earliest());
+    var ends = listOffsets(partitions, OffsetSpec.latest());
+    offsetsByGroup.forEach((groupId, offsets) ->
+        offsets.forEach((partition, offset) -> {
+          ListOffsetsResultInfo start = starts.get(partition);
+          ListOffsetsResultInfo end = ends.get(partition);
+          if (start != null
+              && end != null
+              && (offset < start.offset() || start.offset() == end.offset())) {
+            findings.addFinding(
+                BLOCKER,
+                "group",
+                GroupOffsets.formatName(groupId, partition),
+                "MirrorMaker does not copy an offset in an empty partition or before the first"
+                    + " record: set it as `migration verify` says");
+          }
+        }));
+  }
+
+  private Map<TopicPartition, ListOffsetsResultInfo> listOffsets(
+      Set<TopicPartition> partitions, OffsetSpec spec)
+      throws ExecutionException, InterruptedException {
+    return source
+        .listOffsets(partitions.stream().collect(Collectors.toMap(key -> key, _ -> spec)))
+        .all()
+        .get();
   }
 
   private void checkTransactions() throws ExecutionException, InterruptedException {

@@ -13,6 +13,19 @@ import org.apache.kafka.clients.admin.ConfigEntry.ConfigSource;
 
 /** Compares one Kafka topic with the topic that MirrorMaker 2 would create in Stretchlog. */
 record TopicCheck(String topicName, Findings findings) {
+  /** Applies the rules of MirrorMaker's IdentityReplicationPolicy, which no setting changes. */
+  void checkName() {
+    if (topicName.matches("(__|\\.).*|mm2.*\\.internal|.*\\.checkpoints\\.internal")) {
+      addFinding(
+          BLOCKER, "MirrorMaker takes this name for an internal topic, and does not copy it");
+    } else if (topicName.endsWith("heartbeats")) {
+      addFinding(
+          BLOCKER,
+          "MirrorMaker puts 'kafka.' before a name that ends in 'heartbeats': change the name in"
+              + " the applications");
+    }
+  }
+
   void checkReplicaCount(int replicaCount) {
     if (replicaCount > Partition.REPLICA_COUNT) {
       addFinding(

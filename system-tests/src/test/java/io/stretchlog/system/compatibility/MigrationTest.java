@@ -66,8 +66,17 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 15, unit = TimeUnit.MINUTES)
 class MigrationTest {
   private static final TopicPartition ORDERS = new TopicPartition("orders", 1);
+  private static final TopicPartition EMPTY = new TopicPartition("orders", 2);
   private static final Map<String, String> ORDERS_SETTINGS =
-      Map.of("retention.ms", "-1", "compression.type", "zstd", "flush.ms", "1000");
+      Map.of(
+          "retention.ms",
+          "-1",
+          "compression.type",
+          "zstd",
+          "flush.ms",
+          "1000",
+          "max.message.bytes",
+          "4194304");
   private static final long OLD_TIMESTAMP =
       System.currentTimeMillis() - Duration.ofDays(90).toMillis();
   private static final AclBinding READ_ACL =
@@ -116,12 +125,15 @@ class MigrationTest {
       admin
           .createTopics(
               List.of(
-                  new NewTopic("orders", 2, (short) 1).configs(ORDERS_SETTINGS),
+                  new NewTopic("orders", 3, (short) 1).configs(ORDERS_SETTINGS),
+                  new NewTopic("__copy", 1, (short) 1).configs(Map.of("retention.ms", "-1")),
+                  new NewTopic("stock.replica", 1, (short) 1).configs(Map.of("retention.ms", "-1")),
                   new NewTopic("audit", 1, (short) 1)
                       .configs(Map.of("unclean.leader.election.enable", "true"))))
           .all()
           .get();
       produceValues(settings, 0, 1_000);
+      produceLargeRecord(settings);
       // The mirror starts at offset 0, so a group offset that is not translated skips 100 records.
       admin.deleteRecords(Map.of(ORDERS, RecordsToDelete.beforeOffset(100))).all().get();
       admin
@@ -130,6 +142,12 @@ class MigrationTest {
           .get();
       admin
           .alterConsumerGroupOffsets("current", Map.of(ORDERS, new OffsetAndMetadata(1_000)))
+          .all()
+          .get();
+      admin
+          .alterConsumerGroupOffsets(
+              "connect-sink",
+              Map.of(ORDERS, new OffsetAndMetadata(1_000), EMPTY, new OffsetAndMetadata(0)))
           .all()
           .get();
       admin.fenceProducers(List.of("payments")).all().get();
@@ -151,7 +169,7 @@ class MigrationTest {
     Report report = new ObjectMapper().readValue(runFailingCheck("root", "--json"), Report.class);
     assertThat(report)
         .extracting(Report::topicCount, Report::partitionCount, Report::groupCount)
-        .containsExactly(2, 3, 2);
+        .containsExactly(4, 6, 3);
     assertThat(report.findings())
         .map(finding ->
             finding.severity()
@@ -162,13 +180,18 @@ class MigrationTest {
         .containsExactlyInAnyOrder(
             "BLOCKER [audit] retention.ms=2592000000 is a broker default",
             "BLOCKER [audit] topic setting unclean.leader.election.enable=true must be false",
+            "BLOCKER [__copy] MirrorMaker takes this name for an internal topic",
+            "BLOCKER [connect-sink in orders:2] MirrorMaker does not copy an offset in an empty"
+                + " partition or before the first record",
             "BLOCKER [payments] transactions are not supported",
             "DIFFERENCE [ALLOW User:alice READ on GROUP:LITERAL:*, ALLOW User:alice WRITE on"
                 + " TOPIC:LITERAL:orders] MirrorMaker does not copy this kind of ACL",
             "DIFFERENCE [1] auto.create.topics.enable=true",
             "DIFFERENCE [orders] flush.ms is stored",
-            "DIFFERENCE [audit, orders] message.timestamp.after.max.ms=3600000 is a broker default",
-            "DIFFERENCE [audit, orders] segment.bytes=1073741824 is a broker default",
+            "DIFFERENCE [__copy, audit, orders, stock.replica]"
+                + " message.timestamp.after.max.ms=3600000 is a broker default",
+            "DIFFERENCE [__copy, audit, orders, stock.replica] segment.bytes=1073741824 is a broker"
+                + " default",
             "DIFFERENCE [alice, root] SCRAM passwords cannot be copied");
   }
 
@@ -182,13 +205,30 @@ class MigrationTest {
   }
 
   private static String runFailingCheck(String userName, String... options) throws IOException {
+    return runCommand(1, "check", userName, options);
+  }
+
+  private static String runVerification(int expectedExitCode) throws IOException {
+    return runCommand(
+        expectedExitCode,
+        "verify",
+        "root",
+        "--target=" + targetAddress,
+        "--target-config="
+            + ClientProcess.writeProperties(directory, createSettings(targetAddress, "root")),
+        "--topic=orders",
+        "--topic=stock.replica");
+  }
+
+  private static String runCommand(
+      int expectedExitCode, String command, String userName, String... options) throws IOException {
     Path settingsFile =
         ClientProcess.writeProperties(directory, createSettings(sourceAddress, userName));
     List<String> arguments =
         new ArrayList<>(
             List.of(
                 "migration",
-                "check",
+                command,
                 "--source=" + sourceAddress,
                 "--command-config=" + settingsFile,
                 "--timeout=2m"));
@@ -197,7 +237,7 @@ class MigrationTest {
     PrintWriter writer = new PrintWriter(output, true);
     assertThat(Main.execute(writer, writer, arguments.toArray(String[]::new)))
         .as(output::toString)
-        .isOne();
+        .isEqualTo(expectedExitCode);
     return output.toString();
   }
 
@@ -217,9 +257,19 @@ class MigrationTest {
     // The applications move to another region than the one that MirrorMaker writes to.
     String applicationAddress = cluster.getBootstrapServers("b");
     try (Admin target = Admin.create(createSettings(applicationAddress, "root"))) {
+      assertThat(runVerification(1)).contains("are not copied", "orders, stock.replica");
       try (ClientProcess mirrorMaker = new ClientProcess(directory, command)) {
         mirrorMaker.awaitAssertion(() -> verifyMirroredMetadata(target));
+        mirrorMaker.awaitAssertion(() ->
+            assertThat(runVerification(1))
+                .contains("has no offset", "group: connect-sink in orders:2\n", "Blockers: 1,"));
       }
+      target
+          .alterConsumerGroupOffsets("connect-sink", Map.of(EMPTY, new OffsetAndMetadata(0)))
+          .all()
+          .get();
+      runVerification(0);
+      verifyDetectionOfMissingRecords(target);
       createUser(target, "alice");
       target.createAcls(List.of(WRITE_ACL, GROUP_ACL)).all().get();
     }
@@ -229,9 +279,33 @@ class MigrationTest {
     assertThat(consumeRemainingValues(alice, "lagging", 1_100)).isBetween(101, 600);
   }
 
+  /** MirrorMaker has stopped, and the groups still show no lag. */
+  private static void verifyDetectionOfMissingRecords(Admin target) throws Exception {
+    produceLargeRecord(createSettings(sourceAddress, "root"));
+    assertThat(runVerification(1))
+        .contains("is not the last one", "partition: orders-0\n")
+        .doesNotContain("has deleted records");
+    target
+        .deleteRecords(Map.of(new TopicPartition("orders", 0), RecordsToDelete.beforeOffset(-1)))
+        .all()
+        .get();
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> assertThat(runVerification(1)).contains("has deleted records"));
+  }
+
+  private static void produceLargeRecord(Map<String, Object> clientSettings) throws Exception {
+    Map<String, Object> settings = new HashMap<>(clientSettings);
+    settings.put("max.request.size", 4 << 20);
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      producer.send(new ProducerRecord<>("orders", 0, "key", "x".repeat(2 << 20))).get();
+    }
+  }
+
   private static void verifyMirroredMetadata(Admin target) throws Exception {
     var topics = target.describeTopics(List.of("orders", "audit")).allTopicNames().get();
-    assertThat(topics.get("orders").partitions()).hasSize(2);
+    assertThat(topics.get("orders").partitions()).hasSize(3);
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, "orders");
     Config config = target.describeConfigs(List.of(resource)).all().get().get(resource);
     ORDERS_SETTINGS.forEach((key, value) -> assertThat(config.get(key).value()).isEqualTo(value));

@@ -1,0 +1,200 @@
+package io.stretchlog.cli.migration;
+
+import static io.stretchlog.cli.migration.Finding.Severity.BLOCKER;
+
+import io.stretchlog.cli.migration.LastRecordReader.Fingerprint;
+import io.stretchlog.cli.migration.MigrationCheck.Report;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+
+/** Compares topics that no longer change in Kafka with their copies. It changes neither cluster. */
+public final class MigrationVerifier {
+  /** The clients of one cluster. */
+  public record Clients(Admin admin, Consumer<byte[], byte[]> consumer) {}
+
+  /** A record that is this close to its expiry may already be gone from the copy. */
+  private static final long EXPIRY_MARGIN_MILLIS = Duration.ofMinutes(10).toMillis();
+
+  private final Clients source;
+  private final Clients target;
+  private final Duration timeout;
+  private final Findings findings = new Findings();
+
+  /** The partitions that exist in both clusters. */
+  private final Set<TopicPartition> partitions = new HashSet<>();
+
+  private final Map<String, Config> sourceConfigs = new HashMap<>();
+
+  public MigrationVerifier(Clients source, Clients target, Duration timeout) {
+    this.source = source;
+    this.target = target;
+    this.timeout = timeout;
+  }
+
+  /**
+   * Compares the topics and their groups' offsets.
+   *
+   * @param selectedTopics empty for all topics
+   */
+  public Report verifyTopics(Collection<String> selectedTopics)
+      throws ExecutionException, InterruptedException {
+    Set<String> topics =
+        selectedTopics.isEmpty()
+            ? source.admin().listTopics().names().get()
+            : Set.copyOf(selectedTopics);
+    int partitionCount = comparePartitions(topics);
+    List<ConfigResource> resources =
+        topics.stream().map(name -> new ConfigResource(ConfigResource.Type.TOPIC, name)).toList();
+    source
+        .admin()
+        .describeConfigs(resources)
+        .all()
+        .get()
+        .forEach((resource, config) -> sourceConfigs.put(resource.name(), config));
+    compareLastRecords();
+    compareFirstRecords();
+    int groupCount = compareGroups();
+    return new Report(topics.size(), partitionCount, groupCount, findings.toList());
+  }
+
+  private int comparePartitions(Set<String> topics)
+      throws ExecutionException, InterruptedException {
+    Set<String> copiedTopics = new HashSet<>(target.admin().listTopics().names().get());
+    copiedTopics.retainAll(topics);
+    Map<String, TopicDescription> copies =
+        target.admin().describeTopics(copiedTopics).allTopicNames().get();
+    int partitionCount = 0;
+    for (TopicDescription topic :
+        source.admin().describeTopics(topics).allTopicNames().get().values()) {
+      partitionCount += topic.partitions().size();
+      TopicDescription copy = copies.get(topic.name());
+      if (copy == null || copy.partitions().size() < topic.partitions().size()) {
+        findings.addFinding(
+            BLOCKER, "topic", topic.name(), "the topic or some of its partitions are not copied");
+      } else {
+        topic
+            .partitions()
+            .forEach(info -> partitions.add(new TopicPartition(topic.name(), info.partition())));
+      }
+    }
+    return partitionCount;
+  }
+
+  /** MirrorMaker copies each partition in order, so the last record implies all earlier ones. */
+  private void compareLastRecords() {
+    Map<TopicPartition, Fingerprint> originals =
+        LastRecordReader.readLastRecords(source.consumer(), partitions, timeout);
+    Map<TopicPartition, Fingerprint> copies =
+        LastRecordReader.readLastRecords(target.consumer(), originals.keySet(), timeout);
+    originals.forEach((partition, original) -> {
+      Fingerprint copy = copies.get(partition);
+      if (!original.equals(copy) && !(hasExpired(partition, original) && copy == null)) {
+        findings.addFinding(
+            BLOCKER,
+            "partition",
+            partition.toString(),
+            "Kafka's last record is not the last one in Stretchlog: stop the producers and wait;"
+                + " if this stays, look for a failed task in MirrorMaker's log");
+      }
+    });
+  }
+
+  private boolean hasExpired(TopicPartition partition, Fingerprint record) {
+    long minTimestamp = getMinRetainedTimestamp(partition);
+    return minTimestamp > 0 && record.timestamp() < minTimestamp;
+  }
+
+  /** Finds records that the copy has deleted although Kafka's retention keeps them. */
+  private void compareFirstRecords() {
+    Map<TopicPartition, Long> timestamps = new HashMap<>();
+    target
+        .consumer()
+        .beginningOffsets(partitions)
+        .forEach((partition, startOffset) -> {
+          if (startOffset > 0
+              && Long.parseLong(getSetting(partition, TopicConfig.RETENTION_BYTES_CONFIG)) < 0
+              && !hasPolicy(partition, TopicConfig.CLEANUP_POLICY_COMPACT)) {
+            timestamps.put(partition, getMinRetainedTimestamp(partition));
+          }
+        });
+    Map<TopicPartition, OffsetAndTimestamp> copies = target.consumer().offsetsForTimes(timestamps);
+    source
+        .consumer()
+        .offsetsForTimes(timestamps)
+        .forEach((partition, original) -> {
+          OffsetAndTimestamp copy = copies.get(partition);
+          if (original != null && (copy == null || copy.timestamp() > original.timestamp())) {
+            findings.addFinding(
+                BLOCKER,
+                "partition",
+                partition.toString(),
+                "Stretchlog has deleted records that Kafka retains: set retention.ms on the Kafka"
+                    + " topic, and copy it again");
+          }
+        });
+  }
+
+  private long getMinRetainedTimestamp(TopicPartition partition) {
+    long retentionMillis = Long.parseLong(getSetting(partition, TopicConfig.RETENTION_MS_CONFIG));
+    if (retentionMillis < 0 || !hasPolicy(partition, TopicConfig.CLEANUP_POLICY_DELETE)) {
+      return 0;
+    }
+    long marginMillis = Math.min(EXPIRY_MARGIN_MILLIS, retentionMillis / 2);
+    return Math.max(0, System.currentTimeMillis() - retentionMillis + marginMillis);
+  }
+
+  private boolean hasPolicy(TopicPartition partition, String policy) {
+    return getSetting(partition, TopicConfig.CLEANUP_POLICY_CONFIG).contains(policy);
+  }
+
+  private String getSetting(TopicPartition partition, String name) {
+    return Objects.requireNonNull(sourceConfigs.get(partition.topic())).get(name).value();
+  }
+
+  private int compareGroups() throws ExecutionException, InterruptedException {
+    Map<TopicPartition, Long> sourceEnds = source.consumer().endOffsets(partitions);
+    Map<TopicPartition, Long> targetEnds = target.consumer().endOffsets(partitions);
+    var originals = GroupOffsets.readAllGroups(source.admin());
+    originals.values().forEach(offsets -> offsets.keySet().retainAll(partitions));
+    originals.values().removeIf(Map::isEmpty);
+    var copies = GroupOffsets.readGroups(target.admin(), originals.keySet());
+    originals.forEach((group, offsets) ->
+        offsets.forEach((partition, offset) -> {
+          Long copiedOffset = copies.getOrDefault(group, Map.of()).get(partition);
+          String name = GroupOffsets.formatName(group, partition);
+          if (copiedOffset == null) {
+            findings.addFinding(
+                BLOCKER,
+                "group",
+                name,
+                "the group has no offset in Stretchlog, and would skip records: if this stays,"
+                    + " run kafka-consumer-groups --reset-offsets --to-earliest --execute --group"
+                    + " GROUP --topic TOPIC:PARTITION");
+          } else if (offset >= sourceEnds.getOrDefault(partition, 0L)
+              && copiedOffset < targetEnds.getOrDefault(partition, 0L)) {
+            findings.addFinding(
+                BLOCKER,
+                "group",
+                name,
+                "the group is at the end in Kafka but not in Stretchlog, and would read records"
+                    + " again: wait, or reset it with --to-latest once all records are copied");
+          }
+        }));
+    return originals.size();
+  }
+}
