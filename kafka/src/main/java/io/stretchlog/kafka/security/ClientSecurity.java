@@ -55,10 +55,10 @@ public final class ClientSecurity implements AutoCloseable {
   private final Map<String, SaslMechanism> mechanisms = new TreeMap<>();
   private final List<Runnable> closeActions = new ArrayList<>();
   private volatile MetadataImage image = MetadataImage.EMPTY;
+  private volatile AclSet acls = new AclSet(MetadataImage.EMPTY);
 
   // Confined to the node's event loop.
   private final List<Runnable> credentialRemovalListeners = new ArrayList<>();
-  private AclSet acls = new AclSet(MetadataImage.EMPTY);
 
   /** Reads the certificate and password files, so it must not run on an event loop. */
   public ClientSecurity(ClientSecurityConfig config, int nodeId, String region) throws IOException {
