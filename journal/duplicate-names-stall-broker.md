@@ -1,0 +1,43 @@
+# One request with repeated names stalled a broker
+
+Script: `duplicate-names-stall-broker`. Found by an independent model tester of guards and input.
+
+## How it showed
+
+A Produce request of 16 KB before any login held the core loop for 52 s of CPU time. DeleteTopics with one name 20,000 times had not ended after 60 s.
+
+## Cause
+
+Kafka's message classes keep keyed arrays in a table with linear probing, which grows by removing each element. With n colliding keys that costs about n^3 steps, in the parser and in every keyed response. Requests were also parsed before the login was checked.
+
+Looking for the same mistake showed three more:
+
+- `HashSet`s of classes that are not `Comparable` are quadratic for colliding keys: Metadata, DescribeConfigs, ListOffsets and Fetch.
+- A request was charged for its bytes, but 16 KB of empty names are 400 KB of objects, and one connection could queue a thousand of them.
+- CreateTopics, DescribeConfigs, DeleteAcls and ElectLeaders allocate far more per entry than the entry's size.
+
+## Fix
+
+| Invariant | Where |
+| --- | --- |
+| Before a login, only the login's requests are parsed | `FrameCodec.mayParseFrame` |
+| The steps of filling a table are computed in linear time, and bounded, before Kafka's parser runs | `KeyCollisionGuard`, `ProbingCost` |
+| A response whose order or keys differ from the request's is filled in linear time | `KeyedResults` |
+| A waiting request is charged for its objects | `RequestParser`, `FrameCodec.chargeParsedSize` |
+| Entries with large answers are counted first | `AdminLimits` |
+
+## Rejected
+
+These were compared by reasoning.
+
+- Refusing repeated names. Distinct names can share a hash code, and distinct hash codes a slot. Topics that are named by id all have a null name, legitimately.
+- A CPU time limit in the reader. One growth of the table runs between two reads, and can take minutes.
+- At most 1,000 entries. Stock clients send more.
+
+The first limit of 100 million steps refused DeleteRecords for 15,000 consecutive partitions, which takes 100.6 million.
+
+## Tests and cost
+
+`RequestCostTest`, and `SecurityTest.parsesOnlyTheLoginsRequestsUntilItIsComplete`. The script's probe now waits 0.0 and 0.1 s.
+
+A request can still take the 120 million steps that consecutive partition indexes need. A Produce request with more than 16 topics is walked once more; with fewer, only its first four fields are.
