@@ -6,6 +6,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stretchlog.kafka.security.ClientSecurity;
 import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.metadata.config.ClusterConfig;
+import io.stretchlog.metadata.config.ConfigException;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.monitoring.MonitoringEndpoints;
@@ -20,6 +21,8 @@ import io.stretchlog.transport.netty.NettyChannels;
 import io.stretchlog.transport.netty.NettyEventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +40,9 @@ public final class BrokerServer implements AutoCloseable {
   private final NodeRuntime runtime;
   private final ClientSecurity security;
   private final @Nullable EventLoopGroup networkThreads;
+  private final ExecutorService groupWorker =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("group-worker").daemon().factory());
   private final Services services;
   private final @Nullable MonitoringServer monitoringServer;
   private boolean isClosed;
@@ -104,7 +110,8 @@ public final class BrokerServer implements AutoCloseable {
     BrokerAgent agent = node.getAgent();
     agent.addCounterSource(
         counters -> counters.put(BrokerAgent.MAX_HEAP_BYTES, Runtime.getRuntime().maxMemory()));
-    ClientServices clients = new ClientServices(loop, transport, node, config, security);
+    ClientServices clients =
+        new ClientServices(loop, groupWorker, transport, node, config, security);
     return new Services(
         node, clients, new BrokerMonitor(runtime, node, clients.getKafka(), clients.getGroups()));
   }
@@ -176,6 +183,7 @@ public final class BrokerServer implements AutoCloseable {
       if (networkThreads != null) {
         networkThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
       }
+      groupWorker.shutdownNow();
       security.close();
       runtime.close();
     }

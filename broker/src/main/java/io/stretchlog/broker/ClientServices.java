@@ -13,6 +13,7 @@ import io.stretchlog.replication.agent.BrokerAgent;
 import io.stretchlog.replication.health.HealthView;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.Transport;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -29,8 +30,10 @@ public final class ClientServices {
   private final KafkaService kafka;
   private final GroupService groups;
 
+  /** {@code groupWorker} runs the CPU-bound work of consumer groups off the loop. */
   public ClientServices(
       EventLoop loop,
+      Executor groupWorker,
       Transport transport,
       BrokerNode node,
       ClusterConfig config,
@@ -58,9 +61,11 @@ public final class ClientServices {
     groups =
         new GroupService(
             loop,
+            groupWorker,
             transport,
             node.getGroups(),
             agent.getMetadata(),
+            agent.getControllerClient()::refreshMetadata,
             kafka.getView(),
             tuning,
             security.isEnforcing() ? new AuthorizerAdapter(security) : null);

@@ -242,7 +242,8 @@ public final class SimulatedCluster {
             new ClusterIdentity(CLUSTER_ID, null, Map.of()), true, null, null, regions, tuning);
     ClientSecurity security =
         new ClientSecurity(config.getClientSecurity(), address.nodeId(), address.region());
-    return new ClientServices(node.getLoop(), node.getTransport(), broker, config, security);
+    return new ClientServices(
+        node.getLoop(), node.getLoop(), node.getTransport(), broker, config, security);
   }
 
   /** Returns the node's latest run, which may have ended. */

@@ -13,7 +13,6 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
@@ -90,12 +89,15 @@ final class AdminHandlers {
                   .setResults(DeleteGroupsRequest.getErrorResultCollection(groupIds, error)),
           DeleteGroupsResponseData::results);
 
-  private final GroupGateway gateway;
-  private final int nodeId;
+  /** Every shard gets a copy of a ListGroups request, whose filters name a few states and types. */
+  private static final int MAX_LIST_REQUEST_BYTES = 4_096;
 
-  AdminHandlers(GroupGateway gateway, int nodeId) {
+  private final GroupGateway gateway;
+  private final ListedShards listedShards;
+
+  AdminHandlers(GroupGateway gateway, ListedShards listedShards) {
     this.gateway = gateway;
-    this.nodeId = nodeId;
+    this.listedShards = listedShards;
   }
 
   void describeClassicGroups(KafkaRequest client) {
@@ -142,27 +144,25 @@ final class AdminHandlers {
             }));
   }
 
-  /**
-   * Lists the shards for which this broker is the gateway of the client's region. An admin client
-   * asks every broker of its region, so it gets each group of the cluster once.
-   */
   void listGroups(KafkaRequest client) {
+    if (MessageCodec.encode(client.getBody().data(), client.getVersion()).size()
+        > MAX_LIST_REQUEST_BYTES) {
+      throw Errors.INVALID_REQUEST.exception(
+          "the filters of ListGroups exceed " + MAX_LIST_REQUEST_BYTES + " bytes");
+    }
     List<CompletableFuture<List<ListGroupsResponseData>>> parts = new ArrayList<>();
-    for (long shard : gateway.listShards()) {
-      Node node = gateway.findGateway(client.getClientRegion(), shard);
-      if (node == null || node.id() == nodeId) {
-        parts.add(
-            gateway
-                .forward(
-                    client,
-                    shard,
-                    client.getBody().data(),
-                    new ListGroupsResponseData(),
-                    error ->
-                        new ListGroupsResponseData()
-                            .setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()))
-                .thenApply(List::of));
-      }
+    for (long shard : listedShards.selectShards(client)) {
+      parts.add(
+          gateway
+              .forward(
+                  client,
+                  shard,
+                  client.getBody().data(),
+                  new ListGroupsResponseData(),
+                  error ->
+                      new ListGroupsResponseData()
+                          .setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()))
+              .thenApply(List::of));
     }
     GroupGateway.respondWhenDone(
         client,

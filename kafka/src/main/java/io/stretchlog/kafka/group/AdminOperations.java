@@ -19,14 +19,13 @@ final class AdminOperations {
     List<String> groupIds = call.decodeBody(new DescribeGroupsRequestData()).groups();
     var groups =
         runtime.getShard().describeGroups(call.getContext(), groupIds, ShardRuntime.LATEST_STATE);
-    runtime.respondAfterConfirmation(call, new DescribeGroupsResponseData().setGroups(groups));
+    runtime.respondToRead(call, new DescribeGroupsResponseData().setGroups(groups));
   }
 
   static void describeConsumerGroups(ShardRuntime runtime, ShardCall call) {
     List<String> groupIds = call.decodeBody(new ConsumerGroupDescribeRequestData()).groupIds();
     var groups = runtime.getShard().consumerGroupDescribe(groupIds, ShardRuntime.LATEST_STATE);
-    runtime.respondAfterConfirmation(
-        call, new ConsumerGroupDescribeResponseData().setGroups(groups));
+    runtime.respondToRead(call, new ConsumerGroupDescribeResponseData().setGroups(groups));
   }
 
   static void listGroups(ShardRuntime runtime, ShardCall call) {
@@ -35,7 +34,7 @@ final class AdminOperations {
         runtime
             .getShard()
             .listGroups(request.statesFilter(), request.typesFilter(), ShardRuntime.LATEST_STATE);
-    runtime.respondAfterConfirmation(call, new ListGroupsResponseData().setGroups(groups));
+    runtime.respondToRead(call, new ListGroupsResponseData().setGroups(groups));
   }
 
   static void deleteGroups(ShardRuntime runtime, ShardCall call) {

@@ -3,8 +3,6 @@ package io.stretchlog.kafka.group;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RoutingView;
 import io.stretchlog.kafka.group.proto.ShardRequest;
-import io.stretchlog.kafka.group.proto.ShardResponse;
-import io.stretchlog.kafka.group.proto.ShardStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,25 +16,40 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitResponse;
 
-/** Consecutive offset commits of one member, merged so that later offsets replace earlier ones. */
+/**
+ * Consecutive offset commits of one member and connection, merged so that later offsets replace
+ * earlier ones.
+ */
 final class CommitBatch {
   /** The last version of OffsetCommit that has topic names. */
   private static final int MAX_BODY_VERSION = 9;
 
-  /** One client request; {@code response} already holds the partitions that the gateway refused. */
+  /**
+   * One client request.
+   *
+   * @param response already holds the partitions that the gateway refused
+   * @param mayBeResend see {@link CommitResends}
+   */
   record Commit(
       KafkaRequest client,
       OffsetCommitRequestData request,
-      OffsetCommitResponse.Builder response) {}
+      OffsetCommitResponse.Builder response,
+      boolean mayBeResend) {}
 
   private final long raftGroupId;
   private final List<Commit> commits = new ArrayList<>();
+
+  /** By topic name and partition index. */
+  private final Map<String, Long> offsets = new HashMap<>();
 
   CommitBatch(long raftGroupId) {
     this.raftGroupId = raftGroupId;
   }
 
-  /** Adds {@code commit} unless the coordinator could judge it differently from the others. */
+  /**
+   * Adds {@code commit} unless the coordinator could judge it differently from the others, or would
+   * not see that it lowers an offset.
+   */
   boolean tryAdd(Commit commit) {
     if (!commits.isEmpty()) {
       Commit first = commits.getFirst();
@@ -49,19 +62,38 @@ final class CommitBatch {
         return false;
       }
     }
+    Map<String, Long> added = new HashMap<>();
+    for (OffsetCommitRequestTopic topic : commit.request().topics()) {
+      topic
+          .partitions()
+          .forEach(partition ->
+              added.put(
+                  topic.name() + "-" + partition.partitionIndex(), partition.committedOffset()));
+    }
+    if (added.entrySet().stream()
+        .anyMatch(
+            entry -> entry.getValue() < offsets.getOrDefault(entry.getKey(), Long.MIN_VALUE))) {
+      return false;
+    }
+    offsets.putAll(added);
     return commits.add(commit);
   }
 
-  /** A client's close does not reach a broker that is cut off. */
-  boolean isAwaitedByAll(RoutingView routing) {
-    return commits.stream()
-        .map(Commit::client)
-        .allMatch(
-            client -> client.isConnected() && !routing.mayBeAbandoned(client.getConnection()));
+  boolean mayContainResend() {
+    return commits.stream().anyMatch(Commit::mayBeResend);
   }
 
-  boolean isAwaitedByAny() {
-    return commits.stream().anyMatch(commit -> commit.client().isConnected());
+  KafkaRequest getFirstRequest() {
+    return commits.getFirst().client();
+  }
+
+  boolean isAwaited() {
+    return getFirstRequest().isConnected();
+  }
+
+  /** A client's close does not reach a broker that is cut off. */
+  boolean isCertainlyAwaited(RoutingView routing) {
+    return isAwaited() && !routing.mayBeAbandoned(getFirstRequest().getConnection());
   }
 
   ShardRequest buildRequest() {
@@ -106,11 +138,7 @@ final class CommitBatch {
    * Answers every commit. The coordinator accepts or refuses a request as a whole, because the
    * gateway has already checked the one per-partition condition, the size of the metadata.
    */
-  void respond(ShardResponse response) {
-    Errors error =
-        response.getStatus() == ShardStatus.SHARD_STATUS_OK
-            ? Errors.NONE
-            : GroupGateway.getError(response).error();
+  void respond(Errors error) {
     for (Commit commit : commits) {
       for (OffsetCommitRequestTopic topic : commit.request().topics()) {
         commit

@@ -1,5 +1,7 @@
 package io.stretchlog.kafka.group;
 
+import io.stretchlog.kafka.api.Connection;
+import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RoutingView;
 import io.stretchlog.kafka.group.proto.ShardRequest;
 import io.stretchlog.kafka.group.proto.ShardResponse;
@@ -16,26 +18,34 @@ import org.apache.kafka.common.protocol.Errors;
 /**
  * Forwards offset commits so that a stale one never lowers a committed offset.
  *
- * <p>Each member has one batch in flight, and its later commits merge while they wait. That keeps
- * their order across retries, and lets a consumer commit faster than once per round trip.
+ * <p>Each member has one batch in flight per connection, and its later commits merge while they
+ * wait. That keeps their order across retries, and lets a consumer commit faster than once per
+ * round trip.
  *
  * <p>A commit can still be delayed beyond its successor, in a paused gateway or on the network,
  * after the client has given up and moved to another connection. So the coordinator refuses to
  * lower an offset, and returns the current ones. If the client's connection is still open after
- * that, the commit is the client's latest intent, and the gateway repeats it as a compare-and-set.
+ * that, the commit is the client's latest intent, and the gateway repeats it as a compare-and-set,
+ * unless the client may have resent it: see {@link CommitResends}.
+ *
+ * <p>A delayed commit can also raise an offset that its client has lowered since, so the commits of
+ * a closed connection are not sent at all.
  */
 final class CommitQueue {
-  /** Lets the event loop see a pending close of the client's connection before confirming. */
-  private static final long CONFIRMATION_DELAY_MILLIS = 10;
+
+  /** Lets the event loop see a close of the client's connection that follows a commit. */
+  private static final long CLOSE_DELAY_MILLIS = 10;
 
   private static final int MAX_BATCHES_PER_MEMBER = 64;
+
+  /** The batches that wait behind each member's batch in flight; absent if none is in flight. */
+  private static final class WaitingBatches implements Connection.Attachment {
+    final Map<MemberKey, Deque<CommitBatch>> batchesByMember = new HashMap<>();
+  }
 
   private final EventLoop loop;
   private final ShardRouter router;
   private final RoutingView routing;
-
-  /** The batches that wait behind each member's batch in flight; absent if none is in flight. */
-  private final Map<MemberKey, Deque<CommitBatch>> waitingBatches = new HashMap<>();
 
   CommitQueue(EventLoop loop, ShardRouter router, RoutingView routing) {
     this.routing = routing;
@@ -45,6 +55,7 @@ final class CommitQueue {
 
   void add(long raftGroupId, CommitBatch.Commit commit) {
     MemberKey member = new MemberKey(commit.request().groupId(), commit.request().memberId());
+    Map<MemberKey, Deque<CommitBatch>> waitingBatches = getWaitingBatches(commit.client());
     Deque<CommitBatch> waiting = waitingBatches.get(member);
     if (waiting != null && !waiting.isEmpty() && waiting.getLast().tryAdd(commit)) {
       return;
@@ -53,7 +64,7 @@ final class CommitQueue {
     batch.tryAdd(commit);
     if (waiting == null) {
       waitingBatches.put(member, new ArrayDeque<>());
-      send(member, batch);
+      scheduleSend(member, batch);
     } else if (waiting.size() < MAX_BATCHES_PER_MEMBER) {
       waiting.add(batch);
     } else {
@@ -61,52 +72,74 @@ final class CommitQueue {
     }
   }
 
+  private static Map<MemberKey, Deque<CommitBatch>> getWaitingBatches(KafkaRequest client) {
+    return client
+        .getConnection()
+        .getAttachment(WaitingBatches.class, WaitingBatches::new)
+        .batchesByMember;
+  }
+
+  private void scheduleSend(MemberKey member, CommitBatch batch) {
+    loop.scheduleMillis(CLOSE_DELAY_MILLIS, () -> send(member, batch));
+  }
+
   private void send(MemberKey member, CommitBatch batch) {
+    if (!batch.isAwaited()) {
+      complete(member, batch, Errors.NOT_COORDINATOR);
+      return;
+    }
     ShardRequest request;
     try {
       request = batch.buildRequest();
     } catch (RecordTooLargeException e) {
-      ShardResponse refusal =
-          ShardResponse.newBuilder()
-              .setStatus(ShardStatus.SHARD_STATUS_ERROR)
-              .setErrorCode(Errors.INVALID_COMMIT_OFFSET_SIZE.code())
-              .build();
-      loop.execute(() -> complete(member, batch, refusal));
+      complete(member, batch, Errors.INVALID_COMMIT_OFFSET_SIZE);
       return;
     }
     router.send(
         request,
-        batch::isAwaitedByAny,
+        batch::isAwaited,
         response -> {
-          if (response.getStatus() == ShardStatus.SHARD_STATUS_REWIND_UNCONFIRMED) {
-            loop.scheduleMillis(
-                CONFIRMATION_DELAY_MILLIS, () -> confirmRewind(member, batch, request, response));
+          if (response.getStatus() != ShardStatus.SHARD_STATUS_REWIND_UNCONFIRMED) {
+            complete(member, batch, getError(response));
+          } else if (batch.mayContainResend()) {
+            // librdkafka neither retries this error nor treats it as fatal.
+            complete(member, batch, Errors.REBALANCE_IN_PROGRESS);
           } else {
-            complete(member, batch, response);
+            loop.scheduleMillis(
+                CLOSE_DELAY_MILLIS, () -> confirmRewind(member, batch, request, response));
           }
         });
   }
 
   private void confirmRewind(
       MemberKey member, CommitBatch batch, ShardRequest request, ShardResponse refusal) {
-    if (!batch.isAwaitedByAll(routing)) {
-      complete(member, batch, refusal);
+    if (!batch.isCertainlyAwaited(routing)) {
+      complete(member, batch, getError(refusal));
       return;
     }
     router.send(
         request.toBuilder().addAllReplacedOffsets(refusal.getReplacedOffsetsList()).build(),
-        () -> batch.isAwaitedByAll(routing),
-        response -> complete(member, batch, response));
+        () -> batch.isCertainlyAwaited(routing),
+        response -> complete(member, batch, getError(response)));
   }
 
-  private void complete(MemberKey member, CommitBatch batch, ShardResponse response) {
+  private static Errors getError(ShardResponse response) {
+    return response.getStatus() == ShardStatus.SHARD_STATUS_OK
+        ? Errors.NONE
+        : GroupGateway.getError(response).error();
+  }
+
+  private void complete(MemberKey member, CommitBatch batch, Errors error) {
+    KafkaRequest client = batch.getFirstRequest();
+    CommitResends.of(client).recordError(error, loop.nanoTime());
     // Responding can start the connection's next commit, which must queue behind the waiting ones.
-    batch.respond(response);
+    batch.respond(error);
+    Map<MemberKey, Deque<CommitBatch>> waitingBatches = getWaitingBatches(client);
     CommitBatch next = Objects.requireNonNull(waitingBatches.get(member)).poll();
     if (next == null) {
       waitingBatches.remove(member);
     } else {
-      send(member, next);
+      scheduleSend(member, next);
     }
   }
 }

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class CoordinatorHost implements Leadership.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorHost.class);
   private static final long RELOAD_DELAY_MILLIS = 100;
+  private static final long REFRESH_TIMEOUT_MILLIS = 30_000;
   private static final int SWEEP_INTERVAL_TICKS = 60_000 / ImpairedRegions.TICK_MILLIS;
 
   private final EventLoop loop;
@@ -34,6 +36,9 @@ final class CoordinatorHost implements Leadership.Listener {
   private final MetadataSource metadata;
   private final CoordinatorLibrary library;
   private final ImpairedRegions regions;
+  private final ReplicaQuotas quotas;
+  private final MetadataRefresher refresher;
+  private final ResponseBudget responseBudget = new ResponseBudget();
   private final Map<Long, Leadership> leaderships = new HashMap<>();
 
   /** A shard that this node leads has no runtime only while it recovers from a failed write. */
@@ -50,7 +55,11 @@ final class CoordinatorHost implements Leadership.Listener {
       Groups groups,
       MetadataSource metadata,
       CoordinatorLibrary library,
-      ImpairedRegions regions) {
+      ImpairedRegions regions,
+      ReplicaQuotas quotas,
+      MetadataRefresher refresher) {
+    this.quotas = quotas;
+    this.refresher = refresher;
     this.loop = loop;
     this.groups = groups;
     this.metadata = metadata;
@@ -76,6 +85,14 @@ final class CoordinatorHost implements Leadership.Listener {
   /** Executes a request. {@code responder} may run inside the library and must not call back. */
   void execute(ShardRequest request, String gatewayRegion, Consumer<ShardResponse> responder) {
 
+    if (request.hasQuotaRequesterNodeId()) {
+      responder.accept(
+          ShardResponse.newBuilder()
+              .setStatus(ShardStatus.SHARD_STATUS_OK)
+              .setQuotaReport(quotas.createReport(request.getQuotaRequesterNodeId()))
+              .build());
+      return;
+    }
     ShardRuntime runtime = runtimes.get(request.getRaftGroupId());
     if (runtime == null || runtime.isOverloaded()) {
       ShardResponse.Builder response =
@@ -161,12 +178,15 @@ final class CoordinatorHost implements Leadership.Listener {
             groups,
             library,
             regions,
+            quotas,
+            responseBudget,
             leadership,
             reason -> discardRuntime(leadership, reason));
     runtimes.put(leadership.raftGroupId(), runtime);
     loadCount++;
     try {
       runtime.load(new TopicCatalog(metadata.getImage()));
+      deleteOffsetsOfDeletedTopics(runtime);
     } catch (RuntimeException e) {
       // The state is equal on all replicas, so stopping the broker would stop all three in turn.
       LOG.error(
@@ -176,6 +196,26 @@ final class CoordinatorHost implements Leadership.Listener {
           e);
       unload(leadership.raftGroupId());
     }
+  }
+
+  /**
+   * Makes up for deletions that no coordinator of the shard has seen. A topic that had offsets
+   * before the refresh existed before it, so it was deleted if the refreshed image lacks it.
+   */
+  private void deleteOffsetsOfDeletedTopics(ShardRuntime runtime) {
+    List<DeletedTopic> topics = runtime.listUnknownTopics(new TopicCatalog(metadata.getImage()));
+    if (topics.isEmpty()) {
+      return;
+    }
+    refresher.refreshMetadata(
+        REFRESH_TIMEOUT_MILLIS,
+        result -> {
+          if (result.isSuccess() && runtimes.containsValue(runtime)) {
+            TopicCatalog catalog = new TopicCatalog(metadata.getImage());
+            runtime.deleteOffsets(
+                topics.stream().filter(topic -> catalog.findTopic(topic.id()) == null).toList());
+          }
+        });
   }
 
   private boolean unload(long raftGroupId) {
@@ -239,6 +279,7 @@ final class CoordinatorHost implements Leadership.Listener {
       evictedMemberCount += runtime.getMemberRegions().takeEvictedCount();
       if (isSweepDue) {
         runtime.sweep();
+        deleteOffsetsOfDeletedTopics(runtime);
       }
     });
   }

@@ -8,6 +8,8 @@ import io.stretchlog.transport.EventLoop;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.metrics.Metrics;
@@ -35,6 +37,7 @@ final class CoordinatorLibrary {
   private final GroupCoordinatorConfig config;
   private final GroupConfigManager groupConfigs;
   private final Time time;
+  private final Executor worker;
   private final ClusterClock clock;
   private final Optional<Plugin<Authorizer>> authorizer;
 
@@ -43,7 +46,12 @@ final class CoordinatorLibrary {
       new GroupCoordinatorMetrics(new MetricsRegistry(), new Metrics());
 
   CoordinatorLibrary(
-      EventLoop loop, ClusterClock clock, Tuning tuning, @Nullable Authorizer authorizer) {
+      EventLoop loop,
+      Executor worker,
+      ClusterClock clock,
+      Tuning tuning,
+      @Nullable Authorizer authorizer) {
+    this.worker = worker;
     int heartbeatIntervalMs = tuning.get(Settings.GROUPS_CONSUMER_HEARTBEAT_INTERVAL_MS);
     config =
         GroupCoordinatorConfig.fromProps(
@@ -70,7 +78,7 @@ final class CoordinatorLibrary {
                 MAX_GROUP_SIZE));
     groupConfigs = new GroupConfigManager(config, ShareGroupConfig.fromProps(Map.of()));
     this.clock = clock;
-    time = new LoopTime(loop, clock);
+    time = new LoopTime(loop, clock, new AtomicLong());
     this.authorizer =
         Optional.ofNullable(authorizer)
             .map(instance -> Plugin.wrapInstance(instance, null, "authorizer"));
@@ -95,6 +103,10 @@ final class CoordinatorLibrary {
         .build();
   }
 
+  Executor getWorker() {
+    return worker;
+  }
+
   ClusterClock getClock() {
     return clock;
   }
@@ -109,10 +121,15 @@ final class CoordinatorLibrary {
         && sessionTimeoutMs <= config.classicGroupMaxSessionTimeoutMs();
   }
 
-  private record LoopTime(EventLoop loop, ClusterClock clock) implements Time {
+  private record LoopTime(EventLoop loop, ClusterClock clock, AtomicLong lastMillis)
+      implements Time {
     @Override
     public long milliseconds() {
-      return clock.getTimeMillis();
+      // The worker reads the time too, and the cluster clock is confined to the loop.
+      if (loop.inEventLoop()) {
+        lastMillis.set(clock.getTimeMillis());
+      }
+      return lastMillis.get();
     }
 
     @Override

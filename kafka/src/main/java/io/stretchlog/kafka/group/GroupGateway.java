@@ -90,6 +90,7 @@ final class GroupGateway {
         .setBodyVersion(bodyVersion)
         .setBody(MessageCodec.encode(body, bodyVersion))
         .setClientId(Objects.requireNonNullElse(client.getHeader().clientId(), ""))
+        .setClientRegion(client.getClientRegion())
         .setClientAddress(ByteString.copyFrom(client.getClientAddress().getAddress()))
         .setPrincipalType(client.getPrincipal().getPrincipalType())
         .setPrincipalName(client.getPrincipal().getName());

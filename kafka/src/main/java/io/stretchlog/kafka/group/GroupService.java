@@ -11,18 +11,20 @@ import io.stretchlog.replication.Groups;
 import io.stretchlog.replication.agent.ReplicaHost;
 import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.Timer;
 import io.stretchlog.transport.Transport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.server.authorizer.Authorizer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A broker's consumer groups: the gateway for its clients' group requests, the replicas of the
- * offsets shards placed on it, and the coordinators of the shards that it leads. It has no threads;
- * construct and use it on the node's event loop.
+ * offsets shards placed on it, and the coordinators of the shards that it leads. Construct and use
+ * it on the node's event loop.
  */
 public final class GroupService implements ReplicaHost, AutoCloseable {
   /**
@@ -38,9 +40,11 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
       long resentRequestCount,
       long abandonedRequestCount) {}
 
+  private static final long POLL_INTERVAL_MILLIS = 1_000;
+
   private final EventLoop loop;
   private final Groups groups;
-  private final int nodeId;
+
   private final CoordinatorLibrary library;
   private final ImpairedRegions regions;
   private final CoordinatorHost host;
@@ -49,34 +53,45 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
   private final GroupGateway gateway;
   private final StateQuota.Pair quotas;
   private final Map<Long, OffsetsStateMachine> statesByGroupId = new HashMap<>();
+  private final ReplicaQuotas replicaQuotas;
+  private final ListedShards listedShards;
+  private Timer pollTimer;
 
   /**
    * Creates the service and registers its peer protocol.
    *
+   * @param worker matches the regular expressions of subscriptions against the topics
    * @param regexAuthorizer limits regular expression subscriptions to the topics that the client
-   *     may describe, or null to allow all; gateways authorize everything else per request
+   *     may describe, or null to allow all; the worker calls it, and gateways authorize everything
+   *     else
    */
   public GroupService(
       EventLoop loop,
+      Executor worker,
       Transport transport,
       Groups groups,
       MetadataSource metadata,
+      MetadataRefresher refresher,
       RoutingView routing,
       Tuning tuning,
       @Nullable Authorizer regexAuthorizer) {
     this.loop = loop;
     this.groups = groups;
     quotas = StateQuota.Pair.readFrom(tuning);
-    nodeId = transport.getLocalNode().nodeId();
+    int nodeId = transport.getLocalNode().nodeId();
     library =
-        new CoordinatorLibrary(loop, new ClusterClock(loop, transport), tuning, regexAuthorizer);
+        new CoordinatorLibrary(
+            loop, worker, new ClusterClock(loop, transport), tuning, regexAuthorizer);
     regions =
         new ImpairedRegions(
             groups.getHealth(), transport, tuning.get(Settings.GROUPS_REGION_EVICTION_TIMEOUT_MS));
-    host = new CoordinatorHost(loop, groups, metadata, library, regions);
+    replicaQuotas = new ReplicaQuotas(nodeId, metadata, quotas, statesByGroupId);
+    host = new CoordinatorHost(loop, groups, metadata, library, regions, replicaQuotas, refresher);
     router = new ShardRouter(loop, transport, groups, metadata, host);
     commits = new CommitQueue(loop, router, routing);
     gateway = new GroupGateway(metadata, routing, router);
+    listedShards = new ListedShards(loop, gateway, transport.getLocalNode());
+    pollTimer = loop.scheduleAligned(POLL_INTERVAL_MILLIS, this::pollPeers);
     metadata.addListener(host::updateTopics);
     var reporter =
         new SilentBrokerReporter(transport, groups.getHealth(), metadata, gateway, router);
@@ -100,9 +115,9 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     registry.register(
         ApiKeys.OFFSET_COMMIT,
         ApiRegistry.Ordering.PIPELINED,
-        new OffsetCommitHandler(gateway, commits));
-    registry.register(ApiKeys.OFFSET_FETCH, new OffsetFetchHandler(gateway));
-    AdminHandlers admin = new AdminHandlers(gateway, nodeId);
+        new OffsetCommitHandler(loop, gateway, commits));
+    registry.register(ApiKeys.OFFSET_FETCH, new OffsetFetchHandler(loop, gateway));
+    AdminHandlers admin = new AdminHandlers(gateway, listedShards);
     registry.register(ApiKeys.DESCRIBE_GROUPS, admin::describeClassicGroups);
     registry.register(ApiKeys.CONSUMER_GROUP_DESCRIBE, admin::describeConsumerGroups);
     registry.register(ApiKeys.LIST_GROUPS, admin::listGroups);
@@ -144,6 +159,13 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
   /** Stops the coordinators; their open requests move to the next leaders. */
   @Override
   public void close() {
+    pollTimer.cancel();
     host.close();
+  }
+
+  private void pollPeers() {
+    pollTimer = loop.scheduleAligned(POLL_INTERVAL_MILLIS, this::pollPeers);
+    replicaQuotas.requestReports(router::sendToNode);
+    listedShards.sampleGateways();
   }
 }

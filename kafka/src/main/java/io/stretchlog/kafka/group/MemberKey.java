@@ -1,9 +1,19 @@
 package io.stretchlog.kafka.group;
 
 import io.stretchlog.kafka.group.proto.MemberRecord;
+import java.util.Comparator;
 
 /** Identifies a member of a consumer group. */
-record MemberKey(String groupId, String memberId) {
+record MemberKey(String groupId, String memberId) implements Comparable<MemberKey> {
+  private static final Comparator<MemberKey> ORDER =
+      Comparator.comparing(MemberKey::groupId).thenComparing(MemberKey::memberId);
+
+  /** Keeps hash maps fast when a client chooses ids with equal hash codes. */
+  @Override
+  public int compareTo(MemberKey other) {
+    return ORDER.compare(this, other);
+  }
+
   static MemberKey of(MemberRecord record) {
     return new MemberKey(record.getGroupId(), record.getMemberId());
   }

@@ -1,18 +1,22 @@
 package io.stretchlog.kafka.group;
 
+import io.stretchlog.kafka.group.ImpairedRegions.Rank;
 import io.stretchlog.kafka.group.proto.MemberRecord;
 import io.stretchlog.kafka.group.proto.MemberState;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
@@ -25,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tracks the region through which each member of a shard connects, and keeps the members of
- * impaired regions out of every group that has another member.
+ * Tracks the region through which each member of a shard connects, and keeps a member of an
+ * impaired region out of its group while members with a better {@link Rank} can take over.
  *
  * <p>A classic group is persisted only when a rebalance ends, so a successor coordinator can load
  * members that have already left, and would wait a session timeout for them. Departures are
@@ -40,11 +44,14 @@ final class MemberRegions {
    */
   private static final long STALL_MILLIS = 65_000;
 
+  private static final int DEFAULT_SESSION_TIMEOUT_MILLIS = 45_000;
+
   private final EventLoop loop;
   private final GroupCoordinatorShard shard;
   private final ShardWriter writer;
   private final ImpairedRegions regions;
   private final RebalanceWatches watches;
+  private final StoredMembers storedMembers;
   private final Consumer<CoordinatorResult<?, CoordinatorRecord>> resultWriter;
   private final Map<MemberKey, MemberRecord> members = new LinkedHashMap<>();
 
@@ -57,6 +64,12 @@ final class MemberRegions {
   /** By group id, the region whose evicted members would still fetch from a silent broker. */
   private final Map<String, String> stalledRegions = new HashMap<>();
 
+  /** The present members whose gateway is outside their client's region. */
+  private final Map<MemberKey, MemberSilence> movedMembers = new HashMap<>();
+
+  /** The last join of each present classic member, which is stored only when a rebalance ends. */
+  private final Map<MemberKey, Supplier<TopicSubscription>> joinedSubscriptions = new HashMap<>();
+
   private int evictedCount;
 
   MemberRegions(
@@ -65,7 +78,9 @@ final class MemberRegions {
       ShardWriter writer,
       Consumer<CoordinatorResult<?, CoordinatorRecord>> resultWriter,
       ImpairedRegions regions,
-      RebalanceWatches watches) {
+      RebalanceWatches watches,
+      StoredMembers storedMembers) {
+    this.storedMembers = storedMembers;
     this.regions = regions;
     this.watches = watches;
     this.loop = loop;
@@ -75,40 +90,58 @@ final class MemberRegions {
   }
 
   void load(Collection<MemberRecord> records) {
-    records.forEach(record -> members.put(MemberKey.of(record), record));
-    records.stream()
-        .filter(MemberRegions::isPresent)
-        .map(MemberRecord::getRegion)
-        .forEach(regions::addRegion);
+    records.forEach(this::applyRecord);
     findMembers(member -> !isPresent(member))
         .forEach((groupId, memberIds) ->
             removeFromGroup(groupId, memberIds, "departed under an earlier coordinator"));
   }
 
-  /** Records that a valid member has sent a request through {@code region}. */
-  void recordRegion(String groupId, String memberId, String region) {
+  /** Records the regions of a valid member's request. */
+  void recordRegion(String groupId, String memberId, ShardCall call) {
     MemberKey key = new MemberKey(groupId, memberId);
     disconnectedMembers.remove(key);
-    MemberRecord known = members.get(key);
-    if (known == null || !isPresent(known) || !known.getRegion().equals(region)) {
+    String region = call.getGatewayRegion();
+    String clientRegion = call.getRequest().getClientRegion();
+    MemberRecord record =
+        createRecord(key, MemberState.MEMBER_STATE_PRESENT)
+            .setRegion(region)
+            .setClientRegion(clientRegion.equals(region) ? "" : clientRegion)
+            .build();
+    if (!Objects.equals(record, members.get(key))) {
       expiringMembers.remove(key);
-      putMember(key, MemberState.MEMBER_STATE_PRESENT, region);
+      putMember(record);
+    }
+    recordActivity(groupId, memberId, call);
+  }
+
+  void recordActivity(String groupId, String memberId, ShardCall call) {
+    MemberSilence silence = movedMembers.get(new MemberKey(groupId, memberId));
+    if (silence != null) {
+      silence.recordCall(call);
     }
   }
 
-  /** Assigns {@code region} to the member that a join has just added under a generated id. */
-  void recordRegionOfNewMembers(String groupId, String region) {
-    for (String memberId : listMemberIds(groupId)) {
-      if (!members.containsKey(new MemberKey(groupId, memberId))) {
-        recordRegion(groupId, memberId, region);
-      }
+  /**
+   * Records an accepted classic join; {@code memberId} is empty if the library has generated it.
+   */
+  void recordJoin(
+      String groupId, String memberId, ShardCall call, Supplier<TopicSubscription> subscription) {
+    List<String> memberIds =
+        memberId.isEmpty()
+            ? listMemberIds(groupId).stream()
+                .filter(id -> !members.containsKey(new MemberKey(groupId, id)))
+                .toList()
+            : List.of(memberId);
+    for (String id : memberIds) {
+      recordRegion(groupId, id, call);
+      joinedSubscriptions.put(new MemberKey(groupId, id), subscription);
     }
   }
 
   void recordDeparture(String groupId, String memberId) {
     MemberKey key = new MemberKey(groupId, memberId);
-    if (members.containsKey(key)) {
-      putMember(key, MemberState.MEMBER_STATE_DEPARTED, "");
+    if (members.containsKey(key) || storedMembers.findClassicMember(key) != null) {
+      putMember(createRecord(key, MemberState.MEMBER_STATE_DEPARTED).build());
     }
   }
 
@@ -124,28 +157,37 @@ final class MemberRegions {
   /**
    * Throws a retriable error if a member that joins through {@code region} would delay the group.
    */
-  void checkJoin(String groupId, String memberId, String region) {
+  void checkJoin(
+      String groupId, String memberId, String region, Supplier<TopicSubscription> subscription) {
     MemberRecord known = members.get(new MemberKey(groupId, memberId));
     boolean mayBeStalled =
         region.equals(stalledRegions.get(groupId)) && (known == null || !isPresent(known));
-    if ((mayBeStalled || regions.isExcluded(region)) && hasMemberInHealthyRegion(groupId)) {
+    Rank rank =
+        mayBeStalled && !regions.isExcluded(region) ? Rank.DEGRADED : regions.getRank(region);
+    if (rank != Rank.HEALTHY
+        && createTakeoverTest(groupId, rank, Set.of(memberId)).test(subscription)) {
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
           "region " + region + " is degraded; its members can join when it has recovered");
     }
   }
 
-  /** Evicts the members of excluded regions. */
+  /** Evicts the members of impaired regions. Runs once per tick. */
   void evictMembers() {
+    movedMembers.values().forEach(MemberSilence::countTick);
     if (!regions.hasExcludedRegion()) {
       return;
     }
-    for (var group :
-        findMembers(member -> isPresent(member) && regions.isExcluded(member.getRegion()))
-            .entrySet()) {
-      if (hasMemberInHealthyRegion(group.getKey())) {
-        evictFromGroup(group.getKey(), group.getValue(), "their region is unreachable or degraded");
-      }
-    }
+    findMembers(member -> isPresent(member) && getRank(member) == Rank.UNREACHABLE)
+        .forEach((groupId, memberIds) ->
+            evictIfReplaceable(
+                groupId, memberIds, Rank.UNREACHABLE, "their region is unreachable"));
+    findMembers(member -> isPresent(member) && getRank(member) == Rank.DEGRADED)
+        .forEach((groupId, memberIds) -> {
+          // A member that has only received its id has no subscription yet, and its join is
+          // checked.
+          memberIds.retainAll(listMemberIds(groupId));
+          evictIfReplaceable(groupId, memberIds, Rank.DEGRADED, "their region is degraded");
+        });
   }
 
   /**
@@ -162,9 +204,12 @@ final class MemberRegions {
       }
       Set<String> stalledIds = finder.findStalledMemberIds(groupId);
       stalledIds.retainAll(Set.copyOf(group.getValue()));
-      if (!stalledIds.isEmpty() && !stalledIds.containsAll(listMemberIds(groupId))) {
-        evictFromGroup(
-            groupId, List.copyOf(stalledIds), "broker " + finder.silentNodeId() + " is silent");
+      if (!stalledIds.isEmpty()
+          && evictIfReplaceable(
+              groupId,
+              stalledIds,
+              Rank.DEGRADED,
+              "broker " + finder.silentNodeId() + " is silent")) {
         stalledRegions.put(groupId, region);
         loop.scheduleMillis(STALL_MILLIS, () -> stalledRegions.remove(groupId, region));
       }
@@ -196,16 +241,77 @@ final class MemberRegions {
     memberIds.forEach(memberId -> recordDeparture(groupId, memberId));
   }
 
-  private boolean hasMemberInHealthyRegion(String groupId) {
-    return listMemberIds(groupId).stream()
-        .map(memberId -> members.get(new MemberKey(groupId, memberId)))
-        .anyMatch(member ->
-            member != null && isPresent(member) && !regions.isExcluded(member.getRegion()));
+  /**
+   * Evicts those of {@code memberIds} from which others can take over, and returns whether there
+   * were any.
+   */
+  private boolean evictIfReplaceable(
+      String groupId, Collection<String> memberIds, Rank rank, String reason) {
+    var takeoverTest = createTakeoverTest(groupId, rank, new HashSet<>(memberIds));
+    List<String> evictedIds =
+        memberIds.stream()
+            .filter(id -> takeoverTest.test(() -> getSubscription(new MemberKey(groupId, id))))
+            .toList();
+    if (!evictedIds.isEmpty()) {
+      evictFromGroup(groupId, evictedIds, reason);
+    }
+    return !evictedIds.isEmpty();
   }
 
-  /** Marks the members that the library has dropped as departed; the next sweep forgets them. */
+  /**
+   * Returns a test of whether the group's members other than {@code ignoredIds} can take over from
+   * one with {@code rank} and a given subscription. Eviction and admission share it, or they would
+   * alternate. A degraded member still reads, so better ones must subscribe to all its topics. An
+   * unreachable one cannot commit, and would only hold up rebalances.
+   */
+  private Predicate<Supplier<TopicSubscription>> createTakeoverTest(
+      String groupId, Rank rank, Set<String> ignoredIds) {
+    List<MemberKey> successors =
+        listMemberIds(groupId).stream()
+            .filter(id -> !ignoredIds.contains(id))
+            .map(id -> new MemberKey(groupId, id))
+            .filter(key -> {
+              MemberRecord member = members.get(key);
+              return member != null && isPresent(member) && getRank(member).compareTo(rank) < 0;
+            })
+            .toList();
+    if (successors.isEmpty() || rank == Rank.UNREACHABLE) {
+      return _ -> !successors.isEmpty();
+    }
+    TopicSubscription merged =
+        TopicSubscription.mergeAll(successors.stream().map(this::getSubscription).toList());
+    return subscription -> merged.covers(subscription.get());
+  }
+
+  /**
+   * A member of an impaired region can work through another region's gateway, until it goes silent.
+   */
+  private Rank getRank(MemberRecord member) {
+    if (!member.getClientRegion().isEmpty() && regions.isExcluded(member.getClientRegion())) {
+      MemberKey key = MemberKey.of(member);
+      var stored = storedMembers.findClassicMember(key);
+      int sessionTimeoutMillis =
+          stored == null ? DEFAULT_SESSION_TIMEOUT_MILLIS : stored.sessionTimeout();
+      if (Objects.requireNonNull(movedMembers.get(key)).isSilent(sessionTimeoutMillis)) {
+        return Rank.UNREACHABLE;
+      }
+    }
+    return regions.getRank(member.getRegion());
+  }
+
+  private TopicSubscription getSubscription(MemberKey key) {
+    Supplier<TopicSubscription> joined = joinedSubscriptions.get(key);
+    return joined != null ? joined.get() : storedMembers.getSubscription(key);
+  }
+
+  /**
+   * Marks the members that the library has dropped as departed. The next sweep forgets them, unless
+   * the stored group still has them.
+   */
   void sweep() {
-    expiringMembers.forEach(key -> putMember(key, MemberState.MEMBER_STATE_FORGOTTEN, ""));
+    expiringMembers.stream()
+        .filter(key -> storedMembers.findClassicMember(key) == null)
+        .forEach(key -> putMember(createRecord(key, MemberState.MEMBER_STATE_FORGOTTEN).build()));
     expiringMembers.clear();
     findMembers(MemberRegions::isPresent)
         .forEach((groupId, memberIds) -> {
@@ -222,21 +328,37 @@ final class MemberRegions {
     return member.getState() == MemberState.MEMBER_STATE_PRESENT;
   }
 
-  private void putMember(MemberKey key, MemberState state, String region) {
-    MemberRecord record =
-        MemberRecord.newBuilder()
-            .setGroupId(key.groupId())
-            .setMemberId(key.memberId())
-            .setState(state)
-            .setRegion(region)
-            .build();
-    if (state == MemberState.MEMBER_STATE_FORGOTTEN) {
+  private static MemberRecord.Builder createRecord(MemberKey key, MemberState state) {
+    return MemberRecord.newBuilder()
+        .setGroupId(key.groupId())
+        .setMemberId(key.memberId())
+        .setState(state);
+  }
+
+  private void putMember(MemberRecord record) {
+    applyRecord(record);
+    writer.appendMember(record);
+  }
+
+  private void applyRecord(MemberRecord record) {
+    MemberKey key = MemberKey.of(record);
+    if (record.getState() == MemberState.MEMBER_STATE_FORGOTTEN) {
       members.remove(key);
     } else {
       members.put(key, record);
     }
     disconnectedMembers.remove(key);
-    writer.appendMember(record);
+    if (isPresent(record)) {
+      regions.addRegion(record.getRegion());
+    } else {
+      joinedSubscriptions.remove(key);
+    }
+    if (record.getClientRegion().isEmpty()) {
+      movedMembers.remove(key);
+    } else {
+      regions.addRegion(record.getClientRegion());
+      movedMembers.computeIfAbsent(key, _ -> new MemberSilence());
+    }
   }
 
   /** Returns the ids of the matching members by group id. */

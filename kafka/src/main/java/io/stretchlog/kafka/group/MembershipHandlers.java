@@ -12,6 +12,7 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
@@ -114,6 +115,13 @@ final class MembershipHandlers {
     if (problem != null) {
       return new ApiError(Errors.INVALID_REQUEST, problem);
     }
+    // The coordinator checks it too, but may run an earlier release.
+    problem =
+        RegexLimits.findExceededLimit(
+            Objects.requireNonNullElse(request.subscribedTopicRegex(), ""));
+    if (problem != null) {
+      return new ApiError(Errors.INVALID_REGULAR_EXPRESSION, problem);
+    }
     String assignor = request.serverAssignor();
     if (assignor != null && !library.listAssignorNames().contains(assignor)) {
       return new ApiError(
@@ -162,12 +170,28 @@ final class MembershipHandlers {
   }
 
   private CompletableFuture<ApiMessage> forwardRequest(KafkaRequest client, String groupId) {
-    return gateway.forward(
-        client,
-        gateway.getShard(groupId),
-        client.getBody().data(),
-        client.getHeader().apiKey().messageType.newResponse(),
-        error -> createErrorResponse(client, error));
+    return gateway
+        .forward(
+            client,
+            gateway.getShard(groupId),
+            client.getBody().data(),
+            client.getHeader().apiKey().messageType.newResponse(),
+            error -> createErrorResponse(client, error))
+        .thenApply(response -> {
+          recordJoin(client, response);
+          return response;
+        });
+  }
+
+  private static void recordJoin(KafkaRequest client, ApiMessage response) {
+    if (response instanceof JoinGroupResponseData join && join.errorCode() == Errors.NONE.code()) {
+      CommitResends.of(client).recordJoin(join.generationId());
+    } else if (response instanceof ConsumerGroupHeartbeatResponseData heartbeat
+        && heartbeat.errorCode() == Errors.NONE.code()
+        && ((ConsumerGroupHeartbeatRequest) client.getBody()).data().memberEpoch()
+            == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH) {
+      CommitResends.of(client).recordJoin(heartbeat.memberEpoch());
+    }
   }
 
   private static ApiMessage createErrorResponse(KafkaRequest client, ApiError error) {

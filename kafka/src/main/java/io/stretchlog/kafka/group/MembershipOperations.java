@@ -1,9 +1,16 @@
 package io.stretchlog.kafka.group;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
@@ -13,10 +20,15 @@ import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.jspecify.annotations.Nullable;
 
 /** Executes the membership requests of both group protocols on a shard's coordinator. */
 final class MembershipOperations {
@@ -25,18 +37,29 @@ final class MembershipOperations {
 
   private static final int EVICTION_HEARTBEAT_INTERVAL_MILLIS = 200;
 
+  /** The library repeats a rebalance that nobody joins at this interval, and logs each attempt. */
+  private static final int MIN_REBALANCE_TIMEOUT_MILLIS = 1_000;
+
+  /** A stored string has up to 32,767 bytes, and a classic member id appends 37 to these ids. */
+  private static final int MAX_ID_BYTES = Short.MAX_VALUE - 37;
+
   private MembershipOperations() {}
 
   static void joinGroup(ShardRuntime runtime, ShardCall call) {
     JoinGroupRequestData request = call.decodeBody(new JoinGroupRequestData());
+    checkIdSize("client id", call.getRequest().getClientId());
+    checkIdSize("group instance id", request.groupInstanceId());
+    Supplier<TopicSubscription> subscription = TopicSubscription.createParser(request);
     runtime
         .getMemberRegions()
-        .checkJoin(request.groupId(), request.memberId(), call.getGatewayRegion());
+        .checkJoin(request.groupId(), request.memberId(), call.getGatewayRegion(), subscription);
     int requestBytes = call.getRequest().getSerializedSize();
-    runtime.getMemberQuota().checkGrowth(requestBytes);
+    runtime.checkMemberGrowth(requestBytes);
     if (call.getClientVersion() == 0) {
       request.setRebalanceTimeoutMs(request.sessionTimeoutMs());
     }
+    request.setRebalanceTimeoutMs(
+        Math.max(request.rebalanceTimeoutMs(), MIN_REBALANCE_TIMEOUT_MILLIS));
     ClientContext context = call.getContext();
     if (runtime
         .getUnusedMemberIds()
@@ -47,18 +70,35 @@ final class MembershipOperations {
           new ClientContext(
               call.getRequest().toBuilder().setClientVersion(LAST_DIRECT_JOIN_VERSION).build());
     }
+    String instanceId = request.groupInstanceId();
+    String storedMemberId =
+        instanceId == null
+            ? null
+            : runtime.getStoredMembers().findStaticMemberId(request.groupId(), instanceId);
     CompletableFuture<JoinGroupResponseData> future = new CompletableFuture<>();
-    runtime.write(runtime.getShard().classicGroupJoin(context, request, future, true));
+    var result = runtime.getShard().classicGroupJoin(context, request, future, true);
+    runtime.write(result);
+    CompletableFuture<Void> appendFuture = result.appendFuture();
+    if (appendFuture != null && appendFuture.isCompletedExceptionally() && !future.isDone()) {
+      // In a group of the consumer protocol, the library leaves this answer to its runtime.
+      throw Errors.forException(appendFuture.exceptionNow()).exception();
+    }
 
     runtime.getRebalanceWatches().notifyGroupChanged(request.groupId());
     JoinGroupResponseData early = future.getNow(null);
     Errors error = early == null ? Errors.NONE : Errors.forCode(early.errorCode());
     String memberId = early == null ? request.memberId() : early.memberId();
-    if (memberId.isEmpty() && error == Errors.NONE) {
-      runtime
-          .getMemberRegions()
-          .recordRegionOfNewMembers(request.groupId(), call.getGatewayRegion());
-    } else if (error == Errors.NONE || error == Errors.MEMBER_ID_REQUIRED) {
+    MemberRegions regions = runtime.getMemberRegions();
+    if (storedMemberId != null
+        && !storedMemberId.equals(request.memberId())
+        && !regions.listMemberIds(request.groupId()).contains(storedMemberId)) {
+      // During a rebalance the library replaces the id only in memory. A successor that loaded the
+      // old id would fence the new one.
+      regions.recordDeparture(request.groupId(), storedMemberId);
+    }
+    if (error == Errors.NONE) {
+      regions.recordJoin(request.groupId(), memberId, call, subscription);
+    } else if (error == Errors.MEMBER_ID_REQUIRED) {
       recordRegion(runtime, call, request.groupId(), memberId);
     }
     if (error == Errors.NONE) {
@@ -71,17 +111,33 @@ final class MembershipOperations {
     if (!future.isDone()) {
       runtime.getMemberRegions().evictDisconnectedMembers(request.groupId());
     }
-    future.thenAccept(
-        response -> call.respond(new JoinGroupResponse(response, call.getClientVersion()).data()));
+    future.thenAccept(response -> {
+      ApiMessage body = new JoinGroupResponse(response, call.getClientVersion()).data();
+      if (instanceId == null) {
+        call.respond(body);
+      } else {
+        runtime.respondAfterCommit(call, body);
+      }
+    });
+  }
+
+  private static void checkIdSize(String description, @Nullable String id) {
+    int sizeBytes = id == null ? 0 : Utils.utf8(id).length;
+    if (sizeBytes > MAX_ID_BYTES) {
+      throw Errors.INVALID_REQUEST.exception(
+          "the %s has %d bytes in UTF-8, and the limit is %d"
+              .formatted(description, sizeBytes, MAX_ID_BYTES));
+    }
   }
 
   static void syncGroup(ShardRuntime runtime, ShardCall call) {
     SyncGroupRequestData request = call.decodeBody(new SyncGroupRequestData());
     if (!request.assignments().isEmpty()) {
-      runtime.getMemberQuota().checkGrowth(call.getRequest().getSerializedSize());
+      runtime.checkMemberGrowth(call.getRequest().getSerializedSize());
     }
     CompletableFuture<SyncGroupResponseData> future = new CompletableFuture<>();
     runtime.write(runtime.getShard().classicGroupSync(call.getContext(), request, future));
+    runtime.getMemberRegions().recordActivity(request.groupId(), request.memberId(), call);
     future.thenAccept(call::respond);
   }
 
@@ -106,10 +162,26 @@ final class MembershipOperations {
   static void handleConsumerHeartbeat(ShardRuntime runtime, ShardCall call) {
     ConsumerGroupHeartbeatRequestData request =
         call.decodeBody(new ConsumerGroupHeartbeatRequestData());
-    if (request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH) {
+    checkIdSize("client id", call.getRequest().getClientId());
+    String regex = Objects.requireNonNullElse(request.subscribedTopicRegex(), "");
+    if (!regex.isEmpty()) {
+      RegexLimits.checkRegex(
+          regex,
+          runtime
+              .getStoredMembers()
+              .listOtherRegexes(new MemberKey(request.groupId(), request.memberId())));
+    }
+    boolean isJoin = request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH;
+    if (isJoin) {
+      List<String> names = Objects.requireNonNullElse(request.subscribedTopicNames(), List.of());
       runtime
           .getMemberRegions()
-          .checkJoin(request.groupId(), request.memberId(), call.getGatewayRegion());
+          .checkJoin(
+              request.groupId(),
+              request.memberId(),
+              call.getGatewayRegion(),
+              () -> TopicSubscription.of(names, regex, List.of()));
+      checkConversion(runtime, request.groupId());
     }
     if (isRepeatedStaticJoin(runtime, request)) {
       // The library would refuse the member's own instance id as unreleased. Without the field, it
@@ -119,9 +191,16 @@ final class MembershipOperations {
     if (request.subscribedTopicNames() != null
         || request.subscribedTopicRegex() != null
         || request.rackId() != null) {
-      runtime.getMemberQuota().checkGrowth(call.getRequest().getSerializedSize());
+      runtime.checkMemberGrowth(call.getRequest().getSerializedSize());
     }
-    var result = runtime.getShard().consumerGroupHeartbeat(call.getContext(), request);
+    CoordinatorResult<ConsumerGroupHeartbeatResponseData, CoordinatorRecord> result;
+    try {
+      result = runtime.getShard().consumerGroupHeartbeat(call.getContext(), request);
+    } catch (GroupIdNotFoundException e) {
+      // After the member's removal the group became classic or was deleted. This error is fatal to
+      // clients.
+      throw isJoin ? e : Errors.UNKNOWN_MEMBER_ID.exception(e.getMessage());
+    }
     runtime.write(result);
     if (request.memberEpoch() >= 0) {
       recordRegion(runtime, call, request.groupId(), result.response().memberId());
@@ -135,6 +214,22 @@ final class MembershipOperations {
                   result.response().heartbeatIntervalMs(), EVICTION_HEARTBEAT_INTERVAL_MILLIS));
     }
     runtime.respondAfterCommit(call, result.response());
+  }
+
+  /**
+   * The library cannot convert a classic group that has not yet selected a protocol of all its
+   * members.
+   */
+  private static void checkConversion(ShardRuntime runtime, String groupId) {
+    var group =
+        runtime
+            .getShard()
+            .describeGroups(ClientContext.INTERNAL, List.of(groupId), ShardRuntime.LATEST_STATE)
+            .getFirst();
+    if (group.groupState().equals(GroupState.PREPARING_REBALANCE.toString())) {
+      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
+          "classic group " + groupId + " is rebalancing");
+    }
   }
 
   private static boolean isRepeatedStaticJoin(
@@ -158,6 +253,13 @@ final class MembershipOperations {
     if (request.members().isEmpty() && call.getClientVersion() < 3) {
       request.members().add(new MemberIdentity().setMemberId(request.memberId()));
     }
+    // The library logs each entry, with the group id.
+    Set<String> distinctIds = new HashSet<>();
+    request
+        .members()
+        .removeIf(member ->
+            !distinctIds.add(
+                member.memberId().length() + ":" + member.memberId() + member.groupInstanceId()));
     LeaveGroupResponseData response;
     try {
       var result = runtime.getShard().classicGroupLeave(call.getContext(), request);
@@ -187,6 +289,6 @@ final class MembershipOperations {
 
   private static void recordRegion(
       ShardRuntime runtime, ShardCall call, String groupId, String memberId) {
-    runtime.getMemberRegions().recordRegion(groupId, memberId, call.getGatewayRegion());
+    runtime.getMemberRegions().recordRegion(groupId, memberId, call);
   }
 }

@@ -3,6 +3,7 @@ package io.stretchlog.kafka.group;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -17,7 +18,17 @@ final class MessageCodec {
 
   static ByteString encode(ApiMessage message, int version) {
     ObjectSerializationCache cache = new ObjectSerializationCache();
-    int sizeBytes = message.size(cache, (short) version);
+    int sizeBytes;
+    try {
+      sizeBytes = message.size(cache, (short) version);
+    } catch (ApiException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      // Decoding replaces each invalid UTF-8 byte by three, so a string can outgrow its length
+      // field.
+      throw new RecordTooLargeException(
+          "cannot encode a consumer group message: " + e.getMessage(), e);
+    }
     checkSize(Integer.toUnsignedLong(sizeBytes));
     ByteBuffer bytes = ByteBuffer.allocate(sizeBytes);
     message.write(new ByteBufferAccessor(bytes), cache, (short) version);

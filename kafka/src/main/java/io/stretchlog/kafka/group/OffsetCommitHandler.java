@@ -2,9 +2,11 @@ package io.stretchlog.kafka.group;
 
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
+import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -15,16 +17,28 @@ import org.apache.kafka.common.resource.ResourceType;
 
 /** Resolves and authorizes the topics of an OffsetCommit, and queues the accepted partitions. */
 final class OffsetCommitHandler implements RequestHandler {
+  private final EventLoop loop;
   private final GroupGateway gateway;
   private final CommitQueue queue;
 
-  OffsetCommitHandler(GroupGateway gateway, CommitQueue queue) {
+  OffsetCommitHandler(EventLoop loop, GroupGateway gateway, CommitQueue queue) {
+    this.loop = loop;
     this.gateway = gateway;
     this.queue = queue;
   }
 
   @Override
   public void handle(KafkaRequest client) {
+    CommitResends resends = CommitResends.of(client);
+    try {
+      queueCommit(client, resends);
+    } catch (ApiException e) {
+      resends.recordError(Errors.forException(e), loop.nanoTime());
+      throw e;
+    }
+  }
+
+  private void queueCommit(KafkaRequest client, CommitResends resends) {
     OffsetCommitRequestData request = ((OffsetCommitRequest) client.getBody()).data();
     gateway.requireAccess(client, AclOperation.READ, request.groupId());
     boolean usesTopicIds = OffsetCommitResponse.useTopicIds(client.getVersion());
@@ -57,11 +71,18 @@ final class OffsetCommitHandler implements RequestHandler {
       }
     }
     if (acceptedTopics.isEmpty()) {
-      client.respond(response.build().data());
+      // librdkafka resends only a commit all of whose partitions have failed.
+      OffsetCommitResponse refusal = response.build();
+      refusal.errorCounts().keySet().forEach(error -> resends.recordError(error, loop.nanoTime()));
+      client.respond(refusal.data());
     } else {
       queue.add(
           gateway.getShard(request.groupId()),
-          new CommitBatch.Commit(client, request.duplicate().setTopics(acceptedTopics), response));
+          new CommitBatch.Commit(
+              client,
+              request.duplicate().setTopics(acceptedTopics),
+              response,
+              resends.mayBeResend(request, loop.nanoTime())));
     }
   }
 

@@ -3,10 +3,14 @@ package io.stretchlog.kafka.group;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
 import io.stretchlog.kafka.group.proto.ShardRequest;
+import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
@@ -17,6 +21,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.resource.ResourceType;
@@ -26,22 +31,107 @@ final class OffsetFetchHandler implements RequestHandler {
   /** The version that has topic names, member epochs and a list of groups. */
   private static final int BODY_VERSION = 9;
 
+  private static final int MAX_GROUPS_IN_FLIGHT = 1_000;
+
+  /** Once the results have this size, the remaining groups get a retriable error. */
+  private static final long MAX_RESULT_BYTES = 2L * MessageCodec.MAX_MESSAGE_BYTES;
+
+  private final EventLoop loop;
   private final GroupGateway gateway;
 
-  OffsetFetchHandler(GroupGateway gateway) {
+  OffsetFetchHandler(EventLoop loop, GroupGateway gateway) {
+    this.loop = loop;
     this.gateway = gateway;
   }
 
   @Override
   public void handle(KafkaRequest client) {
-    var parts =
-        ((OffsetFetchRequest) client.getBody())
-            .groups().stream().map(group -> fetchGroup(client, group)).toList();
+    List<OffsetFetchRequestGroup> groups =
+        mergeGroups(((OffsetFetchRequest) client.getBody()).groups());
+    List<OffsetFetchResponseGroup> results = new ArrayList<>();
     GroupGateway.respondWhenDone(
         client,
-        GroupGateway.concatenate(parts)
-            .thenApply(groups ->
-                new OffsetFetchResponse.Builder(groups).build(client.getVersion()).data()));
+        fetchGroups(client, groups, results, 0)
+            .thenApply(
+                _ -> new OffsetFetchResponse.Builder(results).build(client.getVersion()).data()));
+  }
+
+  /** Names each group, topic and partition once, so that no offset is in the response twice. */
+  private static List<OffsetFetchRequestGroup> mergeGroups(List<OffsetFetchRequestGroup> entries) {
+    Map<String, List<OffsetFetchRequestGroup>> entriesByGroupId =
+        entries.stream()
+            .collect(
+                Collectors.groupingBy(
+                    OffsetFetchRequestGroup::groupId, LinkedHashMap::new, Collectors.toList()));
+    List<OffsetFetchRequestGroup> groups = new ArrayList<>();
+    entriesByGroupId.forEach((groupId, repeats) ->
+        groups.add(
+            new OffsetFetchRequestGroup()
+                .setGroupId(groupId)
+                .setTopics(
+                    repeats.stream().anyMatch(OffsetFetchRequest::requestAllOffsets)
+                        ? null
+                        : mergeTopics(repeats))));
+    return groups;
+  }
+
+  private static List<OffsetFetchRequestTopics> mergeTopics(List<OffsetFetchRequestGroup> entries) {
+    Map<String, List<OffsetFetchRequestTopics>> topicsByKey =
+        entries.stream()
+            .flatMap(entry -> entry.topics().stream())
+            .collect(
+                Collectors.groupingBy(
+                    topic -> topic.topicId() + topic.name(),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    return topicsByKey.values().stream()
+        .map(repeats ->
+            new OffsetFetchRequestTopics()
+                .setName(repeats.getFirst().name())
+                .setTopicId(repeats.getFirst().topicId())
+                .setPartitionIndexes(
+                    repeats.stream()
+                        .flatMap(topic -> topic.partitionIndexes().stream())
+                        .distinct()
+                        .toList()))
+        .toList();
+  }
+
+  /**
+   * Appends the results of the groups that {@code results}, of {@code resultBytes}, still lacks.
+   */
+  private CompletableFuture<Void> fetchGroups(
+      KafkaRequest client,
+      List<OffsetFetchRequestGroup> groups,
+      List<OffsetFetchResponseGroup> results,
+      long resultBytes) {
+    List<OffsetFetchRequestGroup> remaining = groups.subList(results.size(), groups.size());
+    if (resultBytes >= MAX_RESULT_BYTES) {
+      remaining.forEach(group ->
+          results.add(
+              OffsetFetchResponse.groupError(
+                  group, Errors.COORDINATOR_LOAD_IN_PROGRESS, client.getVersion())));
+      return CompletableFuture.completedFuture(null);
+    }
+    var round =
+        GroupGateway.concatenate(
+            remaining.stream()
+                .limit(MAX_GROUPS_IN_FLIGHT)
+                .map(group -> fetchGroup(client, group))
+                .toList());
+    if (remaining.size() <= MAX_GROUPS_IN_FLIGHT) {
+      return round.thenAccept(results::addAll);
+    }
+    return round.thenComposeAsync(
+        fetched -> {
+          results.addAll(fetched);
+          int fetchedBytes =
+              new OffsetFetchResponseData()
+                  .setGroups(fetched)
+                  .size(new ObjectSerializationCache(), (short) BODY_VERSION);
+          return fetchGroups(client, groups, results, resultBytes + fetchedBytes);
+        },
+        loop);
   }
 
   private CompletableFuture<List<OffsetFetchResponseGroup>> fetchGroup(

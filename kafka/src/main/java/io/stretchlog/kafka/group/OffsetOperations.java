@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
@@ -19,6 +21,8 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 
 /** Executes offset commits and fetches on a shard's coordinator. */
 final class OffsetOperations {
@@ -35,7 +39,13 @@ final class OffsetOperations {
     request
         .topics()
         .forEach(topic -> topic.setTopicId(parseTopicId(topic.name(), topicIds.next(), catalog)));
-    var result = runtime.getShard().commitOffset(call.getContext(), request);
+    CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> result;
+    try {
+      result = runtime.getShard().commitOffset(call.getContext(), request);
+    } catch (GroupIdNotFoundException e) {
+      // The group was deleted after this member's removal. Clients rejoin only after this error.
+      throw Errors.UNKNOWN_MEMBER_ID.exception(e.getMessage());
+    }
 
     List<Long> committedOffsets = listCommittedOffsets(runtime, request);
     if (isRewind(request, committedOffsets)
@@ -65,8 +75,7 @@ final class OffsetOperations {
           .forEach(topic -> topic.setTopicId(parseTopicId(topic.name(), topicIds.next(), catalog)));
       response = readOffsets(runtime, request);
     }
-    runtime.respondAfterConfirmation(
-        call, new OffsetFetchResponseData().setGroups(List.of(response)));
+    runtime.respondToRead(call, new OffsetFetchResponseData().setGroups(List.of(response)));
   }
 
   /**
@@ -85,8 +94,8 @@ final class OffsetOperations {
   }
 
   /**
-   * Omits the offsets of an earlier topic of the same name. They remain if the shard had no
-   * coordinator when that topic was deleted, and the library compares ids only for listed topics.
+   * Omits the offsets of an earlier topic of the same name. They can remain until a controller has
+   * confirmed its deletion, and the library compares ids only for listed topics.
    */
   private static OffsetFetchResponseGroup fetchAllOffsets(
       ShardRuntime runtime, OffsetFetchRequestGroup request, TopicCatalog catalog) {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,8 @@ final class OffsetsStateMachine implements StateMachine {
 
   private final Map<MemberKey, MemberRecord> members = new LinkedHashMap<>();
 
+  private final Map<StateQuota, Long> usedBytesByQuota = new HashMap<>();
+
   /** The number of commands that have changed the state. */
   private long version;
 
@@ -65,21 +68,28 @@ final class OffsetsStateMachine implements StateMachine {
     return Collections.unmodifiableCollection(members.values());
   }
 
+  @Nullable OffsetsRecord findRecord(ByteString key) {
+    return records.get(key);
+  }
+
+  /** Returns this shard's share of {@code quota}, one of {@link #getQuotas}. */
+  long getUsedBytes(StateQuota quota) {
+    return usedBytesByQuota.getOrDefault(quota, 0L);
+  }
+
   StateQuota.Pair getQuotas() {
     return quotas;
   }
 
-  /** Returns by how much {@code record} would grow the committed offsets. */
-  long getOffsetGrowthBytes(OffsetsRecord record) {
-    return isOffset(record)
-        ? getCountedBytes(record) - getCountedBytes(records.get(record.getKey()))
-        : 0;
+  /** Returns by how much {@code record} would grow the state. */
+  long getGrowthBytes(OffsetsRecord record) {
+    return getCountedBytes(record) - getCountedBytes(records.get(record.getKey()));
   }
 
   /** Removes all state, and returns its bytes to the quotas. */
   void clear() {
-    records.values().forEach(record -> getQuota(record).addBytes(-getCountedBytes(record)));
-    members.values().forEach(member -> quotas.members().addBytes(-getCountedBytes(member)));
+    usedBytesByQuota.forEach((quota, byteCount) -> quota.addBytes(-byteCount));
+    usedBytesByQuota.clear();
     records.clear();
     members.clear();
   }
@@ -162,7 +172,7 @@ final class OffsetsStateMachine implements StateMachine {
   private void putAll(List<OffsetsRecord> newRecords, List<MemberRecord> newMembers) {
     for (OffsetsRecord record : newRecords) {
       OffsetsRecord previous = records.remove(record.getKey());
-      getQuota(record).addBytes(getCountedBytes(record) - getCountedBytes(previous));
+      addBytes(getQuota(record), getCountedBytes(record) - getCountedBytes(previous));
       if (record.hasValue()) {
         records.put(record.getKey(), record);
       }
@@ -172,8 +182,13 @@ final class OffsetsStateMachine implements StateMachine {
           member.getState() == MemberState.MEMBER_STATE_FORGOTTEN
               ? members.remove(MemberKey.of(member))
               : members.put(MemberKey.of(member), member);
-      quotas.members().addBytes(getCountedBytes(member) - getCountedBytes(previous));
+      addBytes(quotas.members(), getCountedBytes(member) - getCountedBytes(previous));
     }
+  }
+
+  private void addBytes(StateQuota quota, long byteCount) {
+    quota.addBytes(byteCount);
+    usedBytesByQuota.merge(quota, byteCount, Long::sum);
   }
 
   private StateQuota getQuota(OffsetsRecord record) {

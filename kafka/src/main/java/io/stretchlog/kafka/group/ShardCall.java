@@ -18,7 +18,7 @@ final class ShardCall {
   private final ShardRequest request;
   private final String gatewayRegion;
   private final Consumer<ShardResponse> responder;
-  private final Consumer<ShardCall> completionListener;
+  private Consumer<ShardCall> completionListener;
   private int sweepCount;
   private boolean isComplete;
 
@@ -53,6 +53,11 @@ final class ShardCall {
     return isComplete;
   }
 
+  /** Runs {@code listener} when the call completes, which it must not have yet. */
+  void addCompletionListener(Consumer<ShardCall> listener) {
+    completionListener = completionListener.andThen(listener);
+  }
+
   int incrementSweepCount() {
     return ++sweepCount;
   }
@@ -64,11 +69,19 @@ final class ShardCall {
   void respond(ApiMessage response) {
     ByteString body;
     try {
-      body = MessageCodec.encode(response, request.getBodyVersion());
+      body = encodeBody(response);
     } catch (RuntimeException e) {
       respondWithError(e);
       return;
     }
+    respondWithBody(body);
+  }
+
+  ByteString encodeBody(ApiMessage response) {
+    return MessageCodec.encode(response, request.getBodyVersion());
+  }
+
+  void respondWithBody(ByteString body) {
     complete(ShardResponse.newBuilder().setStatus(ShardStatus.SHARD_STATUS_OK).setBody(body));
   }
 

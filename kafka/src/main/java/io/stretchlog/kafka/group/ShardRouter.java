@@ -97,6 +97,24 @@ final class ShardRouter {
     new Delivery(request, isAwaited, callback).sendAttempt();
   }
 
+  /** Sends {@code request} once to {@code nodeId}, and passes on only a response. */
+  void sendToNode(int nodeId, ShardRequest request, Consumer<ShardResponse> callback) {
+    rpc.call(
+        nodeId,
+        Channel.LIVE,
+        request,
+        CALL_TIMEOUT_MILLIS,
+        new RpcCallback<>() {
+          @Override
+          public void onResponse(ShardResponse response) {
+            callback.accept(response);
+          }
+
+          @Override
+          public void onFailure(RpcFailure failure) {}
+        });
+  }
+
   long getResentRequestCount() {
     return resentRequestCount;
   }

@@ -1,25 +1,30 @@
 package io.stretchlog.kafka.group;
 
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.ByteString;
 import io.stretchlog.kafka.group.proto.OffsetsRecord;
 import io.stretchlog.kafka.group.proto.ShardRequest;
 import io.stretchlog.kafka.group.proto.ShardResponse;
 import io.stretchlog.kafka.group.proto.ShardStatus;
 import io.stretchlog.replication.Groups;
 import io.stretchlog.transport.EventLoop;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.GroupMaxSizeReachedException;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
-import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionKey;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +38,6 @@ final class ShardRuntime {
   static final long LATEST_STATE = Long.MAX_VALUE;
 
   private static final Logger LOG = LoggerFactory.getLogger(ShardRuntime.class);
-  private static final GroupCoordinatorRecordSerde SERDE = new GroupCoordinatorRecordSerde();
   private static final int MAX_OPEN_CALL_COUNT = 50_000;
   private static final long MAX_UNCOMMITTED_BYTES = 4 << 20;
   private static final int MAX_SWEEPS_PER_CALL = 6;
@@ -50,6 +54,14 @@ final class ShardRuntime {
   private final UnusedMemberIds unusedMemberIds;
   private final JoinSizes joinSizes;
   private final RebalanceWatches rebalanceWatches;
+  private final ReplicaQuotas quotas;
+  private final ResponseBudget responseBudget;
+  private final StoredMembers storedMembers = new StoredMembers();
+  private final OffsetRenewal offsetRenewal;
+
+  /** The topics that have had offsets here, until their deletion has been applied. */
+  private final Set<DeletedTopic> committedTopics = new LinkedHashSet<>();
+
   private final Set<ShardCall> openCalls = new LinkedHashSet<>();
   private long replayedRecordCount;
   private boolean isClosed;
@@ -60,26 +72,33 @@ final class ShardRuntime {
       Groups groups,
       CoordinatorLibrary library,
       ImpairedRegions regions,
+      ReplicaQuotas quotas,
+      ResponseBudget responseBudget,
       Leadership leadership,
       Consumer<String> failureHandler) {
+    this.quotas = quotas;
+    this.responseBudget = responseBudget;
     this.groups = groups;
     this.leadership = leadership;
     this.failureHandler = failureHandler;
     writer = new ShardWriter(loop, groups, leadership, failureHandler);
     rebalanceWatches = new RebalanceWatches(loop);
-    timers = new ShardTimers(loop, library.getClock(), this::writeTimerResult);
+    timers = new ShardTimers(loop, library.getWorker(), library.getClock(), this::writeTimerResult);
     shard = library.createShard(leadership.raftGroupId(), timers);
-    memberRegions = new MemberRegions(loop, shard, writer, this::write, regions, rebalanceWatches);
-    joinSizes = new JoinSizes(getMemberQuota());
+    memberRegions =
+        new MemberRegions(
+            loop, shard, writer, this::write, regions, rebalanceWatches, storedMembers);
+    offsetRenewal = new OffsetRenewal(shard, writer, library.getClock());
+    joinSizes = new JoinSizes(leadership.state().getQuotas().members());
     unusedMemberIds = new UnusedMemberIds(loop, memberRegions::removeUnusedId);
   }
 
   /** Replays the replicated state, which must not have commands in flight. */
   void load(TopicCatalog catalog) {
     for (OffsetsRecord record : leadership.state().getRecords()) {
-      replay(
-          SERDE.deserialize(
-              record.getKey().asReadOnlyByteBuffer(), record.getValue().asReadOnlyByteBuffer()));
+      CoordinatorRecord decoded = RecordCodec.deserialize(record);
+      replay(decoded);
+      storedMembers.applyRecords(List.of(decoded));
     }
     shard.onLoaded(catalog);
     memberRegions.load(leadership.state().getMembers());
@@ -105,8 +124,13 @@ final class ShardRuntime {
     return joinSizes;
   }
 
-  StateQuota getMemberQuota() {
-    return leadership.state().getQuotas().members();
+  StoredMembers getStoredMembers() {
+    return storedMembers;
+  }
+
+  /** Throws GROUP_MAX_SIZE_REACHED unless every replica has space for more member state. */
+  void checkMemberGrowth(long growthBytes) {
+    quotas.checkMemberGrowth(leadership.raftGroupId(), growthBytes);
   }
 
   /** Returns whether a further call must wait for earlier ones. */
@@ -128,6 +152,7 @@ final class ShardRuntime {
    *
    * @throws RecordTooLargeException if the operation is too large and has changed nothing
    * @throws InvalidCommitOffsetSizeException likewise, if its offsets exceed the quota
+   * @throws GroupMaxSizeReachedException likewise, if its resolved regular expressions do
    */
   void write(CoordinatorResult<?, CoordinatorRecord> result) {
     CompletableFuture<Void> appendFuture = result.appendFuture();
@@ -135,7 +160,9 @@ final class ShardRuntime {
       appendRecords(result);
     } catch (RuntimeException e) {
       boolean isRefused =
-          e instanceof RecordTooLargeException || e instanceof InvalidCommitOffsetSizeException;
+          e instanceof RecordTooLargeException
+              || e instanceof InvalidCommitOffsetSizeException
+              || e instanceof GroupMaxSizeReachedException;
       if (isRefused && appendFuture != null) {
         appendFuture.completeExceptionally(e);
       } else if (isRefused && result.replayRecords()) {
@@ -161,13 +188,27 @@ final class ShardRuntime {
    * after this replica has stepped down, which has already failed the call.
    */
   void respondAfterConfirmation(ShardCall call, ApiMessage response) {
+    runAfterConfirmation(call, () -> call.respond(response));
+  }
+
+  /**
+   * Like {@link #respondAfterConfirmation}, for a request that has changed nothing and may be
+   * refused.
+   */
+  void respondToRead(ShardCall call, ApiMessage response) {
+    ByteString body = call.encodeBody(response);
+    responseBudget.reserveBytes(call, body.size());
+    runAfterConfirmation(call, () -> call.respondWithBody(body));
+  }
+
+  private void runAfterConfirmation(ShardCall call, Runnable action) {
     CompletableFuture<Void> committed = new CompletableFuture<>();
     writer.runAfterCommit(() -> committed.complete(null));
     groups.confirmRead(
         leadership.raftGroupId(),
         isConfirmed -> {
           if (isConfirmed) {
-            committed.thenRun(() -> call.respond(response));
+            committed.thenRun(action);
           } else {
             call.respondWithStatus(ShardStatus.SHARD_STATUS_OUTCOME_UNKNOWN);
           }
@@ -176,8 +217,20 @@ final class ShardRuntime {
 
   void updateTopics(TopicCatalog.Delta delta, TopicCatalog catalog) {
     shard.onMetadataUpdate(delta, catalog);
-    if (!delta.deletedTopicIds().isEmpty()) {
-      write(shard.onTopicsDeleted(delta.listDeletedTopics()));
+    deleteOffsets(delta.listDeletedTopics());
+  }
+
+  /**
+   * Returns the topics with offsets that {@code catalog} lacks: it is stale, or they were deleted.
+   */
+  List<DeletedTopic> listUnknownTopics(TopicCatalog catalog) {
+    return committedTopics.stream().filter(topic -> catalog.findTopic(topic.id()) == null).toList();
+  }
+
+  void deleteOffsets(List<DeletedTopic> topics) {
+    if (!topics.isEmpty()) {
+      write(shard.onTopicsDeleted(topics));
+      topics.forEach(committedTopics::remove);
     }
   }
 
@@ -220,19 +273,14 @@ final class ShardRuntime {
   }
 
   private void appendRecords(CoordinatorResult<?, CoordinatorRecord> result) {
-    List<OffsetsRecord> records = result.records().stream().map(ShardRuntime::serialize).toList();
-    LongStream sizes = records.stream().mapToLong(OffsetsRecord::getSerializedSize);
-    MessageCodec.checkSize(result.isAtomic() ? sizes.sum() : sizes.max().orElse(0));
-    OffsetsStateMachine state = leadership.state();
-    state
-        .getQuotas()
-        .offsets()
-        .checkGrowth(records.stream().mapToLong(state::getOffsetGrowthBytes).sum());
+    List<OffsetsRecord> records = serializeWithinLimits(result);
     if (result.replayRecords()) {
       result.records().forEach(this::replay);
     } else {
       result.records().forEach(rebalanceWatches::observeRecord);
     }
+    // Ahead of the members' records, so that no coordinator loads their departure without these.
+    storedMembers.applyRecords(result.records()).forEach(this::renewOffsets);
     if (!result.isAtomic()) {
       records.forEach(record -> writer.appendRecords(List.of(record)));
     } else if (!records.isEmpty()) {
@@ -240,19 +288,44 @@ final class ShardRuntime {
     }
   }
 
-  private void replay(CoordinatorRecord record) {
-    rebalanceWatches.observeRecord(record);
-    shard.replay(replayedRecordCount++, NO_PRODUCER_ID, NO_PRODUCER_EPOCH, record);
+  /** Stops at the first record beyond the limit, because each repeats the group id. */
+  private List<OffsetsRecord> serializeWithinLimits(
+      CoordinatorResult<?, CoordinatorRecord> result) {
+    List<OffsetsRecord> records = new ArrayList<>();
+    long writeBytes = 0;
+    long offsetGrowthBytes = 0;
+    long regexGrowthBytes = 0;
+    for (CoordinatorRecord record : result.records()) {
+      OffsetsRecord serialized = RecordCodec.serialize(record);
+      writeBytes = (result.isAtomic() ? writeBytes : 0) + serialized.getSerializedSize();
+      MessageCodec.checkSize(writeBytes);
+      if (record.key() instanceof OffsetCommitKey) {
+        offsetGrowthBytes += leadership.state().getGrowthBytes(serialized);
+      } else if (record.key() instanceof ConsumerGroupRegularExpressionKey) {
+        regexGrowthBytes += leadership.state().getGrowthBytes(serialized);
+      }
+      records.add(serialized);
+    }
+    quotas.checkOffsetGrowth(leadership.raftGroupId(), offsetGrowthBytes);
+    checkMemberGrowth(regexGrowthBytes);
+    return records;
   }
 
-  private static OffsetsRecord serialize(CoordinatorRecord record) {
-    OffsetsRecord.Builder builder =
-        OffsetsRecord.newBuilder()
-            .setKey(UnsafeByteOperations.unsafeWrap(SERDE.serializeKey(record)));
-    byte[] value = SERDE.serializeValue(record);
-    if (value != null) {
-      builder.setValue(UnsafeByteOperations.unsafeWrap(value));
+  private void renewOffsets(String groupId, Set<String> topics) {
+    for (CoordinatorRecord record : offsetRenewal.createRecords(groupId, topics)) {
+      replay(record);
+      writer.appendRecords(List.of(RecordCodec.serialize(record)));
     }
-    return builder.build();
+  }
+
+  private void replay(CoordinatorRecord record) {
+    rebalanceWatches.observeRecord(record);
+    if (record.key() instanceof OffsetCommitKey key
+        && record.value() != null
+        && record.value().message() instanceof OffsetCommitValue value
+        && !value.topicId().equals(Uuid.ZERO_UUID)) {
+      committedTopics.add(new DeletedTopic(value.topicId(), key.topic()));
+    }
+    shard.replay(replayedRecordCount++, NO_PRODUCER_ID, NO_PRODUCER_EPOCH, record);
   }
 }

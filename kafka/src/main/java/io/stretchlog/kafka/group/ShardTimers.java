@@ -5,7 +5,9 @@ import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.Timer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -15,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a shard's timeouts and background tasks on the event loop. The library uses distinct keys
- * for the two kinds, so they share one table.
+ * Runs a shard's timeouts on the event loop, and its background tasks on a worker. The library uses
+ * distinct keys for the two kinds, so they share one table.
  */
 final class ShardTimers
     implements CoordinatorTimer<CoordinatorRecord>, CoordinatorExecutor<CoordinatorRecord> {
@@ -27,6 +29,7 @@ final class ShardTimers
   private static final String EXPIRATION_KEY = "expire-group-metadata";
 
   private final EventLoop loop;
+  private final Executor worker;
   private final ClusterClock clock;
   private final Consumer<CoordinatorResult<Void, CoordinatorRecord>> writer;
   private final Map<String, Timer> timers = new HashMap<>();
@@ -34,9 +37,11 @@ final class ShardTimers
 
   ShardTimers(
       EventLoop loop,
+      Executor worker,
       ClusterClock clock,
       Consumer<CoordinatorResult<Void, CoordinatorRecord>> writer) {
     this.loop = loop;
+    this.worker = worker;
     this.clock = clock;
     this.writer = writer;
   }
@@ -72,10 +77,22 @@ final class ShardTimers
   @Override
   public <R> boolean schedule(
       String key, TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
-    if (isScheduled(key)) {
+    if (isClosed || isScheduled(key)) {
       return false;
     }
-    schedule(key, 0, TimeUnit.MILLISECONDS, false, () -> runTask(task, operation));
+    AtomicBoolean isCancelled = new AtomicBoolean();
+    timers.put(key, () -> isCancelled.set(true));
+    worker.execute(() -> {
+      if (isCancelled.get()) {
+        return;
+      }
+      TimeoutOperation<CoordinatorRecord> completion = runTask(task, operation);
+      loop.execute(() -> {
+        if (!isCancelled.get()) {
+          runOperation(key, false, 0, completion);
+        }
+      });
+    });
     return true;
   }
 
@@ -131,14 +148,14 @@ final class ShardTimers
     }
   }
 
-  private static <R> CoordinatorResult<Void, CoordinatorRecord> runTask(
+  private static <R> TimeoutOperation<CoordinatorRecord> runTask(
       TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
     R result;
     try {
       result = task.run();
     } catch (Throwable failure) {
-      return operation.onComplete(null, failure);
+      return () -> operation.onComplete(null, failure);
     }
-    return operation.onComplete(result, null);
+    return () -> operation.onComplete(result, null);
   }
 }

@@ -1,5 +1,6 @@
 package io.stretchlog.kafka.group;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.stretchlog.kafka.group.proto.MemberRecord;
 import io.stretchlog.kafka.group.proto.OffsetsCommand;
@@ -10,9 +11,12 @@ import io.stretchlog.replication.ProposalFailure;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replicates the writes of one {@link ShardRuntime}, one command per event loop batch, with any
@@ -33,6 +37,7 @@ final class ShardWriter {
   private final Consumer<String> failureHandler;
   private final Deque<OffsetsCommand.Builder> unsentCommands = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private final Map<ByteString, OffsetsRecord> uncommittedRecords = new HashMap<>();
   private int lastCommandBytes;
   private long uncommittedBytes;
 
@@ -58,6 +63,7 @@ final class ShardWriter {
         lastCommandBytes < TARGET_COMMAND_BYTES ? getLastCommand() : startCommand();
     for (OffsetsRecord record : records) {
       command.addRecords(record);
+      uncommittedRecords.put(record.getKey(), record);
       countBytes(record.getSerializedSize());
     }
   }
@@ -68,6 +74,12 @@ final class ShardWriter {
         lastCommandBytes < 2 * MessageCodec.MAX_MESSAGE_BYTES ? getLastCommand() : startCommand();
     command.addMembers(member);
     countBytes(member.getSerializedSize());
+  }
+
+  /** Returns the value that {@code key} has once all commands have been applied, or null. */
+  @Nullable OffsetsRecord findLatestRecord(ByteString key) {
+    OffsetsRecord record = uncommittedRecords.getOrDefault(key, leadership.state().findRecord(key));
+    return record != null && record.hasValue() ? record : null;
   }
 
   long getUncommittedBytes() {
@@ -127,6 +139,7 @@ final class ShardWriter {
             public void onApplied(long version) {
               if (version == expectedVersion) {
                 uncommittedBytes -= recordBytes;
+                command.getRecordsList().forEach(ShardWriter.this::markCommitted);
                 advanceCommittedVersion(version);
               } else {
                 reportFailure(
@@ -140,6 +153,12 @@ final class ShardWriter {
             }
           });
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal record can be in flight behind a different one.
+  private void markCommitted(OffsetsRecord record) {
+    uncommittedRecords.computeIfPresent(
+        record.getKey(), (_, latest) -> latest == record ? null : latest);
   }
 
   private void advanceCommittedVersion(long version) {

@@ -1,5 +1,6 @@
 package io.stretchlog.kafka.group;
 
+import io.stretchlog.kafka.group.proto.QuotaUsage;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import org.apache.kafka.common.protocol.Errors;
@@ -47,14 +48,21 @@ final class StateQuota {
     usedBytes += byteCount;
   }
 
-  /** Throws the client's error if the state would grow beyond the limit. */
-  void checkGrowth(long growthBytes) {
-    if (growthBytes <= 0 || usedBytes + growthBytes <= maxBytes) {
+  QuotaUsage getUsage() {
+    return QuotaUsage.newBuilder().setUsedBytes(usedBytes).setMaxBytes(maxBytes).build();
+  }
+
+  /**
+   * Throws the client's error if this kind of state would outgrow the limit of a broker with {@code
+   * usage}.
+   */
+  void checkGrowth(long growthBytes, int nodeId, QuotaUsage usage) {
+    if (usage.getUsedBytes() + growthBytes <= usage.getMaxBytes()) {
       return;
     }
     String message =
-        "%s take %d bytes on this broker, and %d more would exceed the limit of %d; delete groups, or raise the heap or groups.max_state_mib"
-            .formatted(description, usedBytes, growthBytes, maxBytes);
+        "%s take %d bytes on broker %d, and %d more would exceed the limit of %d; delete groups, or raise the heap or groups.max_state_mib"
+            .formatted(description, usage.getUsedBytes(), nodeId, growthBytes, usage.getMaxBytes());
     if (Long.bitCount(++refusalCount) == 1) {
       LOG.warn("Refused {} requests so far: {}", refusalCount, message);
     }

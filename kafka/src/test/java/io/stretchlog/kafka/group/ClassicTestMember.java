@@ -42,13 +42,18 @@ final class ClassicTestMember extends TestMember {
   void join() {
     partitions = List.of();
     send(
-        createJoinRequest(groupId, memberId, instanceId),
+        createJoinRequest(groupId, memberId, instanceId, topics),
         getVersion(ApiKeys.JOIN_GROUP),
         this::handleJoinResponse);
   }
 
   static JoinGroupRequestData createJoinRequest(
       String groupId, String memberId, String instanceId) {
+    return createJoinRequest(groupId, memberId, instanceId, List.of(GroupCluster.TOPIC));
+  }
+
+  private static JoinGroupRequestData createJoinRequest(
+      String groupId, String memberId, String instanceId, List<String> topics) {
     JoinGroupRequestData request =
         new JoinGroupRequestData()
             .setGroupId(groupId)
@@ -64,8 +69,7 @@ final class ClassicTestMember extends TestMember {
                 .setName("range")
                 .setMetadata(
                     Utils.toArray(
-                        ConsumerProtocol.serializeSubscription(
-                            new Subscription(List.of(GroupCluster.TOPIC))))));
+                        ConsumerProtocol.serializeSubscription(new Subscription(topics)))));
     return request;
   }
 

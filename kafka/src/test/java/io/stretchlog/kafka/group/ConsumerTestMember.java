@@ -34,7 +34,7 @@ final class ConsumerTestMember extends TestMember {
             .setInstanceId(instanceId)
             .setMemberEpoch(epoch)
             .setRebalanceTimeoutMs(REBALANCE_TIMEOUT_MILLIS)
-            .setSubscribedTopicNames(topicRegex == null ? List.of(GroupCluster.TOPIC) : List.of())
+            .setSubscribedTopicNames(topicRegex == null ? topics : List.of())
             .setSubscribedTopicRegex(topicRegex)
             .setTopicPartitions(ownedPartitions),
         1,

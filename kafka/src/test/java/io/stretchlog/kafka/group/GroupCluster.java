@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.RoutingView;
+import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.MetadataListener;
@@ -32,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
@@ -61,7 +63,10 @@ final class GroupCluster {
   final SimulatedScheduler scheduler;
   final SimulatedNetwork network;
   boolean haveGatewaysBeenSilent;
-  private final Tuning tuning;
+  long workerDelayMillis;
+  boolean hasControllerLeader = true;
+  IntFunction<Tuning> tuningByBrokerIndex;
+
   private final Broker[] brokers = new Broker[BROKER_COUNT];
   private final TestCluster nodes;
   private final List<ReplicaId> replicas;
@@ -77,7 +82,7 @@ final class GroupCluster {
   }
 
   GroupCluster(long seed, Tuning tuning) {
-    this.tuning = tuning;
+    tuningByBrokerIndex = _ -> tuning;
     nodes = new TestCluster(seed, BROKER_COUNT);
     scheduler = nodes.scheduler;
     network = nodes.network;
@@ -173,7 +178,7 @@ final class GroupCluster {
     applyDelta(delta.putTopic(new Topic(topicId, name, groupIds, TopicConfig.DEFAULT)).build());
   }
 
-  /** Keeps the image of a broker without replicas at the present version. */
+  /** Keeps the image of a broker at the present version, until it refreshes it. */
   void freezeMetadata(int brokerIndex) {
     frozenImages.put(brokerIndex, image);
   }
@@ -229,7 +234,23 @@ final class GroupCluster {
         };
     GroupService service =
         new GroupService(
-            loop, node.getTransport(), groups, metadata, new LiveBrokerRouting(), tuning, null);
+            loop,
+            task -> loop.scheduleMillis(workerDelayMillis, task),
+            node.getTransport(),
+            groups,
+            metadata,
+            (_, callback) ->
+                loop.scheduleMillis(
+                    100,
+                    () -> {
+                      if (hasControllerLeader) {
+                        frozenImages.remove(brokerIndex);
+                        callback.accept(ControllerResult.SUCCESS);
+                      }
+                    }),
+            new LiveBrokerRouting(),
+            tuningByBrokerIndex.apply(brokerIndex),
+            null);
     ApiRegistry apis = new ApiRegistry();
     service.registerHandlers(apis);
     brokers[brokerIndex] = new Broker(node, groups, service, apis, listeners);

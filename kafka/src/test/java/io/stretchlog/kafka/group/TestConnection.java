@@ -44,11 +44,16 @@ final class TestConnection implements Connection {
   private final Set<String> deniedResources = new HashSet<>();
   private final Map<Class<?>, Attachment> attachments = new HashMap<>();
   private Consumer<ApiKeys> nextRequestListener = _ -> {};
+  private final long openNanos;
   private boolean isOpen = true;
+  String clientId = "test-client";
+  String clientRegion;
 
   TestConnection(GroupCluster cluster, int brokerIndex) {
     this.cluster = cluster;
     this.brokerIndex = brokerIndex;
+    openNanos = cluster.getBroker(brokerIndex).node().getLoop().nanoTime();
+    clientRegion = GroupCluster.REGIONS.get(brokerIndex % 3);
   }
 
   void close() {
@@ -87,7 +92,7 @@ final class TestConnection implements Connection {
 
   @Override
   public long getOpenNanos() {
-    return 0;
+    return openNanos;
   }
 
   @Override
@@ -113,7 +118,7 @@ final class TestConnection implements Connection {
                 api, (short) version, MessageUtil.toByteBufferAccessor(body, (short) version))
             .request;
     Request<R> request =
-        new Request<>(new RequestHeader(api, (short) version, "test-client", 1), parsed);
+        new Request<>(new RequestHeader(api, (short) version, clientId, 1), parsed);
     GroupCluster.Broker broker = cluster.getBroker(brokerIndex);
     broker
         .node()
@@ -148,7 +153,22 @@ final class TestConnection implements Connection {
   }
 
   CompletableFuture<Errors> sendCommit(String groupId, long offset, String metadata, int version) {
-    OffsetCommitRequestData request = new OffsetCommitRequestData().setGroupId(groupId);
+    return sendCommit(new OffsetCommitRequestData().setGroupId(groupId), offset, metadata, version);
+  }
+
+  CompletableFuture<Errors> sendCommit(TestMember member, long offset) {
+    return sendCommit(
+        new OffsetCommitRequestData()
+            .setGroupId(member.groupId)
+            .setMemberId(member.memberId)
+            .setGenerationIdOrMemberEpoch(member.epoch),
+        offset,
+        "",
+        9);
+  }
+
+  private CompletableFuture<Errors> sendCommit(
+      OffsetCommitRequestData request, long offset, String metadata, int version) {
     request
         .topics()
         .add(
@@ -246,7 +266,7 @@ final class TestConnection implements Connection {
 
     @Override
     public String getClientRegion() {
-      return GroupCluster.REGIONS.get(brokerIndex % 3);
+      return clientRegion;
     }
 
     @Override

@@ -26,6 +26,7 @@ abstract class TestMember {
   TestConnection connection;
   String memberId = "";
   int epoch;
+  List<String> topics = List.of(GroupCluster.TOPIC);
   List<Integer> partitions = List.of();
   private boolean isStopped;
 

@@ -1,0 +1,90 @@
+package io.stretchlog.kafka.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.kafka.group.TestMember.Protocol;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A commit that its client has resent or abandoned does not replace a newer one. */
+class CommitOrderTest {
+  private static final String GROUP_ID = GroupCluster.createGroupId(0);
+
+  private final GroupCluster cluster = new GroupCluster(1);
+
+  @Test
+  void delayedCommitIsNotMergedWithThoseOfAnotherConnection() {
+    TestConnection current = cluster.connect(1);
+    TestConnection abandoned = cluster.connect(1);
+    var first = current.sendCommit(GROUP_ID, 1);
+    var second = current.sendCommit(GROUP_ID, 40);
+    var delayed = abandoned.sendCommit(GROUP_ID, 20);
+    cluster.scheduler.runForMillis(1);
+    abandoned.close();
+
+    assertThat(List.of(current.await(first), current.await(second))).containsOnly(Errors.NONE);
+    assertThat(abandoned.await(delayed)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(current.fetchOffset(GROUP_ID)).isEqualTo(40);
+  }
+
+  @Test
+  void commitThatArrivesWithItsConnectionsCloseDoesNotUndoASeek() {
+    TestConnection abandoned = cluster.connect(1);
+    cluster.connect(1).commit(GROUP_ID, 10);
+    var delayed = abandoned.sendCommit(GROUP_ID, 100);
+    cluster.scheduler.runForMillis(1);
+    abandoned.close();
+
+    assertThat(abandoned.await(delayed)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(cluster.connect(1).fetchOffset(GROUP_ID)).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CLASSIC", "CONSUMER"})
+  void librdkafkaResendOnANewConnectionIsRefusedAndALaterSeekIsNot(Protocol protocol) {
+    TestMember member = cluster.startMembers(protocol, GROUP_ID, 1).getFirst();
+    TestConnection connection = cluster.connect(4).identifyAs("librdkafka");
+    var results =
+        LongStream.of(13, 15, 14)
+            .mapToObj(offset -> connection.sendCommit(member, offset))
+            .toList();
+
+    assertThat(results.stream().map(connection::await))
+        .containsExactly(Errors.NONE, Errors.NONE, Errors.REBALANCE_IN_PROGRESS);
+    assertThat(connection.fetchOffset(GROUP_ID)).isEqualTo(15);
+    cluster.scheduler.runForMillis(5_000);
+    assertThat(connection.await(connection.sendCommit(member, 3))).isEqualTo(Errors.NONE);
+    assertThat(connection.fetchOffset(GROUP_ID)).isEqualTo(3);
+  }
+
+  @Test
+  void librdkafkaResendAfterARetriableErrorIsRefused() {
+    TestConnection connection = cluster.connect(1).identifyAs("librdkafka");
+    cluster.network.isolateRegion("b");
+    assertThat(connection.await(connection.sendCommit(GROUP_ID, 14)))
+        .isEqualTo(Errors.NOT_COORDINATOR);
+    cluster.network.heal();
+    connection.commit(GROUP_ID, 15);
+
+    assertThat(connection.await(connection.sendCommit(GROUP_ID, 14)))
+        .isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(connection.fetchOffset(GROUP_ID)).isEqualTo(15);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CLASSIC", "CONSUMER"})
+  void librdkafkaCanSeekAtOnceOnTheConnectionOfItsJoinAndWithoutAMemberId(Protocol protocol) {
+    TestConnection tool = cluster.connect(1).identifyAs("librdkafka");
+    tool.commit(GROUP_ID, 20);
+    tool.commit(GROUP_ID, 10);
+    TestMember member = cluster.startMembers(protocol, GROUP_ID, 1).getFirst();
+    TestConnection connection = member.connection.identifyAs("librdkafka");
+
+    assertThat(connection.await(connection.sendCommit(member, 3))).isEqualTo(Errors.NONE);
+    assertThat(connection.fetchOffset(GROUP_ID)).isEqualTo(3);
+  }
+}
