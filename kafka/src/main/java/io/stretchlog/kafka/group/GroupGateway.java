@@ -69,10 +69,14 @@ final class GroupGateway {
     if (!client.isAuthorized(operation, ResourceType.GROUP, groupId)) {
       return Errors.GROUP_AUTHORIZATION_FAILED;
     }
-    if (listShards().isEmpty() || routing.shouldRedirect(client.getClientRegion())) {
+    if (listShards().isEmpty() || shouldRedirect(client)) {
       return Errors.NOT_COORDINATOR;
     }
     return Errors.NONE;
+  }
+
+  boolean shouldRedirect(KafkaRequest client) {
+    return routing.shouldRedirect(client.getClientRegion());
   }
 
   /** Throws the error of {@link #checkAccess}, which then becomes the response. */
@@ -148,8 +152,8 @@ final class GroupGateway {
   }
 
   /**
-   * Returns the client's error for a response that is not OK. NOT_COORDINATOR is the one retriable
-   * error that all clients accept for all group requests.
+   * Returns the client's error for a response that is not OK. All clients retry after
+   * NOT_COORDINATOR, except librdkafka for OffsetFetch.
    */
   static ApiError getError(ShardResponse response) {
     if (response.getStatus() != ShardStatus.SHARD_STATUS_ERROR) {

@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * Tracks the region through which each member of a shard connects, and keeps a member of an
  * impaired region out of its group while members with a better {@link Rank} can take over.
  *
+ * <p>Members of Kafka Streams leave only at their session timeout. An evicted one still writes its
+ * changelogs, over those of its successor: see journal/streams-counts-regress.md.
+ *
  * <p>A classic group is persisted only when a rebalance ends, so a successor coordinator can load
  * members that have already left, and would wait a session timeout for them. Departures are
  * therefore replicated at once, and {@link #load} repeats them.
@@ -223,7 +226,7 @@ final class MemberRegions {
             .filter(key -> key.groupId().equals(groupId))
             .map(MemberKey::memberId)
             .toList();
-    if (!memberIds.isEmpty()) {
+    if (!memberIds.isEmpty() && !storedMembers.isStreamsGroup(groupId)) {
       evictFromGroup(groupId, memberIds, "their gateway is silent");
     }
   }
@@ -266,6 +269,9 @@ final class MemberRegions {
    */
   private Predicate<Supplier<TopicSubscription>> createTakeoverTest(
       String groupId, Rank rank, Set<String> ignoredIds) {
+    if (storedMembers.isStreamsGroup(groupId)) {
+      return _ -> false;
+    }
     List<MemberKey> successors =
         listMemberIds(groupId).stream()
             .filter(id -> !ignoredIds.contains(id))

@@ -1,5 +1,7 @@
 package io.stretchlog.kafka.group;
 
+import io.stretchlog.kafka.api.ClientSoftware;
+import io.stretchlog.kafka.api.ClientSoftware.Library;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
 import io.stretchlog.kafka.group.proto.ShardRequest;
@@ -137,9 +139,13 @@ final class OffsetFetchHandler implements RequestHandler {
   private CompletableFuture<List<OffsetFetchResponseGroup>> fetchGroup(
       KafkaRequest client, OffsetFetchRequestGroup group) {
     Errors accessError = gateway.checkAccess(client, AclOperation.DESCRIBE, group.groupId());
-    if (accessError != Errors.NONE) {
-      return CompletableFuture.completedFuture(
-          List.of(OffsetFetchResponse.groupError(group, accessError, client.getVersion())));
+    // A read is correct through any gateway, and librdkafka cannot be redirected by an error.
+    boolean ignoresRedirection =
+        accessError == Errors.NOT_COORDINATOR
+            && isLibrdkafka(client)
+            && !gateway.listShards().isEmpty();
+    if (accessError != Errors.NONE && !ignoresRedirection) {
+      return CompletableFuture.completedFuture(List.of(createError(client, group, accessError)));
     }
     List<OffsetFetchResponseTopics> refusedTopics = new ArrayList<>();
     OffsetFetchRequestGroup forwarded = group.duplicate();
@@ -168,9 +174,7 @@ final class OffsetFetchHandler implements RequestHandler {
         .thenApply(response -> {
           OffsetFetchResponseGroup result = response.groups().getFirst();
           if (result.errorCode() != Errors.NONE.code()) {
-            return List.of(
-                OffsetFetchResponse.groupError(
-                    group, Errors.forCode(result.errorCode()), client.getVersion()));
+            return List.of(createError(client, group, Errors.forCode(result.errorCode())));
           }
           if (isFetchAll) {
             keepVisibleTopics(client, result.topics());
@@ -181,6 +185,27 @@ final class OffsetFetchHandler implements RequestHandler {
           result.topics().addAll(refusedTopics);
           return List.of(result);
         });
+  }
+
+  /**
+   * After NOT_COORDINATOR, librdkafka never repeats the request, and leaves its partitions unread.
+   * It repeats it after COORDINATOR_LOAD_IN_PROGRESS, and looks for another gateway after a
+   * disconnection.
+   */
+  private OffsetFetchResponseGroup createError(
+      KafkaRequest client, OffsetFetchRequestGroup group, Errors error) {
+    if (error != Errors.NOT_COORDINATOR || !isLibrdkafka(client)) {
+      return OffsetFetchResponse.groupError(group, error, client.getVersion());
+    }
+    if (gateway.shouldRedirect(client)) {
+      client.getConnection().closeWhenIdle();
+    }
+    return OffsetFetchResponse.groupError(
+        group, Errors.COORDINATOR_LOAD_IN_PROGRESS, client.getVersion());
+  }
+
+  private static boolean isLibrdkafka(KafkaRequest client) {
+    return ClientSoftware.of(client.getConnection()).getLibrary() == Library.LIBRDKAFKA;
   }
 
   /** Completes the name and id of {@code topic}, or adds its refusal and returns false. */

@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The members that a shard's records describe, which the library has no accessors for. */
 final class StoredMembers {
+  private static final String STREAMS_PROTOCOL_NAME = "stream";
+
   private static final class GroupEntry {
     @Nullable String classicProtocolType;
+    @Nullable String classicProtocolName;
     final Map<String, GroupMetadataValue.MemberMetadata> classicMembers = new HashMap<>();
 
     /** Includes the classic members of a group that uses the consumer protocol. */
@@ -75,6 +78,12 @@ final class StoredMembers {
   GroupMetadataValue.@Nullable MemberMetadata findClassicMember(MemberKey key) {
     GroupEntry group = groups.get(key.groupId());
     return group == null ? null : group.classicMembers.get(key.memberId());
+  }
+
+  /** Returns whether the assignor of Kafka Streams has given the group's members their tasks. */
+  boolean isStreamsGroup(String groupId) {
+    GroupEntry group = groups.get(groupId);
+    return group != null && STREAMS_PROTOCOL_NAME.equals(group.classicProtocolName);
   }
 
   /** Returns the stored member id of a classic group's static member, or null. */
@@ -135,6 +144,7 @@ final class StoredMembers {
       group.classicMembers.clear();
       if (value instanceof GroupMetadataValue metadata) {
         group.classicProtocolType = metadata.protocolType();
+        group.classicProtocolName = metadata.protocol();
         metadata.members().forEach(member -> group.classicMembers.put(member.memberId(), member));
       }
     } else if (record.key() instanceof ConsumerGroupMemberMetadataKey key) {

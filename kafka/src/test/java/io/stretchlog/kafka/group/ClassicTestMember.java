@@ -31,6 +31,7 @@ final class ClassicTestMember extends TestMember {
   private final int version;
 
   boolean withholdsSync;
+  String protocolName = "range";
 
   ClassicTestMember(
       GroupCluster cluster, int brokerIndex, String groupId, String instanceId, int version) {
@@ -42,18 +43,22 @@ final class ClassicTestMember extends TestMember {
   void join() {
     partitions = List.of();
     send(
-        createJoinRequest(groupId, memberId, instanceId, topics),
+        createJoinRequest(groupId, memberId, instanceId, topics, protocolName),
         getVersion(ApiKeys.JOIN_GROUP),
         this::handleJoinResponse);
   }
 
   static JoinGroupRequestData createJoinRequest(
       String groupId, String memberId, String instanceId) {
-    return createJoinRequest(groupId, memberId, instanceId, List.of(GroupCluster.TOPIC));
+    return createJoinRequest(groupId, memberId, instanceId, List.of(GroupCluster.TOPIC), "range");
   }
 
   private static JoinGroupRequestData createJoinRequest(
-      String groupId, String memberId, String instanceId, List<String> topics) {
+      String groupId,
+      String memberId,
+      String instanceId,
+      List<String> topics,
+      String protocolName) {
     JoinGroupRequestData request =
         new JoinGroupRequestData()
             .setGroupId(groupId)
@@ -66,7 +71,7 @@ final class ClassicTestMember extends TestMember {
         .protocols()
         .add(
             new JoinGroupRequestProtocol()
-                .setName("range")
+                .setName(protocolName)
                 .setMetadata(
                     Utils.toArray(
                         ConsumerProtocol.serializeSubscription(new Subscription(topics)))));
@@ -94,7 +99,7 @@ final class ClassicTestMember extends TestMember {
             .setGroupInstanceId(instanceId)
             .setGenerationId(epoch)
             .setProtocolType("consumer")
-            .setProtocolName("range");
+            .setProtocolName(protocolName);
     List<JoinGroupResponseMember> members = response.members();
     for (int index = 0; index < members.size(); index++) {
       List<TopicPartition> assigned = new ArrayList<>();

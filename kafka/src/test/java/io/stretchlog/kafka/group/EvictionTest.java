@@ -145,6 +145,23 @@ class EvictionTest {
     cluster.awaitBalance(List.of(survivor, added, restarted), 15_000);
   }
 
+  @Test
+  void streamsMemberKeepsItsTasksUntilItsSessionTimeout() {
+    List<TestMember> members =
+        List.of(
+            TestMember.start(cluster, Protocol.CLASSIC, 0, GROUP_ID),
+            TestMember.start(cluster, Protocol.CLASSIC, 2, GROUP_ID));
+    members.forEach(member -> ((ClassicTestMember) member).protocolName = "stream");
+    cluster.awaitBalance(members, 15_000);
+
+    cluster.network.isolateRegion("c");
+
+    assertThat(
+            cluster.scheduler.runUntil(
+                () -> members.getFirst().partitions.size() == GroupCluster.PARTITION_COUNT, 50_000))
+        .isGreaterThan(42_000);
+  }
+
   private void setRoundTripMillis(String region, int millis) {
     GroupCluster.REGIONS.stream()
         .filter(other -> !other.equals(region))

@@ -63,6 +63,7 @@ final class GroupCluster {
   final SimulatedScheduler scheduler;
   final SimulatedNetwork network;
   boolean haveGatewaysBeenSilent;
+  boolean areGatewaysDraining;
   long workerDelayMillis;
   boolean hasControllerLeader = true;
   IntFunction<Tuning> tuningByBrokerIndex;
@@ -309,7 +310,7 @@ final class GroupCluster {
 
     @Override
     public boolean shouldRedirect(String clientRegion) {
-      return false;
+      return areGatewaysDraining;
     }
   }
 }

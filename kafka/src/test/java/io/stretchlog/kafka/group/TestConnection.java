@@ -60,6 +60,10 @@ final class TestConnection implements Connection {
     isOpen = false;
   }
 
+  boolean isOpen() {
+    return isOpen;
+  }
+
   @Override
   public void close(String reason) {
     close();
