@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -31,6 +32,13 @@ import picocli.CommandLine.Parameters;
     })
 final class BrokerCommand {
   private BrokerCommand() {}
+
+  private static boolean hasBroker(
+      ClusterAdmin admin, int brokerId, Predicate<ClusterStatus.NodeStatus> condition)
+      throws IOException, InterruptedException {
+    return admin.call(AdminClient::getStatus).brokers().stream()
+        .anyMatch(broker -> broker.id() == brokerId && condition.test(broker));
+  }
 
   abstract static class NodeCommand extends AdminCommand {
     @Parameters(paramLabel = "ID", description = "The node's id.")
@@ -125,9 +133,14 @@ final class BrokerCommand {
     @Override
     void execute() throws IOException, InterruptedException {
       try (ClusterAdmin admin = cluster.connect()) {
+        boolean wasActive =
+            hasBroker(admin, brokerId, broker -> broker.state() == Node.State.ACTIVE);
         admin.run(client -> client.decommissionBroker(brokerId));
         if (!noWait) {
-          awaitDecommission(admin);
+          try (AbortAction abort = new AbortAction(output, () -> cancelDecommission(wasActive))) {
+            awaitDecommission(admin);
+            abort.disarm();
+          }
         }
         output.printMessage(
             "Broker "
@@ -136,16 +149,28 @@ final class BrokerCommand {
       }
     }
 
+    private String cancelDecommission(boolean wasActive) throws IOException, InterruptedException {
+      if (!wasActive) {
+        return "This command did not start the decommission, and does not reverse it.";
+      }
+      cluster.run(client -> client.recommissionBroker(brokerId));
+      return "Broker " + brokerId + " is active again.";
+    }
+
     private void awaitDecommission(ClusterAdmin admin) throws IOException, InterruptedException {
       Progress progress = new Progress(output, null);
       while (true) {
         ClusterStatus status = admin.call(AdminClient::getStatus);
         Optional<ClusterStatus.NodeStatus> broker =
             status.brokers().stream().filter(node -> node.id() == brokerId).findFirst();
+        if (status.isStale()) {
+          progress.reportAndPause("the controllers have no leader");
+          continue;
+        }
         if (broker.isEmpty() || broker.get().state() == Node.State.DECOMMISSIONED) {
           return;
         }
-        if (broker.get().state() == Node.State.ACTIVE && !status.isStale()) {
+        if (broker.get().state() == Node.State.ACTIVE) {
           throw new CommandException("the decommission of broker " + brokerId + " was cancelled");
         }
         progress.reportAndPause(
@@ -162,7 +187,19 @@ final class BrokerCommand {
 
     @Override
     void execute() throws IOException, InterruptedException {
-      cluster.run(client -> client.recommissionBroker(brokerId));
+      try (ClusterAdmin admin = cluster.connect()) {
+        if (hasBroker(
+            admin,
+            brokerId,
+            broker -> broker.state() == Node.State.DECOMMISSIONED && !broker.isUp())) {
+          throw new CommandException(
+              "broker "
+                  + brokerId
+                  + " is decommissioned and down, and would get replicas that nothing serves: start"
+                  + " it first");
+        }
+        admin.run(client -> client.recommissionBroker(brokerId));
+      }
       output.printMessage("Broker " + brokerId + " is active.");
     }
   }

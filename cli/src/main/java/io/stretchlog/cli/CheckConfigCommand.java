@@ -2,6 +2,8 @@ package io.stretchlog.cli;
 
 import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.metadata.config.ClusterConfig;
+import io.stretchlog.metadata.config.NodeConfig;
+import io.stretchlog.supervisor.DataDirectoryCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,6 +36,11 @@ final class CheckConfigCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClusterConfig config = configOption.read();
     checkCredentials(config);
+    for (NodeConfig node : config.getNodes()) {
+      if (config.getRegion(config.getRegionOf(node.id())).supervisor() != null) {
+        DataDirectoryCheck.requireExclusive(config, configOption.getFile(), node);
+      }
+    }
     List<NodeRow> nodes =
         config.getNodes().stream()
             .map(node ->
@@ -68,6 +75,9 @@ final class CheckConfigCommand implements Callable<Integer> {
     CredentialCheck check = new CredentialCheck();
     (nodeId == null ? config.getNodes() : List.of(config.getNode(nodeId)))
         .forEach(node -> check.checkNode(config, node));
+    if (nodeId != null && config.getNode(nodeId) instanceof BrokerConfig broker) {
+      check.checkListener(config, broker);
+    }
     check.warnings.forEach(warning -> output.printNotice("warning: " + warning));
     for (Path file : check.unreadableFiles) {
       if (nodeId == null) {

@@ -12,6 +12,7 @@ import io.stretchlog.transport.tls.PeerTls;
 import io.stretchlog.transport.tls.PemFiles;
 import io.stretchlog.transport.tls.TlsFiles;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,7 +38,10 @@ final class CredentialCheck {
     String region = config.getRegionOf(node.id());
     config.findPeerTls(node.id()).ifPresent(tls -> checkPeerTls(tls, region));
     if (!(node instanceof BrokerConfig)) {
-      config.findAdminTokenFile(region).ifPresent(this::checkToken);
+      checkFiles(() -> config.findAdminTls(region));
+      checkFiles(
+          () -> config.readAdminToken(region),
+          config.findAdminTokenFile(region).stream().toArray(Path[]::new));
       return;
     }
     ClientSecurityConfig security = config.getClientSecurity();
@@ -47,6 +51,16 @@ final class CredentialCheck {
     if (security.tls() != null) {
       checkClientTls(security.tls().resolve(node.id(), region));
     }
+  }
+
+  /** Resolves the broker's host, so the result holds only on its own machine. */
+  void checkListener(ClusterConfig config, BrokerConfig broker) {
+    checkFiles(() ->
+        config
+            .getClientSecurity()
+            .checkBindAddress(
+                new InetSocketAddress(broker.getBindHost(), broker.clientPort()),
+                config.insecure()));
   }
 
   private void checkPeerTls(PeerTlsConfig tls, String region) {

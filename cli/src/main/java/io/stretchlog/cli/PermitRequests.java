@@ -106,6 +106,7 @@ final class PermitRequests {
           }
           permit = admin.callOnce(client -> client.getPermit(permitId));
           state = describe(permit);
+          HungControllers.killIfHung(cluster, admin, permit);
         } catch (IOException e) {
           state = "node " + permit.nodeId() + ": " + getRetriableMessage(e);
         }

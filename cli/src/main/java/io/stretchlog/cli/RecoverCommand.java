@@ -1,6 +1,7 @@
 package io.stretchlog.cli;
 
 import io.stretchlog.controller.api.RecoveryInfo;
+import io.stretchlog.local.ClusterAdmin;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,15 +28,19 @@ final class RecoverCommand extends AdminCommand {
 
   @Option(
       names = "--accept-data-loss",
-      description = "Execute the plan. Acknowledged messages may be lost.")
-  private boolean acceptDataLoss;
+      paramLabel = "PLAN",
+      description =
+          "Execute the plan with this id, unless it has changed. Acknowledged messages may be"
+              + " lost.")
+  private @Nullable String planId;
 
   @Override
   void execute() throws IOException, InterruptedException {
-    RecoveryInfo recovery =
-        cluster.call(client ->
-            client.recoverFromSingleCopy(
-                new RecoveryInfo.Request(survivorBrokerId, topic, acceptDataLoss)));
+    RecoveryInfo.Request request = new RecoveryInfo.Request(survivorBrokerId, topic, planId);
+    RecoveryInfo recovery;
+    try (ClusterAdmin admin = cluster.connect()) {
+      recovery = admin.callWrite(client -> client.recoverFromSingleCopy(request));
+    }
     output.print(
         recovery,
         () -> {
@@ -58,8 +63,18 @@ final class RecoverCommand extends AdminCommand {
                           .map(range -> range.fromOffset() + "-" + (range.toOffset() - 1))
                           .toList()));
           output.printLine(recovery.warning());
-          output.printLine(describeOutcome(recovery.isExecuted()));
+          output.printLine(describeOutcome(recovery.isExecuted(), recovery.planId()));
         });
+  }
+
+  static String describeOutcome(boolean isExecuted, @Nullable String planId) {
+    if (isExecuted) {
+      return "The recovery has started.";
+    }
+    return planId == null
+        ? "Nothing was changed. The controller runs an earlier release; execute this plan with the"
+            + " command of that release."
+        : "Nothing was changed. Add --accept-data-loss " + planId + " to execute this plan.";
   }
 
   static String describeOutcome(boolean isExecuted) {

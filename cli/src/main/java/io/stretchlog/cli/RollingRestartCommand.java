@@ -48,6 +48,9 @@ final class RollingRestartCommand extends AdminCommand {
           try {
             restart = admin.callOnce(client -> client.getRollingRestart(id));
             state = describe(restart);
+            for (PermitInfo permit : restart.permits()) {
+              HungControllers.killIfHung(cluster, admin, permit);
+            }
           } catch (IOException e) {
             state = PermitRequests.getRetriableMessage(e);
           }

@@ -109,6 +109,7 @@ class SetupCommandsTest {
   @Test
   void checkConfigReportsExpiredExpiringAndMissingCredentials() throws IOException {
     Path file = copyExample();
+    Files.writeString(file, Files.readString(file) + "\nclient_security: {scram: true}\n");
     run("certificates", "create", "--config", file).assertSuccess();
     Path tls = directory.resolve("tls");
     Files.delete(tls.resolve("node-6.key"));

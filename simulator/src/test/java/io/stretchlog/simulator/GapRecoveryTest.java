@@ -2,7 +2,6 @@ package io.stretchlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.RecoveryInfo;
 import io.stretchlog.controller.api.RecoveryInfo.PartitionRecovery;
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.replication.backfill.BackfillConfig;
@@ -91,6 +90,23 @@ class GapRecoveryTest extends GateFixture {
     assertThat(List.of(1, 2, 3)).map(this::readToEnd).containsOnly(records);
   }
 
+  @Test
+  void rangeIsAbandonedWhileTheThirdReplicasDiskIsLost() {
+    startWithGapOnBroker1();
+    cluster.kill(3);
+    damageSegments(2);
+    cluster.wipeDisk(3);
+    cluster.start(3);
+    cluster.scheduler.runForMillis(300_000);
+
+    PartitionRecovery recovery = recoverPartition(true);
+    assertThat(recovery.abandonedBrokerIds()).isEmpty();
+    cluster.scheduler.runForMillis(300_000);
+    cluster.awaitInSync();
+    removeRecords(recovery.lostRanges());
+    assertThat(List.of(1, 2, 3)).map(this::readToEnd).containsOnly(records);
+  }
+
   private void startWithGapOnBroker1() {
     SimulatedCluster newCluster = new SimulatedCluster(7, 1);
     newCluster.backfillConfig = new BackfillConfig(2, 1 << 10, 4 << 20, 1_000);
@@ -119,10 +135,7 @@ class GapRecoveryTest extends GateFixture {
   }
 
   private List<PartitionRecovery> recoverPartitions(boolean acceptDataLoss) {
-    return admin
-        .call("POST", "/v1/recoveries", new RecoveryInfo.Request(1, null, acceptDataLoss))
-        .parse(RecoveryInfo.class)
-        .partitions();
+    return admin.recoverFromSingleCopy(1, acceptDataLoss).partitions();
   }
 
   private PartitionRecovery recoverPartition(boolean acceptDataLoss) {

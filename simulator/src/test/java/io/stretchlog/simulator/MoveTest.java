@@ -401,9 +401,7 @@ class MoveTest {
   }
 
   private RecoveryInfo recoverFromSingleCopy(boolean acceptDataLoss) {
-    return admin
-        .call("POST", "/v1/recoveries", new RecoveryInfo.Request(1, null, acceptDataLoss))
-        .parse(RecoveryInfo.class);
+    return admin.recoverFromSingleCopy(1, acceptDataLoss);
   }
 
   private ControllerError reassignPartition(List<Integer> brokerIds) {

@@ -7,6 +7,7 @@ import io.stretchlog.controller.api.ClusterStatus;
 import io.stretchlog.controller.api.MoveInfo;
 import io.stretchlog.controller.api.PermitInfo;
 import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.controller.api.RecoveryInfo;
 import io.stretchlog.controller.api.TopicInfo;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
@@ -28,7 +29,7 @@ public record SimulatedAdmin(SimulatedCluster cluster, String region, String sch
 
   /** A response; {@code body} is JSON if the result is a success. */
   public record Response(ControllerResult result, ByteString body) {
-    <T> T parse(Class<T> type) {
+    public <T> T parse(Class<T> type) {
       if (!result.isSuccess()) {
         throw new AssertionError("the admin request failed: " + result);
       }
@@ -123,6 +124,20 @@ public record SimulatedAdmin(SimulatedCluster cluster, String region, String sch
 
   Response startMove(String topic, int partitionIndex, int targetBrokerId) {
     return call("POST", "/v1/moves", new MoveInfo.Request(topic, partitionIndex, targetBrokerId));
+  }
+
+  /**
+   * Asks for the plan of a recovery from a single copy, and executes it if the loss is accepted.
+   */
+  RecoveryInfo recoverFromSingleCopy(int survivorId, boolean acceptDataLoss) {
+    RecoveryInfo plan = sendRecovery(survivorId, null).parse(RecoveryInfo.class);
+    return acceptDataLoss
+        ? sendRecovery(survivorId, plan.planId()).parse(RecoveryInfo.class)
+        : plan;
+  }
+
+  Response sendRecovery(int survivorId, String planId) {
+    return call("POST", "/v1/recoveries", new RecoveryInfo.Request(survivorId, null, planId));
   }
 
   List<MoveInfo> listMoves() {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +37,7 @@ final class NodeProcesses {
   private static final long STABLE_UPTIME_NS = TimeUnit.SECONDS.toNanos(10);
 
   /** A process that has not reached the controllers this long after its start counts as hung. */
-  private static final long START_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(60);
+  static final long START_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(60);
 
   private static final long INITIAL_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_BACKOFF_NS = TimeUnit.SECONDS.toNanos(5);
@@ -74,6 +75,11 @@ final class NodeProcesses {
     this.store = store;
     this.nodeMainClass = nodeMainClass;
     adoptProcesses();
+    Predicate<SupervisorState.Upgrade> isObsolete =
+        upgrade -> !upgrade.supervisorLib().equals(getOwnLib());
+    if (store.getState().upgradesByNodeId.values().stream().anyMatch(isObsolete)) {
+      store.update(state -> state.upgradesByNodeId.values().removeIf(isObsolete));
+    }
     if (Files.exists(files.getAdminSchemeFile())) {
       writtenAdminScheme = Files.readString(files.getAdminSchemeFile());
       controller.setScheme(writtenAdminScheme);
@@ -223,7 +229,7 @@ final class NodeProcesses {
               "--id",
               Integer.toString(node.id()));
       process.handle =
-          selectLauncher(state)
+          selectLauncher(node.id(), state)
               .start(
                   files.getNodeTag(node.id()),
                   getJvmOptions(config, node),
@@ -254,12 +260,24 @@ final class NodeProcesses {
     return options;
   }
 
-  private static JavaLauncher selectLauncher(SupervisorState state) {
+  private static String getOwnLib() {
+    return String.valueOf(JavaLauncher.forCurrentVersion().libDirectory());
+  }
+
+  /** A requested release becomes the node's only when a process starts from it. */
+  private JavaLauncher selectLauncher(int nodeId, SupervisorState state) throws IOException {
     JavaLauncher current = JavaLauncher.forCurrentVersion();
-    SupervisorState.Upgrade upgrade = state.upgrade;
-    if (upgrade == null
-        || !upgrade.supervisorLib().equals(String.valueOf(current.libDirectory()))) {
+    SupervisorState.Upgrade recorded = state.upgradesByNodeId.get(nodeId);
+    SupervisorState.Upgrade upgrade =
+        state
+            .findRequestedLib(nodeId)
+            .map(lib -> new SupervisorState.Upgrade(getOwnLib(), lib))
+            .orElse(recorded);
+    if (upgrade == null) {
       return current;
+    }
+    if (!upgrade.equals(recorded)) {
+      store.update(changed -> changed.upgradesByNodeId.put(nodeId, upgrade));
     }
     if (!Files.isDirectory(Path.of(upgrade.nodeLib()))) {
       LOG.error("{} no longer exists; using the supervisor's own version", upgrade.nodeLib());

@@ -5,7 +5,6 @@ import io.stretchlog.metadata.config.ConfigException;
 import io.stretchlog.metadata.config.ControllerConfig;
 import io.stretchlog.metadata.config.NodeConfig;
 import io.stretchlog.metadata.config.PeerTlsConfig;
-import io.stretchlog.supervisor.process.JavaLauncher;
 import io.stretchlog.supervisor.process.StateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -63,7 +62,7 @@ final class RequestInbox {
 
   private void apply(SupervisorState state, String requestId, Request request) {
     switch (request) {
-      case Request.Disrupt(Disruption disruption) -> addTask(state, requestId, disruption);
+      case Request.Disrupt(Disruption disruption) -> addTask(state, requestId, disruption, null);
       case Request.RestartAll(String libDirectory) -> restartAll(state, requestId, libDirectory);
       case Request.AddBroker(int brokerId) -> addBroker(state, brokerId);
       case Request.Cancel(String cancelledId) ->
@@ -86,7 +85,11 @@ final class RequestInbox {
     }
   }
 
-  private void addTask(SupervisorState state, String requestId, Disruption disruption) {
+  private void addTask(
+      SupervisorState state,
+      String requestId,
+      Disruption disruption,
+      @Nullable String libDirectory) {
     if (getNode(disruption.nodeId()) instanceof ControllerConfig
         && (disruption.changesAddress() || disruption.removesNode())) {
       throw new IllegalArgumentException(
@@ -99,23 +102,21 @@ final class RequestInbox {
       throw new IllegalArgumentException(
           state.getOpenTasks().size() + " tasks are already open: wait for them, or cancel them");
     }
-    state.addTask(requestId, disruption, 0);
+    if (disruption.wipesDisk()) {
+      store.requireWipeable(getNode(disruption.nodeId()));
+    }
+    state.addTask(requestId, disruption, 0, libDirectory);
   }
 
   private void restartAll(SupervisorState state, String requestId, @Nullable String libDirectory) {
-    if (libDirectory != null) {
-      if (!Files.exists(Path.of(libDirectory, "server.options"))) {
-        throw new IllegalArgumentException(
-            libDirectory + " is not the lib directory of a Stretchlog release");
-      }
-      state.upgrade =
-          new SupervisorState.Upgrade(
-              String.valueOf(JavaLauncher.forCurrentVersion().libDirectory()), libDirectory);
+    if (libDirectory != null && !Files.exists(Path.of(libDirectory, "server.options"))) {
+      throw new IllegalArgumentException(
+          libDirectory + " is not the lib directory of a Stretchlog release");
     }
     store
         .getNodes()
         .reversed()
-        .forEach(node -> addTask(state, requestId, Disruption.ofRestart(node.id())));
+        .forEach(node -> addTask(state, requestId, Disruption.ofRestart(node.id()), libDirectory));
   }
 
   private void addBroker(SupervisorState state, int brokerId) {
@@ -141,6 +142,10 @@ final class RequestInbox {
       throw new UncheckedIOException(e);
     }
     state.addedBrokerIds.add(brokerId);
+    state.recordBrokerDirectories(config.getRegion(files.region()));
+    Optional.ofNullable(
+            state.upgradesByNodeId.get(config.getRegion(files.region()).controller().id()))
+        .ifPresent(upgrade -> state.upgradesByNodeId.put(brokerId, upgrade));
   }
 
   private NodeConfig getNode(int nodeId) {

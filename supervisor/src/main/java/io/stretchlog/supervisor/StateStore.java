@@ -4,6 +4,7 @@ import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ConfigException;
 import io.stretchlog.metadata.config.ConfigFile;
 import io.stretchlog.metadata.config.NodeConfig;
+import io.stretchlog.metadata.config.RegionConfig;
 import io.stretchlog.supervisor.process.StateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,6 +40,10 @@ final class StateStore {
     baseConfig = ConfigFile.read(configFile);
     state = files.readState();
     config = state.applyTo(baseConfig, files.region());
+    if (!state.brokerDirectories.keySet().containsAll(state.addedBrokerIds)) {
+      RegionConfig region = baseConfig.getRegion(files.region());
+      update(changed -> changed.recordBrokerDirectories(region));
+    }
   }
 
   synchronized SupervisorState getState() {
@@ -56,6 +61,12 @@ final class StateStore {
 
   synchronized Optional<NodeConfig> findNode(int nodeId) {
     return getNodes().stream().filter(node -> node.id() == nodeId).findFirst();
+  }
+
+  /** Throws {@link ConfigException} unless the node's directory, and only that, can be emptied. */
+  synchronized void requireWipeable(NodeConfig node) {
+    DataDirectoryCheck.requireExclusive(config, configFile, node);
+    DataDirectoryCheck.requireDeletable(node);
   }
 
   /** Applies and persists {@code change}. If it throws, nothing changes. */

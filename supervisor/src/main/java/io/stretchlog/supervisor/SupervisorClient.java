@@ -4,6 +4,7 @@ import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.NodeConfig;
 import io.stretchlog.metadata.config.RegionConfig;
 import io.stretchlog.supervisor.process.ProcessTag;
+import io.stretchlog.supervisor.process.Processes;
 import io.stretchlog.supervisor.process.StateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -12,8 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -59,6 +62,15 @@ public final class SupervisorClient {
 
   public ProcessTag getNodeTag(int nodeId) {
     return files.getNodeTag(nodeId);
+  }
+
+  /** Returns the node's process, unless it may still be starting and so may only seem to hang. */
+  public Optional<ProcessHandle> findStartedProcess(int nodeId) {
+    Instant latestStart = Instant.now().minusNanos(NodeProcesses.START_TIMEOUT_NS);
+    return Optional.ofNullable(ProcessTag.findAll().get(getNodeTag(nodeId)))
+        .filter(process ->
+            Processes.isPaused(process)
+                || process.info().startInstant().filter(latestStart::isAfter).isPresent());
   }
 
   public boolean isNodeTag(ProcessTag tag) {

@@ -5,18 +5,22 @@ import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ControllerConfig;
 import io.stretchlog.metadata.config.RegionConfig;
+import io.stretchlog.metadata.config.SupervisorConfig;
 import io.stretchlog.supervisor.process.FreePorts;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a supervisor persists. {@link StateStore} guards it; clients read a copy. */
@@ -40,15 +44,21 @@ public final class SupervisorState {
     }
   }
 
-  /** Nodes run {@code nodeLib} until the supervisor itself no longer runs {@code supervisorLib}. */
+  /**
+   * A node runs {@code nodeLib} until the supervisor itself no longer runs {@code supervisorLib}.
+   */
   record Upgrade(String supervisorLib, String nodeLib) {}
 
   int version = FORMAT_VERSION;
   Policy policy = Policy.DEFAULT;
   long churnStep;
-  @Nullable Upgrade upgrade;
+  final Map<Integer, Upgrade> upgradesByNodeId = new TreeMap<>();
   final Map<Integer, Ports> brokerPorts = new TreeMap<>();
   final Set<Integer> addedBrokerIds = new TreeSet<>();
+
+  /** The data directory of each added broker, relative to the supervisor's. */
+  final Map<Integer, String> brokerDirectories = new TreeMap<>();
+
   final Set<Integer> removedBrokerIds = new TreeSet<>();
   final Set<Integer> heldNodeIds = new TreeSet<>();
 
@@ -76,22 +86,38 @@ public final class SupervisorState {
   }
 
   /**
-   * Returns the node's task that may advance: one that has stopped the node, else one that has a
-   * permit (the controller allows one per node), else the oldest.
+   * Returns the node's task that may advance: one that is stopping the node, else one that awaits a
+   * recorded permit (the controller allows one per node), else one that is recovering, else the
+   * oldest.
    */
   Optional<Task> findOpenTask(int nodeId) {
     return getOpenTasks().stream()
         .filter(task -> task.disruption().nodeId() == nodeId)
         .min(
-            Comparator.comparing((Task task) -> !task.phase().hasStoppedNode())
-                .thenComparing(task -> task.permitId() == 0)
+            Comparator.comparing((Task task) -> task.phase() != Task.Phase.STOPPING)
+                .thenComparing(
+                    task -> task.phase() == Task.Phase.RECOVERING || task.permitId() == 0)
+                .thenComparing(task -> task.phase() != Task.Phase.RECOVERING)
                 .thenComparing(Task::taskId));
   }
 
-  void addTask(String requestId, Disruption disruption, long permitId) {
+  /** Returns the release that an open task gives to the node's next process, if any. */
+  Optional<String> findRequestedLib(int nodeId) {
+    return getOpenTasks().reversed().stream()
+        .filter(task ->
+            task.disruption().nodeId() == nodeId
+                && (!task.cancelRequested() || task.phase().hasStoppedNode()))
+        .flatMap(task -> Stream.ofNullable(task.libDirectory()))
+        .findFirst();
+  }
+
+  void addTask(
+      String requestId, Disruption disruption, long permitId, @Nullable String libDirectory) {
     Task.Phase phase =
         disruption.removesNode() ? Task.Phase.DECOMMISSIONING : Task.Phase.AWAITING_PERMIT;
-    tasks.add(new Task(nextTaskId++, requestId, disruption, phase, permitId, false, ""));
+    tasks.add(
+        new Task(
+            nextTaskId++, requestId, disruption, phase, permitId, false, "", libDirectory, null));
     List<Task> finished = tasks.stream().filter(task -> task.phase().isFinal()).toList();
     tasks.removeAll(finished.subList(0, Math.max(0, finished.size() - MAX_FINISHED_TASKS)));
   }
@@ -105,6 +131,24 @@ public final class SupervisorState {
     if (requestResults.size() > MAX_REQUEST_RESULTS) {
       requestResults.remove(requestResults.keySet().iterator().next());
     }
+  }
+
+  /**
+   * Fixes each added broker's directory, so that it does not follow a change of the controller's.
+   */
+  void recordBrokerDirectories(RegionConfig region) {
+    Path base = Objects.requireNonNull(region.supervisor()).dataDirectory();
+    for (int id : addedBrokerIds) {
+      brokerDirectories.put(id, base.relativize(getAddedBrokerDirectory(region, id)).toString());
+    }
+  }
+
+  Path getAddedBrokerDirectory(RegionConfig region, int brokerId) {
+    String recorded = brokerDirectories.get(brokerId);
+    SupervisorConfig supervisor = region.supervisor();
+    return recorded == null || supervisor == null
+        ? region.controller().dataDirectory().resolveSibling("broker-" + brokerId)
+        : supervisor.dataDirectory().resolve(recorded).normalize();
   }
 
   /** Returns {@code config} with the brokers that this supervisor added, moved or removed. */
@@ -133,7 +177,7 @@ public final class SupervisorState {
                 ports.peerPort(),
                 ports.clientPort(),
                 ports.httpPort(),
-                controller.dataDirectory().resolveSibling("broker-" + id)));
+                getAddedBrokerDirectory(region, id)));
       }
     });
     brokers.keySet().removeAll(removedBrokerIds);

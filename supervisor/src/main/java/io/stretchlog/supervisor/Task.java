@@ -1,11 +1,15 @@
 package io.stretchlog.supervisor;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The persisted progress of one {@link Disruption}.
  *
  * @param requestId the request that caused it; shared by all tasks of a rolling restart
  * @param permitId 0 until the controller has recorded a request
  * @param detail what it waits for, or why it was cancelled
+ * @param libDirectory the release that the node is to run from this task on, or null
+ * @param decommission what a removal knows of its broker's decommission; null at first
  */
 public record Task(
     long taskId,
@@ -14,7 +18,17 @@ public record Task(
     Phase phase,
     long permitId,
     boolean cancelRequested,
-    String detail) {
+    String detail,
+    @Nullable String libDirectory,
+    @Nullable Decommission decommission) {
+
+  /** Tells a cancellation what to reverse, and a recommission from a request that was lost. */
+  public enum Decommission {
+    /** This task has requested it, with an unknown outcome. */
+    REQUESTED,
+    STARTED_BY_TASK,
+    STARTED_EARLIER
+  }
 
   /**
    * Phases only advance. The node is kept down while its task is {@code STOPPING}. A task with a
@@ -45,18 +59,52 @@ public record Task(
         newPhase,
         permitId,
         cancelRequested,
-        newPhase == Phase.CANCELLED ? detail : "");
+        newPhase == Phase.CANCELLED ? detail : "",
+        libDirectory,
+        decommission);
   }
 
   Task withPermitId(long newPermitId) {
-    return new Task(taskId, requestId, disruption, phase, newPermitId, cancelRequested, detail);
+    return new Task(
+        taskId,
+        requestId,
+        disruption,
+        phase,
+        newPermitId,
+        cancelRequested,
+        detail,
+        libDirectory,
+        decommission);
   }
 
   Task withDetail(String newDetail) {
-    return new Task(taskId, requestId, disruption, phase, permitId, cancelRequested, newDetail);
+    return new Task(
+        taskId,
+        requestId,
+        disruption,
+        phase,
+        permitId,
+        cancelRequested,
+        newDetail,
+        libDirectory,
+        decommission);
   }
 
   Task withCancelRequested() {
-    return new Task(taskId, requestId, disruption, phase, permitId, true, detail);
+    return new Task(
+        taskId, requestId, disruption, phase, permitId, true, detail, libDirectory, decommission);
+  }
+
+  Task withDecommission(Decommission newDecommission) {
+    return new Task(
+        taskId,
+        requestId,
+        disruption,
+        phase,
+        permitId,
+        cancelRequested,
+        detail,
+        libDirectory,
+        newDecommission);
   }
 }

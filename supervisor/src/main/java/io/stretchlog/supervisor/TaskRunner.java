@@ -7,7 +7,9 @@ import io.stretchlog.controller.api.PermitInfo;
 import io.stretchlog.controller.api.PermitRequest;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit;
+import io.stretchlog.metadata.config.ConfigException;
 import io.stretchlog.metadata.config.NodeConfig;
+import io.stretchlog.supervisor.Task.Decommission;
 import io.stretchlog.supervisor.Task.Phase;
 import io.stretchlog.supervisor.process.FreePorts;
 import io.stretchlog.supervisor.process.StateFiles;
@@ -35,6 +37,7 @@ final class TaskRunner {
   private final AdminClient controller;
 
   private long idleSinceNs = System.nanoTime();
+  private boolean isTokenRefused;
 
   TaskRunner(String region, StateStore store, NodeProcesses processes, AdminClient controller) {
     this.region = region;
@@ -46,8 +49,7 @@ final class TaskRunner {
   void advanceTasks() throws IOException {
     SupervisorState state = store.getState();
     for (Task task : state.getOpenTasks()) {
-      if (task.cancelRequested()
-          || state.findOpenTask(task.disruption().nodeId()).equals(Optional.of(task))) {
+      if (mayAdvance(state, task)) {
         try {
           advance(task);
         } catch (IOException e) {
@@ -57,6 +59,18 @@ final class TaskRunner {
     }
     addChurnTask();
     addRequestedRestarts();
+  }
+
+  private boolean mayAdvance(SupervisorState state, Task task) {
+    int nodeId = task.disruption().nodeId();
+    Task first = state.findOpenTask(nodeId).orElseThrow();
+    if (task.equals(first) || task.cancelRequested() || task.phase() == Phase.RECOVERING) {
+      return true;
+    }
+    // A recovery may never end. The controller decides whether a new permit may replace its permit.
+    return first.phase() == Phase.RECOVERING
+        && first.permitId() != 0
+        && !processes.mayBeStarting(nodeId);
   }
 
   private void advance(Task task) throws IOException {
@@ -77,32 +91,67 @@ final class TaskRunner {
 
   private void advanceDecommission(Task task) throws IOException {
     int brokerId = task.disruption().nodeId();
-    ClusterStatus status = controller.getStatus();
-    Optional<ClusterStatus.NodeStatus> broker =
-        status.brokers().stream().filter(node -> node.id() == brokerId).findFirst();
     if (task.cancelRequested()) {
-      if (broker.isPresent()) {
-        controller.recommissionBroker(brokerId);
-      }
-      setPhase(task, Phase.CANCELLED);
-    } else if (status.isStale() || broker.isEmpty()) {
-      setDetail(
-          task,
-          status.isStale() ? "the controllers have no leader" : "the broker has not registered");
-    } else if (broker.get().state() == Node.State.ACTIVE) {
+      cancelTask(task);
+      return;
+    }
+    ClusterStatus.NodeStatus broker = readBroker(brokerId);
+    boolean isRecorded =
+        task.decommission() != null && task.decommission() != Decommission.REQUESTED;
+    if (broker.state() == Node.State.ACTIVE && isRecorded) {
+      abandonRemoval(task);
+    } else if (broker.state() == Node.State.ACTIVE) {
       requestDecommission(task);
-    } else if (broker.get().state() == Node.State.DECOMMISSIONED) {
+    } else if (!isRecorded) {
+      setDecommission(
+          task,
+          task.decommission() == null
+              ? Decommission.STARTED_EARLIER
+              : Decommission.STARTED_BY_TASK);
+    } else if (broker.state() == Node.State.DECOMMISSIONED) {
       setPhase(task, Phase.AWAITING_PERMIT);
     } else {
-      setDetail(task, broker.get().replicaCount() + " replicas left to move");
+      setDetail(task, broker.replicaCount() + " replicas left to move");
     }
   }
 
+  private ClusterStatus.NodeStatus readBroker(int brokerId) throws IOException {
+    ClusterStatus status = controller.getStatus();
+    if (status.isStale()) {
+      throw new IOException("the controllers have no leader");
+    }
+    return status.brokers().stream()
+        .filter(node -> node.id() == brokerId)
+        .findFirst()
+        .orElseThrow(() -> new IOException("the broker has not registered"));
+  }
+
+  private void abandonRemoval(Task task) throws IOException {
+    setDetail(task, "the broker has been recommissioned");
+    setPhase(task, Phase.CANCELLED);
+  }
+
+  /** Ends a task that has not stopped its node, and reverses a decommission that it has started. */
+  private void cancelTask(Task task) throws IOException {
+    if (task.decommission() == Decommission.REQUESTED
+        || task.decommission() == Decommission.STARTED_BY_TASK) {
+      controller.recommissionBroker(task.disruption().nodeId());
+    }
+    setPhase(task, Phase.CANCELLED);
+  }
+
+  private void setDecommission(Task task, Decommission decommission) throws IOException {
+    store.update(state ->
+        state.updateTask(task.taskId(), current -> current.withDecommission(decommission)));
+  }
+
   private void requestDecommission(Task task) throws IOException {
+    setDecommission(task, Decommission.REQUESTED);
     try {
       controller.decommissionBroker(task.disruption().nodeId());
+      setDecommission(task, Decommission.STARTED_BY_TASK);
     } catch (AdminException e) {
-      if (e.isRetriable()) {
+      if (e.isRetriable() || e.getHttpStatus() == 401) {
         throw e;
       }
       setDetail(task, String.valueOf(e.getMessage()));
@@ -137,7 +186,7 @@ final class TaskRunner {
     switch (permit.state()) {
       case WAITING, DRAINING, GRANTED -> advanceOpenPermit(task, permit);
       case STOPPING -> confirmAndStop(task);
-      case WITHDRAWING, WITHDRAWN -> setPhase(task, Phase.CANCELLED);
+      case WITHDRAWING, WITHDRAWN -> cancelTask(task);
       case RECOVERING, RELEASED -> handleUnplannedRestart(task, permit);
     }
   }
@@ -170,11 +219,12 @@ final class TaskRunner {
   /** The response to a permit request may have been lost, and its permit would then stay open. */
   private void withdrawUnrecordedPermit(Task task) throws IOException {
     for (PermitInfo permit : controller.listPermits()) {
-      if (permit.reason().equals(getPermitReason(task))) {
+      if (permit.reason().equals(getPermitReason(task))
+          && permit.state() != Permit.State.RECOVERING) {
         controller.withdrawPermit(permit.permitId());
       }
     }
-    setPhase(task, Phase.CANCELLED);
+    cancelTask(task);
   }
 
   private String getPermitReason(Task task) {
@@ -184,12 +234,21 @@ final class TaskRunner {
   private void advanceOpenPermit(Task task, PermitInfo permit) throws IOException {
     if (task.cancelRequested()) {
       controller.withdrawPermit(permit.permitId());
-      setPhase(task, Phase.CANCELLED);
+      cancelTask(task);
+    } else if (permit.state() == Permit.State.GRANTED && isRemovalReversed(task)) {
+      controller.withdrawPermit(permit.permitId());
+      abandonRemoval(task);
     } else if (permit.state() == Permit.State.GRANTED) {
       confirmAndStop(task);
     } else if (!permit.blockers().isEmpty()) {
       setDetail(task, permit.describeBlockers());
     }
+  }
+
+  /** The answer lasts: the controller refuses a recommission while the removal's permit is open. */
+  private boolean isRemovalReversed(Task task) throws IOException {
+    return task.disruption().removesNode()
+        && readBroker(task.disruption().nodeId()).state() != Node.State.DECOMMISSIONED;
   }
 
   private void confirmAndStop(Task task) throws IOException {
@@ -211,7 +270,7 @@ final class TaskRunner {
   private void handleUnplannedRestart(Task task, PermitInfo permit) throws IOException {
     if (task.disruption().equals(Disruption.ofRestart(permit.nodeId()))) {
       setPhase(task, Phase.RECOVERING);
-    } else if (permit.state().isFinal()) {
+    } else {
       store.update(state -> state.updateTask(task.taskId(), current -> current.withPermitId(0)));
     }
   }
@@ -222,6 +281,14 @@ final class TaskRunner {
     }
     Disruption disruption = task.disruption();
     if (disruption.wipesDisk()) {
+      try {
+        store.requireWipeable(node);
+      } catch (ConfigException e) {
+        // Without the wipe, the node restarts with its data.
+        setDetail(task, String.valueOf(e.getMessage()));
+        setPhase(task, Phase.CANCELLED);
+        return;
+      }
       if (!FreePorts.isFree(node.getBindHost(), node.peerPort())) {
         throw new IOException(
             "not deleting "
@@ -256,11 +323,14 @@ final class TaskRunner {
       }
       return;
     }
-    Optional<PermitInfo> openPermit = findPermit(task).filter(permit -> !permit.state().isFinal());
-    if (openPermit.isPresent()) {
-      setDetail(task, openPermit.get().describeBlockers());
-    } else {
+    PermitInfo permit = findPermit(task).orElse(null);
+    if (permit == null || permit.state() == Permit.State.RELEASED) {
       setPhase(task, Phase.COMPLETED);
+    } else if (permit.state() == Permit.State.WITHDRAWN) {
+      setDetail(task, "permit " + permit.permitId() + " ended before the node was in sync");
+      setPhase(task, Phase.CANCELLED);
+    } else {
+      setDetail(task, permit.describeBlockers());
     }
   }
 
@@ -280,7 +350,11 @@ final class TaskRunner {
     List<PermitInfo> permits;
     try {
       permits = controller.listPermits();
+      isTokenRefused = false;
     } catch (IOException e) {
+      if (e instanceof AdminException refusal && refusal.getHttpStatus() == 401) {
+        reloadToken();
+      }
       LOG.debug("Cannot list permits: {}", e.getMessage());
       return;
     }
@@ -294,8 +368,28 @@ final class TaskRunner {
               .noneMatch(task -> task.permitId() == permit.permitId())) {
         store.update(state ->
             state.addTask(
-                CONTROLLER_REQUEST, Disruption.ofRestart(permit.nodeId()), permit.permitId()));
+                CONTROLLER_REQUEST,
+                Disruption.ofRestart(permit.nodeId()),
+                permit.permitId(),
+                null));
       }
+    }
+  }
+
+  /**
+   * The controller keeps the token that it started with, so the file counts only after a refusal.
+   */
+  private void reloadToken() throws IOException {
+    if (!isTokenRefused) {
+      LOG.warn(
+          "The controller refuses the token; reading admin_token_file again. If that file has"
+              + " changed since the controller started, restart the controller");
+    }
+    isTokenRefused = true;
+    try {
+      controller.reloadSchedulerToken(store.getConfig(), region);
+    } catch (ConfigException e) {
+      throw new IOException(e.getMessage(), e);
     }
   }
 
@@ -309,7 +403,8 @@ final class TaskRunner {
           state.addTask(
               SupervisorClient.CHURN_REQUEST,
               churn.drawDisruption(state.churnStep++, store.getNodes()),
-              0));
+              0,
+              null));
     }
   }
 

@@ -8,11 +8,13 @@ import io.stretchlog.controller.api.ErrorResponse;
 import io.stretchlog.controller.api.NodeLiveness;
 import io.stretchlog.controller.api.PermitInfo;
 import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The permit API of a controller with one permit, whose decisions the test makes. */
@@ -32,6 +34,10 @@ final class FakeController implements AutoCloseable {
   volatile boolean isBrokerUp = true;
   volatile boolean isExempt;
   volatile boolean isExpired;
+  volatile Node.State brokerState = Node.State.ACTIVE;
+
+  /** The token that the permit API requires, or null. */
+  volatile String token;
 
   final AtomicInteger requestCount = new AtomicInteger();
 
@@ -39,6 +45,20 @@ final class FakeController implements AutoCloseable {
     server.createContext("/v1/permits", this::handle);
     server.createContext(
         "/v1/nodes/1", exchange -> respond(exchange, 200, new NodeLiveness(1, isBrokerUp)));
+    server.createContext(
+        "/v1/status",
+        exchange ->
+            respond(
+                exchange, 200, Map.of("brokers", List.of(Map.of("id", 1, "state", brokerState)))));
+    server.createContext(
+        "/v1/brokers/1/decommission",
+        exchange -> {
+          brokerState =
+              exchange.getRequestMethod().equals("POST")
+                  ? Node.State.DECOMMISSIONED
+                  : Node.State.ACTIVE;
+          respond(exchange, 200, Map.of());
+        });
     server.start();
   }
 
@@ -53,6 +73,11 @@ final class FakeController implements AutoCloseable {
 
   private void handle(HttpExchange exchange) throws IOException {
     requestCount.incrementAndGet();
+    if (token != null
+        && !("Bearer " + token).equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
+      respond(exchange, 401, new ErrorResponse("UNAUTHENTICATED", "wrong token"));
+      return;
+    }
     switch (exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath()) {
       case "GET /v1/permits" -> {
         respond(

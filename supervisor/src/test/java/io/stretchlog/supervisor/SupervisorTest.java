@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.stretchlog.controller.api.AdminTokens;
 import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.config.ConfigFile;
 import io.stretchlog.metadata.config.NodeConfig;
@@ -16,10 +18,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -27,6 +31,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs a supervisor with real child processes against a scripted controller. */
 class SupervisorTest {
@@ -227,6 +234,116 @@ class SupervisorTest {
     assertThat(firstProcess.isAlive()).isTrue();
     assertThatThrownBy(() -> client.send(new Request.Disrupt(Disruption.ofRestart(12))))
         .hasMessage("region a has no node 12");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ACTIVE", "DECOMMISSIONED"})
+  void cancelledRemovalRestoresTheBrokersState(Node.State initialState) throws Exception {
+    controller.brokerState = initialState;
+    String requestId = client.send(new Request.Disrupt(Disruption.ofRemoval(BROKER_ID)));
+    awaitDetail(requestId, "region b is down");
+    client.send(new Request.Cancel(requestId));
+    awaitPhase(requestId, Phase.CANCELLED);
+    assertThat(controller.brokerState).isEqualTo(initialState);
+  }
+
+  @Test
+  void recommissionedBrokerIsNotRemoved() throws Exception {
+    String requestId = client.send(new Request.Disrupt(Disruption.ofRemoval(BROKER_ID)));
+    awaitDetail(requestId, "region b is down");
+    controller.brokerState = Node.State.ACTIVE;
+    controller.state = Permit.State.GRANTED;
+    waitUntil(() -> client.readTasks(requestId).getFirst().phase().isFinal());
+    assertThat(firstProcess.isAlive()).isTrue();
+    assertThat(controller.state).isEqualTo(Permit.State.WITHDRAWN);
+  }
+
+  @Test
+  void cancelledUpgradeDoesNotApplyToTheNextCrash() throws Exception {
+    Path lib = Files.createDirectory(directory.resolve("other-release"));
+    Files.createFile(lib.resolve("server.options"));
+    String requestId = client.send(new Request.RestartAll(lib.toString()));
+    client.send(new Request.Cancel(requestId));
+    waitUntil(() -> client.readState().getOpenTasks().isEmpty());
+
+    Processes.kill(List.of(firstProcess));
+    // The other release has no classes, so a node that starts from it never listens.
+    int peerPort = client.readRegion().brokers().getFirst().peerPort();
+    waitUntil(() -> FreePorts.isListening("127.0.0.1", peerPort));
+  }
+
+  @Test
+  void replacedAdminTokenIsReadAfterARefusal() throws Exception {
+    Path tokenFile = Files.writeString(directory.resolve("token"), "first");
+    Files.writeString(configFile, "admin_token_file: token\n", StandardOpenOption.APPEND);
+    restartSupervisor();
+    Files.writeString(tokenFile, "second");
+    controller.token = AdminTokens.deriveSchedulerToken("second", "a");
+    controller.state = Permit.State.GRANTED;
+    controller.request = new PermitRequest(BROKER_ID, false, true, "operator");
+    awaitProcessOtherThan(firstProcess);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void directoryThatHoldsMoreThanItsNodeIsNotWiped(boolean isOtherNode) throws Exception {
+    Files.writeString(dataFile, "token");
+    String text = Files.readString(configFile);
+    Files.writeString(
+        configFile,
+        isOtherNode
+            ? text.replaceFirst("data_directory: c", "data_directory: b/c")
+            : text + "admin_token_file: b/data\n");
+    restartSupervisor();
+    assertThatThrownBy(
+            () -> client.send(new Request.Disrupt(new Disruption(BROKER_ID, false, true, false))))
+        .hasMessageContaining("which a replacement of its disk would delete");
+  }
+
+  @Test
+  void addedBrokerKeepsItsDirectoryWhenTheControllerGetsAnother() throws Exception {
+    client.send(new Request.AddBroker(2));
+    Path expected = client.readRegion().brokers().getLast().dataDirectory();
+    Files.writeString(
+        configFile,
+        Files.readString(configFile).replaceFirst("data_directory: c", "data_directory: disk/c"));
+    assertThat(
+            new SupervisorClient(ConfigFile.read(configFile), "a")
+                .readRegion()
+                .brokers()
+                .getLast()
+                .dataDirectory())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void wipeLeavesTheFileSystemsOwnDirectory() throws Exception {
+    Path lostAndFound =
+        Files.createDirectory(
+            dataFile.resolveSibling("lost+found"), PosixFilePermissions.asFileAttribute(Set.of()));
+    controller.state = Permit.State.GRANTED;
+    awaitPhase(
+        client.send(new Request.Disrupt(new Disruption(BROKER_ID, false, true, false))),
+        Phase.RECOVERING);
+    assertThat(dataFile).doesNotExist();
+    assertThat(lostAndFound).exists();
+  }
+
+  @Test
+  void taskBehindAHungRecoveryAsksForItsOwnPermit() throws Exception {
+    controller.state = Permit.State.GRANTED;
+    String firstId = client.send(new Request.Disrupt(Disruption.ofRestart(BROKER_ID)));
+    ProcessHandle successor = awaitProcessOtherThan(firstProcess);
+    awaitPhase(firstId, Phase.RECOVERING);
+    controller.state = Permit.State.RECOVERING;
+    int peerPort = client.readRegion().brokers().getFirst().peerPort();
+    waitUntil(() -> FreePorts.isListening("127.0.0.1", peerPort));
+    Processes.setPaused(successor, true);
+
+    client.send(new Request.Disrupt(new Disruption(BROKER_ID, false, true, false)));
+    waitUntil(() -> controller.request.wipesDisk());
+    controller.state = Permit.State.WITHDRAWN;
+    awaitPhase(firstId, Phase.CANCELLED);
   }
 
   @Test

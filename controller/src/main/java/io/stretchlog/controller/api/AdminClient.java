@@ -41,7 +41,7 @@ public final class AdminClient implements AutoCloseable {
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   private volatile URI baseUri;
-  private final @Nullable String token;
+  private volatile @Nullable String token;
   private final HttpClient http;
 
   /**
@@ -91,13 +91,19 @@ public final class AdminClient implements AutoCloseable {
 
   /** Returns a client of the region's controller that may act only on that region's nodes. */
   public static AdminClient createForScheduler(ClusterConfig config, String region) {
-    return new AdminClient(
-        config,
-        region,
-        config
-            .readAdminToken(region)
-            .map(adminToken -> AdminTokens.deriveSchedulerToken(adminToken, region))
-            .orElse(null));
+    return new AdminClient(config, region, readSchedulerToken(config, region));
+  }
+
+  /** Follows a controller that has restarted with another {@code admin_token_file}. */
+  public void reloadSchedulerToken(ClusterConfig config, String region) {
+    token = readSchedulerToken(config, region);
+  }
+
+  private static @Nullable String readSchedulerToken(ClusterConfig config, String region) {
+    return config
+        .readAdminToken(region)
+        .map(adminToken -> AdminTokens.deriveSchedulerToken(adminToken, region))
+        .orElse(null);
   }
 
   /** Follows a controller that has restarted with another {@code controller.admin_tls}. */

@@ -1,5 +1,6 @@
 package io.stretchlog.controller.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stretchlog.storage.OffsetRange;
 import java.util.List;
 import java.util.Objects;
@@ -10,10 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isExecuted false if this is only the plan
  * @param warning what may be lost
- * @param partitions the partitions without a majority whose only reachable voter is on the broker,
+ * @param partitions the partitions without a majority whose best reachable voter is on the broker,
  *     and those with records that no replica holds
+ * @param planId a digest of what the plan discards; null from a controller before release 0.2.1
  */
-public record RecoveryInfo(boolean isExecuted, String warning, List<PartitionRecovery> partitions) {
+public record RecoveryInfo(
+    boolean isExecuted,
+    String warning,
+    List<PartitionRecovery> partitions,
+    @Nullable String planId) {
 
   /**
    * One partition.
@@ -39,6 +45,17 @@ public record RecoveryInfo(boolean isExecuted, String warning, List<PartitionRec
    *
    * @param topic null for all topics
    * @param acceptDataLoss false to get only the plan
+   * @param planId the plan to execute; required with {@code acceptDataLoss}
    */
-  public record Request(int survivorBrokerId, @Nullable String topic, boolean acceptDataLoss) {}
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Request(
+      int survivorBrokerId,
+      @Nullable String topic,
+      boolean acceptDataLoss,
+      @Nullable String planId) {
+    /** Executes the plan {@code planId}, or asks for a plan if it is null. */
+    public Request(int survivorBrokerId, @Nullable String topic, @Nullable String planId) {
+      this(survivorBrokerId, topic, planId != null, planId);
+    }
+  }
 }

@@ -65,13 +65,54 @@ final class MoveStep {
       BlockerList blockers) {
     GroupView view = blockers.requireView(evidence, partition);
     if (view == null) {
-      return null;
+      return continueRecovery(image, partition, evidence);
     }
     if (!view.isSettled()) {
       blockers.add("a configuration change is being committed", Groups.NO_NODE, partition);
       return null;
     }
     return new MoveStep(image, partition, view, evidence, isDegraded, blockers).decideAction();
+  }
+
+  /**
+   * A recovery from a single copy names the last disks of brokers that are down. If one returns
+   * with another disk, no leader can add it, so its replica takes the vote by force. That discards
+   * nothing as long as the recovered voters have never had a leader, which only the survivor can be
+   * at first.
+   */
+  private static @Nullable Action continueRecovery(
+      MetadataImage image, Partition partition, Evidence evidence) {
+    Move move = partition.move();
+    boolean isFirstMove =
+        move != null
+            && partition.recoveryGeneration() > 0
+            && move.target().generation() == partition.recoveryGeneration() + 1
+            && move.phase() == Move.Phase.COPYING
+            && image.isLost(move.source());
+    if (!isFirstMove) {
+      return null;
+    }
+    List<Evidence.Answer> voterAnswers =
+        evidence.getAnswers(partition.groupId()).stream()
+            .filter(answer -> partition.replicas().contains(answer.replica()))
+            .toList();
+    if (voterAnswers.size() != 1) {
+      return null;
+    }
+    Evidence.Answer survivor = voterAnswers.getFirst();
+    Wire.GroupEvidence group = survivor.group();
+    boolean endsWithForcedVoters =
+        survivor.replica().generation() < partition.recoveryGeneration()
+            && MetadataCodec.decodeReplicas(group.getVotersList()).containsAll(partition.replicas())
+            && group.getLearnersCount() == 0
+            && group.getLastIndex() == group.getConfigurationIndex()
+            && group.getLastTerm() == group.getTerm()
+            && group.getCommitIndex() < group.getConfigurationIndex();
+    return endsWithForcedVoters
+        ? new SendCommand(
+            survivor.replica().nodeId(),
+            SingleCopyRecovery.createForceCommand(survivor, partition.getTargetVoters()))
+        : null;
   }
 
   private @Nullable Action decideAction() {

@@ -17,17 +17,17 @@ import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.agent.OffsetRangeCodec;
-import io.stretchlog.storage.OffsetRange;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
  * The operator's last resort for partitions that have lost their majority for good. The surviving
  * voter becomes the whole history, and the two other replicas start again empty. Gaps that no
- * remaining replica can fill are abandoned. If it is interrupted, the same request completes it.
+ * remaining replica can fill are abandoned. If it is interrupted, a new plan completes it.
  */
 public final class SingleCopyRecovery {
   private static final String WARNING =
@@ -37,15 +37,7 @@ public final class SingleCopyRecovery {
           + " offsets are reused, so consumers that read them must be reset. The abandoned copies"
           + " are deleted when their brokers return.";
 
-  /**
-   * Unless {@code isSingleCopy}, the partition keeps its replicas and only loses {@code
-   * lostRanges}.
-   */
-  private record Candidate(
-      Partition partition,
-      Evidence.Answer survivor,
-      boolean isSingleCopy,
-      List<OffsetRange> lostRanges) {}
+  private static final int PLAN_ID_LENGTH = 12;
 
   private final MetadataWriter writer;
   private final NodeReports reports;
@@ -58,13 +50,18 @@ public final class SingleCopyRecovery {
   }
 
   /**
-   * Plans the recovery, and executes it if the request accepts the loss. May throw {@link
-   * RequestException}.
+   * Plans the recovery, and executes it if the request accepts the loss of that very plan. May
+   * throw {@link RequestException}.
    */
   public void recoverPartitions(
       RecoveryInfo.Request request,
       Consumer<RecoveryInfo> onSuccess,
       Consumer<ControllerResult> onFailure) {
+    if (request.acceptDataLoss() != (request.planId() != null)) {
+      throw new RequestException(
+          ControllerError.INVALID_REQUEST,
+          "to execute a recovery, send both acceptDataLoss and the planId of its plan");
+    }
     MetadataImage image = writer.getCommittedImage();
     Node broker =
         Assignments.requireBroker(image, request.survivorBrokerId(), ControllerError.NOT_FOUND);
@@ -88,11 +85,10 @@ public final class SingleCopyRecovery {
                     BlockerList.formatNode(broker) + " did not answer the probe"));
             return;
           }
-          List<Candidate> candidates =
+          List<RecoveryCandidate> candidates =
               partitions.stream()
                   .flatMap(partition ->
-                      findSingleCopy(partition, broker, evidence)
-                          .or(() -> findCommonGaps(partition, broker, evidence))
+                      RecoveryCandidate.findCandidate(image, partition, broker.nodeId(), evidence)
                           .stream())
                   .toList();
           if (candidates.stream()
@@ -105,13 +101,25 @@ public final class SingleCopyRecovery {
                         + " has gaps, which its release cannot recover; upgrade it first"));
             return;
           }
+          String planId = computePlanId(candidates);
+          if (request.acceptDataLoss() && !planId.equals(request.planId())) {
+            onFailure.accept(
+                new ControllerResult(
+                    ControllerError.CONFLICT,
+                    "plan "
+                        + request.planId()
+                        + " is not the current plan, so it was not executed; print the plan"
+                        + " again"));
+            return;
+          }
           RecoveryInfo info =
               new RecoveryInfo(
                   request.acceptDataLoss(),
                   WARNING,
                   candidates.stream()
                       .map(candidate -> describeCandidate(image, candidate))
-                      .toList());
+                      .toList(),
+                  planId);
           if (request.acceptDataLoss()) {
             executeRecovery(broker, candidates, () -> onSuccess.accept(info), onFailure);
           } else {
@@ -120,77 +128,42 @@ public final class SingleCopyRecovery {
         });
   }
 
-  /**
-   * A partition qualifies if the broker's copy knows no leader, votes, and is the only voter that
-   * answered.
-   */
-  private static Optional<Candidate> findSingleCopy(
-      Partition partition, Node broker, Evidence evidence) {
-    List<Evidence.Answer> answers = evidence.getAnswers(partition.groupId());
-    return answers.stream()
-        .filter(
-            answer -> answer.replica().nodeId() == broker.nodeId() && !answer.group().getIsLeader())
-        .filter(survivor -> {
-          List<ReplicaId> voters = MetadataCodec.decodeReplicas(survivor.group().getVotersList());
-          return answers.stream()
-              .map(Evidence.Answer::replica)
-              .filter(voters::contains)
-              .toList()
-              .equals(List.of(survivor.replica()));
-        })
-        .map(survivor -> new Candidate(partition, survivor, true, listGaps(survivor)))
-        .findFirst();
-  }
-
-  /** Finds the ranges that every member lacks, such as damage that shows only after a recovery. */
-  private static Optional<Candidate> findCommonGaps(
-      Partition partition, Node broker, Evidence evidence) {
-    List<Evidence.Answer> answers = evidence.getAnswers(partition.groupId());
-    if (!answers.stream()
-        .map(Evidence.Answer::replica)
-        .toList()
-        .containsAll(partition.getMembers())) {
-      return Optional.empty();
+  /** Covers which copy each partition keeps, and everything that it discards. */
+  private static String computePlanId(List<RecoveryCandidate> candidates) {
+    StringBuilder plan = new StringBuilder();
+    for (RecoveryCandidate candidate : candidates) {
+      plan.append(
+          List.of(
+              candidate.partition().topicId(),
+              candidate.partition().groupId(),
+              candidate.survivor().replica(),
+              candidate.isSingleCopy() ? candidate.survivor().group().getLastIndex() : 0,
+              candidate.listAbandonedMembers(),
+              candidate.lostRanges()));
     }
-    List<OffsetRange> lostRanges =
-        answers.stream()
-            .map(SingleCopyRecovery::listGaps)
-            .reduce(OffsetRange::intersectRanges)
-            .orElseThrow();
-    return answers.stream()
-        .filter(answer -> answer.replica().nodeId() == broker.nodeId() && !lostRanges.isEmpty())
-        .map(answer -> new Candidate(partition, answer, false, lostRanges))
-        .findFirst();
-  }
-
-  private static List<OffsetRange> listGaps(Evidence.Answer answer) {
-    return OffsetRangeCodec.decodeRanges(answer.group().getGaps());
+    UUID digest = UUID.nameUUIDFromBytes(plan.toString().getBytes(StandardCharsets.UTF_8));
+    return HexFormat.of().toHexDigits(digest.getLeastSignificantBits(), PLAN_ID_LENGTH);
   }
 
   private static RecoveryInfo.PartitionRecovery describeCandidate(
-      MetadataImage image, Candidate candidate) {
-    ReplicaId survivor = candidate.survivor().replica();
+      MetadataImage image, RecoveryCandidate candidate) {
     return new RecoveryInfo.PartitionRecovery(
         image.formatName(candidate.partition()),
         candidate.survivor().group().getLastIndex(),
-        candidate.partition().getMembers().stream()
-            .filter(member -> candidate.isSingleCopy() && !member.equals(survivor))
-            .map(ReplicaId::nodeId)
-            .distinct()
-            .toList(),
+        candidate.listAbandonedMembers().stream().map(ReplicaId::nodeId).distinct().toList(),
         candidate.lostRanges());
   }
 
   private void executeRecovery(
       Node broker,
-      List<Candidate> candidates,
+      List<RecoveryCandidate> candidates,
       Runnable onSuccess,
       Consumer<ControllerResult> onFailure) {
     List<Wire.GroupCommand> commands = new ArrayList<>();
     writer.update(
         (image, delta) -> {
           BrokerLoads loads = new BrokerLoads(image, groupId -> 1);
-          for (Candidate candidate : candidates) {
+          for (RecoveryCandidate candidate : candidates) {
             Partition partition = candidate.partition();
             if (!partition.equals(image.findPartition(partition.groupId()))) {
               throw new RequestException(
@@ -212,15 +185,7 @@ public final class SingleCopyRecovery {
                                 .toReplicaId(partition.generation() + 1))
                     .toList();
             delta.putPartition(partition.withRecovery(survivor, voters));
-            commands.add(
-                Wire.GroupCommand.newBuilder()
-                    .setGroupId(partition.groupId())
-                    .setForceVoters(
-                        Wire.Membership.newBuilder()
-                            .setExpectedConfigurationIndex(
-                                candidate.survivor().group().getConfigurationIndex())
-                            .addAllVoters(MetadataCodec.encodeReplicas(voters)))
-                    .build());
+            commands.add(createForceCommand(candidate.survivor(), voters));
           }
         },
         result -> {
@@ -237,7 +202,17 @@ public final class SingleCopyRecovery {
         });
   }
 
-  private static List<Wire.GroupCommand> createAbandonCommands(List<Candidate> candidates) {
+  static Wire.GroupCommand createForceCommand(Evidence.Answer survivor, List<ReplicaId> voters) {
+    return Wire.GroupCommand.newBuilder()
+        .setGroupId(survivor.group().getGroupId())
+        .setForceVoters(
+            Wire.Membership.newBuilder()
+                .setExpectedConfigurationIndex(survivor.group().getConfigurationIndex())
+                .addAllVoters(MetadataCodec.encodeReplicas(voters)))
+        .build();
+  }
+
+  private static List<Wire.GroupCommand> createAbandonCommands(List<RecoveryCandidate> candidates) {
     return candidates.stream()
         .filter(candidate -> !candidate.lostRanges().isEmpty())
         .map(candidate ->
@@ -270,16 +245,18 @@ public final class SingleCopyRecovery {
         });
   }
 
-  /** Keeps the replica's broker, unless it is down and another of its region is up. */
+  /** Keeps the replica's broker, unless it is down or degraded and its region has a better one. */
   private Node chooseNode(
       MetadataImage image, BrokerLoads loads, Partition partition, ReplicaId replica) {
     Node current = image.getNode(replica.nodeId());
-    List<Node> upBrokers =
-        image.getActiveBrokers(replica.region()).stream()
-            .filter(broker -> reports.isUp(broker.nodeId()))
-            .toList();
-    return upBrokers.isEmpty() || upBrokers.contains(current)
+    List<Node> brokers = image.getActiveBrokers(replica.region());
+    List<Node> targets =
+        brokers.stream().filter(broker -> reports.canReceiveReplicas(broker.nodeId())).toList();
+    if (targets.isEmpty()) {
+      targets = brokers.stream().filter(broker -> reports.isUp(broker.nodeId())).toList();
+    }
+    return targets.isEmpty() || targets.contains(current)
         ? current
-        : loads.chooseTarget(partition, upBrokers);
+        : loads.chooseTarget(partition, targets);
   }
 }

@@ -164,6 +164,7 @@ final class ProbeResponder implements RpcHandler<Wire.AgentRequest, Wire.AgentRe
     }
     evidence
         .setLastIndex(status.lastIndex())
+        .setLastTerm(status.lastTerm())
         .setCommitIndex(status.commitIndex())
         .setConfigurationIndex(status.configurationIndex())
         .addAllVoters(MetadataCodec.encodeReplicas(status.voters()))

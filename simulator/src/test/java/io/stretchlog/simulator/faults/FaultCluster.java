@@ -9,6 +9,7 @@ import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.replication.partition.PartitionHost;
+import io.stretchlog.simulator.SimulatedAdmin;
 import io.stretchlog.simulator.SimulatedCluster;
 import io.stretchlog.simulator.clients.SimulatedClient;
 import io.stretchlog.transport.SimulatedLoop;
@@ -200,6 +201,10 @@ final class FaultCluster {
   /**
    * Sends an admin request to the controller of {@code region}. A failure of it loses the response.
    */
+  SimulatedAdmin getAdmin(String region) {
+    return base.getAdmin(region);
+  }
+
   void sendAdminRequest(
       String region, String method, String path, Object body, Consumer<ControllerResult> callback) {
     base.getAdmin(region)

@@ -84,11 +84,31 @@ final class SingleCopyPhase {
         () -> {
           for (ClusterNode survivor : survivors) {
             cluster.scheduler.runForMillis(2_000);
-            RecoveryInfo.Request request = new RecoveryInfo.Request(survivor.id, null, true);
-            cluster.sendAdminRequest(survivorRegion, "POST", "/v1/recoveries", request, _ -> {});
+            executePlan(survivor.id);
           }
           return checked.convergence.findProblem();
         });
+  }
+
+  private void executePlan(int survivorId) {
+    cluster
+        .getAdmin(survivorRegion)
+        .send(
+            "POST",
+            "/v1/recoveries",
+            new RecoveryInfo.Request(survivorId, null, null),
+            plan -> {
+              if (plan.result().isSuccess()) {
+                RecoveryInfo.Request request =
+                    new RecoveryInfo.Request(
+                        survivorId, null, plan.parse(RecoveryInfo.class).planId());
+                cluster.scheduler.scheduleMillis(
+                    0,
+                    () ->
+                        cluster.sendAdminRequest(
+                            survivorRegion, "POST", "/v1/recoveries", request, _ -> {}));
+              }
+            });
   }
 
   /** Reads like a consumer, which an empty response leaves at its position. */

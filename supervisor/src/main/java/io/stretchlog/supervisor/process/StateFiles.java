@@ -6,16 +6,24 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileVisitResult;
+import java.nio.file.FileVisitor;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and atomically replaces the small files through which processes share their state. */
 public final class StateFiles {
@@ -82,11 +90,50 @@ public final class StateFiles {
 
   /** Empties {@code directory}, which may be a mount point or a link. */
   public static void deleteContent(Path directory) throws IOException {
-    try (Stream<Path> entries = Files.list(Files.createDirectories(directory))) {
-      for (Path entry : entries.toList()) {
-        deleteTree(entry);
+    for (Path path : listContent(Files.createDirectories(directory))) {
+      Files.delete(path);
+    }
+  }
+
+  /**
+   * Returns everything below {@code directory}, children first, except the {@code lost+found} of a
+   * file system. Follows no link below it.
+   */
+  public static List<Path> listContent(Path directory) throws IOException {
+    List<Path> content = new ArrayList<>();
+    if (Files.notExists(directory)) {
+      return content;
+    }
+    FileVisitor<Path> collector =
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            content.add(file);
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException error) throws IOException {
+            // A running node deletes files at any time.
+            return error instanceof NoSuchFileException
+                ? FileVisitResult.CONTINUE
+                : super.visitFileFailed(file, error);
+          }
+
+          @Override
+          public FileVisitResult postVisitDirectory(Path visited, @Nullable IOException error)
+              throws IOException {
+            content.add(visited);
+            return super.postVisitDirectory(visited, error);
+          }
+        };
+    try (DirectoryStream<Path> entries =
+        Files.newDirectoryStream(directory, entry -> !entry.endsWith("lost+found"))) {
+      for (Path entry : entries) {
+        Files.walkFileTree(entry, collector);
       }
     }
+    return content;
   }
 
   /** Copies {@code source} to {@code target}, which must not exist. */
