@@ -36,7 +36,6 @@ public final class ClusterClock {
   /** The clocks of the connected other regions, ascending. */
   private long[] reportedMillis = {};
 
-  private boolean hasPeerWithoutClock;
   private long nextRefreshMillis = Long.MIN_VALUE;
 
   public ClusterClock(EventLoop loop, Transport transport) {
@@ -62,14 +61,13 @@ public final class ClusterClock {
 
   /**
    * Returns the time for deleting data: the latest that the clocks of two regions have reached, or
-   * {@link #UNKNOWN}. If only a release without clock reports is connected, it is the local clock,
-   * so that retention continues during an upgrade.
+   * {@link #UNKNOWN}. A peer whose release reports no clock confirms nothing.
    */
   public long getConfirmedTimeMillis() {
     refreshIfDue();
     long localMillis = loop.currentTimeMillis();
     return switch (reportedMillis.length) {
-      case 0 -> hasPeerWithoutClock ? localMillis : UNKNOWN;
+      case 0 -> UNKNOWN;
       case 1 -> Math.min(localMillis, reportedMillis[0]);
       default -> Math.clamp(localMillis, reportedMillis[0], reportedMillis[1]);
     };
@@ -97,13 +95,11 @@ public final class ClusterClock {
 
   private Map<String, Long> readRegionClocks() {
     Map<String, List<Long>> peerClocksByRegion = new HashMap<>();
-    hasPeerWithoutClock = false;
     for (NodeInfo peer : transport.getPeers()) {
       if (!peer.region().equals(transport.getLocalNode().region())) {
         long millis = transport.getPeerClockMillis(peer.nodeId());
-        hasPeerWithoutClock |= millis == NOT_REPORTED;
         // The upper bound keeps sums from overflowing.
-        if (millis > 0 && millis < Long.MAX_VALUE / 2) {
+        if (millis > NOT_REPORTED && millis < Long.MAX_VALUE / 2) {
           peerClocksByRegion.computeIfAbsent(peer.region(), _ -> new ArrayList<>()).add(millis);
         }
       }
