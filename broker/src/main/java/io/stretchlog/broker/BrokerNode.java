@@ -65,6 +65,7 @@ public final class BrokerNode {
             transport,
             groups,
             this::getReplicaNodeIds,
+            this::refreshSettings,
             storage,
             worker,
             backfillConfig,
@@ -126,6 +127,10 @@ public final class BrokerNode {
 
   private List<Integer> getReplicaNodeIds(long groupId) {
     return agent.getReplicaNodeIds(groupId);
+  }
+
+  private void refreshSettings(Consumer<Boolean> callback) {
+    agent.refreshSettings(callback);
   }
 
   private void addCounters(

@@ -9,6 +9,7 @@ import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.replication.GroupLocator;
 import io.stretchlog.replication.Groups;
+import io.stretchlog.replication.partition.SettingsSource;
 import io.stretchlog.storage.SmallFileStore;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.Transport;
@@ -39,7 +40,8 @@ public final class BrokerAgent {
    */
   private static final long REGISTRATION_TIMEOUT_MILLIS = 2_000;
 
-  private static final long STARTUP_POLL_MILLIS = 20;
+  private static final long REFRESH_TIMEOUT_MILLIS = 5_000;
+  private static final long POLL_MILLIS = 20;
 
   /**
    * The parts of the broker that the agent drives.
@@ -157,6 +159,32 @@ public final class BrokerAgent {
     return controllerClient;
   }
 
+  /** Implements {@link SettingsSource}, by a linearizable read of the metadata. */
+  public void refreshSettings(Consumer<Boolean> callback) {
+    controllerClient.refreshMetadata(
+        REFRESH_TIMEOUT_MILLIS,
+        result -> {
+          // Without a registration, the leader may be that of another history of the metadata.
+          if (result.isSuccess() && nodeAgent.isRegistered()) {
+            awaitIdleReplicas(() -> callback.accept(true));
+          } else {
+            callback.accept(false);
+          }
+        });
+  }
+
+  /** An image reaches the replicas in slices. */
+  private void awaitIdleReplicas(Runnable callback) {
+    if (isClosed) {
+      return;
+    }
+    if (replicas.isIdle()) {
+      callback.run();
+    } else {
+      loop.scheduleMillis(POLL_MILLIS, () -> awaitIdleReplicas(callback));
+    }
+  }
+
   /** Implements {@link GroupLocator}. */
   public List<Integer> getReplicaNodeIds(long groupId) {
     Partition partition = metadata.getImage().findPartition(groupId);
@@ -214,7 +242,7 @@ public final class BrokerAgent {
     if (hasMetadata && replicas.isIdle()) {
       clientRamp.start();
     } else {
-      loop.scheduleMillis(STARTUP_POLL_MILLIS, () -> awaitStartup(registrationDeadlineNanos));
+      loop.scheduleMillis(POLL_MILLIS, () -> awaitStartup(registrationDeadlineNanos));
     }
   }
 

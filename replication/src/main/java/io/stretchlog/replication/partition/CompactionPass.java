@@ -29,6 +29,7 @@ final class CompactionPass {
   private final EventLoop loop;
   private final Executor worker;
   private final PartitionReplica replica;
+  private final PartitionSettings settings;
   private final PartitionLog log;
   private final Runnable onFinished;
   private final KeyOffsetMap latestOffsets = new KeyOffsetMap();
@@ -43,16 +44,21 @@ final class CompactionPass {
   private long indexedBytes;
   private boolean isIndexFull;
 
+  /** Whether the settings changed during the rewrite, which then keeps all further records. */
+  private boolean isCancelled;
+
   /** {@code limitOffset} must not exceed the replica's gap-free offset. */
   CompactionPass(
       EventLoop loop,
       Executor worker,
       PartitionReplica replica,
+      PartitionSettings settings,
       long limitOffset,
       Runnable onFinished) {
     this.loop = loop;
     this.worker = worker;
     this.replica = replica;
+    this.settings = settings;
     this.limitOffset = limitOffset;
     this.onFinished = onFinished;
     log = replica.getLog();
@@ -64,7 +70,7 @@ final class CompactionPass {
 
   void indexNextBatches() {
     indexedOffset = Math.max(indexedOffset, log.getStartOffset());
-    if (replica.isDeleted() || replica.getCompaction().getGapEpoch() != startGapEpoch) {
+    if (!replica.isOpenWith(settings) || replica.getCompaction().getGapEpoch() != startGapEpoch) {
       onFinished.run();
     } else if (indexedOffset >= limitOffset || isIndexFull) {
       log.rewrite(log.getEndOffset(), this::filterBatch, this::finishPass);
@@ -117,7 +123,8 @@ final class CompactionPass {
   }
 
   private @Nullable StoredBatch filterBatch(StoredBatch batch) {
-    return batch.baseOffset() >= indexedOffset
+    isCancelled |= !replica.isOpenWith(settings);
+    return isCancelled || batch.baseOffset() >= indexedOffset
         ? batch
         : BatchRecords.filterRecords(batch, this::isRetained);
   }
@@ -137,7 +144,7 @@ final class CompactionPass {
   }
 
   private void finishPass(boolean isRewritten) {
-    if (isRewritten) {
+    if (isRewritten && !isCancelled) {
       long purgedHorizon = Math.min(tombstoneHorizon, indexedOffset);
       replica.getCompaction().recordPass(startGapEpoch, indexedOffset, purgedHorizon, indexedBytes);
     }

@@ -12,26 +12,51 @@ import java.util.function.LongConsumer;
  * records. See journal/compaction-head.md.
  */
 final class Compactor {
+  /** What a sweep saw of a replica. A pass removes only what was removable then. */
+  private record Candidate(
+      PartitionReplica replica,
+      PartitionSettings settings,
+      long confirmedTimeMillis,
+      long headOffset,
+      long endOffset) {}
+
   private final EventLoop loop;
   private final Executor worker;
-  private final SequencedMap<Long, PartitionReplica> candidates = new LinkedHashMap<>();
+  private final SettingsConfirmer confirmer;
+
+  /** By group id. Their settings have been confirmed. */
+  private final SequencedMap<Long, Candidate> candidates = new LinkedHashMap<>();
+
   private boolean isRunning;
   private long passCount;
-  private long confirmedTimeMillis;
 
-  Compactor(EventLoop loop, Executor worker) {
+  Compactor(EventLoop loop, Executor worker, SettingsConfirmer confirmer) {
     this.loop = loop;
     this.worker = worker;
+    this.confirmer = confirmer;
   }
 
   void compactIfNeeded(PartitionReplica replica, long confirmedTimeMillis) {
-    this.confirmedTimeMillis = confirmedTimeMillis;
-    if (canCompact(replica)
-        && (mayBeOverdue(replica) || isPassNeeded(replica, findHeadOffset(replica)))) {
-      candidates.put(replica.getGroupId(), replica);
-      if (!isRunning) {
-        startNextPass();
-      }
+    if (!canCompact(replica)) {
+      return;
+    }
+    long headOffset = findHeadOffset(replica, confirmedTimeMillis);
+    if (mayBeOverdue(replica, confirmedTimeMillis) || isPassNeeded(replica, headOffset)) {
+      Candidate candidate =
+          new Candidate(
+              replica,
+              replica.getSettings(),
+              confirmedTimeMillis,
+              headOffset,
+              replica.getEndOffset());
+      confirmer.runIfConfirmed(replica, candidate.settings(), () -> addCandidate(candidate));
+    }
+  }
+
+  private void addCandidate(Candidate candidate) {
+    candidates.put(candidate.replica().getGroupId(), candidate);
+    if (!isRunning) {
+      startNextPass();
     }
   }
 
@@ -48,7 +73,7 @@ final class Compactor {
     return Math.max(replica.getCompaction().getCompactedOffset(), replica.getLogStartOffset());
   }
 
-  private boolean mayBeOverdue(PartitionReplica replica) {
+  private static boolean mayBeOverdue(PartitionReplica replica, long confirmedTimeMillis) {
     return replica.getSettings().maxCompactionLagMillis() < confirmedTimeMillis
         && getDirtyOffset(replica) < replica.getEndOffset();
   }
@@ -57,7 +82,7 @@ final class Compactor {
    * Returns where the records start that are within both {@code segment.bytes} and {@code
    * segment.ms} of the end.
    */
-  private long findHeadOffset(PartitionReplica replica) {
+  private static long findHeadOffset(PartitionReplica replica, long confirmedTimeMillis) {
     PartitionSettings settings = replica.getSettings();
     long endOffset = replica.getEndOffset();
     long offset =
@@ -102,37 +127,44 @@ final class Compactor {
     if (!isRunning) {
       return;
     }
-    PartitionReplica replica = candidates.pollFirstEntry().getValue();
-    PartitionSettings settings = replica.getSettings();
+    Candidate candidate = candidates.pollFirstEntry().getValue();
+    PartitionSettings settings = candidate.settings();
     findOffsetByLag(
-        replica,
+        candidate,
         settings.maxCompactionLagMillis(),
         overdueOffset -> {
-          boolean isOverdue = overdueOffset > getDirtyOffset(replica);
+          boolean isOverdue = overdueOffset > getDirtyOffset(candidate.replica());
           // Stopping at overdueOffset would make another pass overdue at every sweep.
           long lagMillis =
               Math.max(
                   settings.minCompactionLagMillis(),
                   isOverdue ? settings.maxCompactionLagMillis() / 2 : 0);
-          findOffsetByLag(replica, lagMillis, offset -> startPass(replica, offset, isOverdue));
+          findOffsetByLag(candidate, lagMillis, offset -> startPass(candidate, offset, isOverdue));
         });
   }
 
   /** Passes the offset below which all timestamps are at least {@code lagMillis} old. */
-  private void findOffsetByLag(PartitionReplica replica, long lagMillis, LongConsumer callback) {
+  private static void findOffsetByLag(Candidate candidate, long lagMillis, LongConsumer callback) {
     if (lagMillis == 0) {
-      callback.accept(replica.getEndOffset());
-    } else if (lagMillis >= confirmedTimeMillis) {
+      callback.accept(candidate.endOffset());
+    } else if (lagMillis >= candidate.confirmedTimeMillis()) {
       callback.accept(0);
     } else {
-      replica.findOffsetByTimestamp(confirmedTimeMillis - lagMillis, callback);
+      candidate
+          .replica()
+          .findOffsetByTimestamp(
+              candidate.confirmedTimeMillis() - lagMillis,
+              offset -> callback.accept(Math.min(offset, candidate.endOffset())));
     }
   }
 
-  private void startPass(PartitionReplica replica, long maxOffset, boolean isOverdue) {
-    long limitOffset = isOverdue ? maxOffset : Math.min(maxOffset, findHeadOffset(replica));
+  private void startPass(Candidate candidate, long maxOffset, boolean isOverdue) {
+    PartitionReplica replica = candidate.replica();
+    long limitOffset = isOverdue ? maxOffset : Math.min(maxOffset, candidate.headOffset());
     boolean isForced = isOverdue && limitOffset > getDirtyOffset(replica);
-    if (!canCompact(replica) || !(isForced || isPassNeeded(replica, limitOffset))) {
+    if (!replica.isOpenWith(candidate.settings())
+        || !canCompact(replica)
+        || !(isForced || isPassNeeded(replica, limitOffset))) {
       loop.execute(this::startNextPass);
       return;
     }
@@ -141,6 +173,7 @@ final class Compactor {
           passCount++;
           loop.execute(this::startNextPass);
         };
-    new CompactionPass(loop, worker, replica, limitOffset, onFinished).indexNextBatches();
+    new CompactionPass(loop, worker, replica, candidate.settings(), limitOffset, onFinished)
+        .indexNextBatches();
   }
 }

@@ -17,6 +17,7 @@ final class MaintenanceSweep {
 
   private final EventLoop loop;
   private final ClusterClock clock;
+  private final SettingsConfirmer confirmer;
   private final Retention retention;
   private final Collection<PartitionReplica> replicas;
   private final Compactor compactor;
@@ -31,14 +32,16 @@ final class MaintenanceSweep {
       Groups groups,
       Collection<PartitionReplica> replicas,
       ReplicaClient client,
+      SettingsSource settingsSource,
       Executor worker,
       long maxProducerCount) {
     this.loop = loop;
     this.clock = clock;
     this.replicas = replicas;
-    retention = new Retention(groups);
-    compactor = new Compactor(loop, worker);
-    horizon = new TombstoneHorizon(clock, groups, client);
+    confirmer = new SettingsConfirmer(settingsSource);
+    retention = new Retention(groups, confirmer);
+    compactor = new Compactor(loop, worker, confirmer);
+    horizon = new TombstoneHorizon(clock, groups, client, confirmer);
     evictor = new ProducerEvictor(groups, maxProducerCount);
     loop.scheduleAligned(TICK_MILLIS, this::runTick);
   }
@@ -65,6 +68,7 @@ final class MaintenanceSweep {
         maintainReplica(replica);
       }
     }
+    confirmer.refreshIfNeeded();
   }
 
   private void maintainReplica(PartitionReplica replica) {

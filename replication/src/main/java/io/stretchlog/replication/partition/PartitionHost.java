@@ -48,6 +48,7 @@ public final class PartitionHost implements Partitions {
       Transport transport,
       Groups groups,
       GroupLocator locator,
+      SettingsSource settingsSource,
       Storage storage,
       Executor worker,
       BackfillConfig config,
@@ -78,7 +79,14 @@ public final class PartitionHost implements Partitions {
     featureLevels = new FeatureLevelProposer(transport, groups);
     sweep =
         new MaintenanceSweep(
-            loop, clock, groups, replicas.values(), client, worker, maxProducerCount);
+            loop,
+            clock,
+            groups,
+            replicas.values(),
+            client,
+            settingsSource,
+            worker,
+            maxProducerCount);
   }
 
   /** Returns the ids of all partition logs on this disk, whether or not they are open. */

@@ -43,9 +43,9 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   private final AppendTimeline timeline = new AppendTimeline();
   private PartitionLog log;
   private PartitionState state = new PartitionState();
-  private PartitionSettings settings;
+  private volatile PartitionSettings settings;
   private long leaderTerm = NO_TERM;
-  private boolean isDeleted;
+  private volatile boolean isDeleted;
 
   /** Whether the log may hold records that no tombstone mark has waited for. */
   private boolean hasInheritedLog = true;
@@ -396,6 +396,11 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   PartitionSettings getSettings() {
     return settings;
+  }
+
+  /** Returns whether this replica exists and has {@code expectedSettings}. Thread-safe. */
+  boolean isOpenWith(PartitionSettings expectedSettings) {
+    return !isDeleted && settings.equals(expectedSettings);
   }
 
   void setSettings(PartitionSettings settings) {

@@ -6,9 +6,11 @@ import io.stretchlog.replication.partition.PartitionProto.ControlCommand;
 /** Advances a partition's log start by {@code retention.ms} and {@code retention.bytes}. */
 final class Retention {
   private final Groups groups;
+  private final SettingsConfirmer confirmer;
 
-  Retention(Groups groups) {
+  Retention(Groups groups, SettingsConfirmer confirmer) {
     this.groups = groups;
+    this.confirmer = confirmer;
   }
 
   /** {@code replica} must lead its group. */
@@ -18,7 +20,7 @@ final class Retention {
         settings.retentionMillis() < 0 ? -1 : confirmedTimeMillis - settings.retentionMillis();
     long offset = replica.getLog().findRetentionOffset(minTimestamp, settings.retentionBytes());
     if (offset > replica.getState().getLogStartOffset()) {
-      proposeLogStart(replica, offset);
+      requestLogStart(replica, settings, offset);
     } else if (minTimestamp > 0) {
       deleteFromFirstBlock(replica, minTimestamp);
     }
@@ -38,16 +40,17 @@ final class Retention {
       return;
     }
     replica.findOffsetByTimestamp(
-        minTimestamp,
-        offset -> {
-          if (settings.equals(replica.getSettings())) {
-            proposeLogStart(replica, Math.min(offset, maxOffset));
-          }
-        });
+        minTimestamp, offset -> requestLogStart(replica, settings, Math.min(offset, maxOffset)));
   }
 
-  private void proposeLogStart(PartitionReplica replica, long offset) {
+  private void requestLogStart(PartitionReplica replica, PartitionSettings settings, long offset) {
     long startOffset = Math.min(offset, replica.getState().getEndOffset());
+    if (startOffset > replica.getState().getLogStartOffset()) {
+      confirmer.runIfConfirmed(replica, settings, () -> proposeLogStart(replica, startOffset));
+    }
+  }
+
+  private void proposeLogStart(PartitionReplica replica, long startOffset) {
     if (startOffset > replica.getState().getLogStartOffset()
         && replica.getLeaderTerm() != PartitionReplica.NO_TERM) {
       groups.proposeAsLeader(

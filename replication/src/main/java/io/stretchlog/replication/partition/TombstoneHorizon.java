@@ -18,11 +18,14 @@ final class TombstoneHorizon {
   private final ClusterClock clock;
   private final Groups groups;
   private final ReplicaClient client;
+  private final SettingsConfirmer confirmer;
 
-  TombstoneHorizon(ClusterClock clock, Groups groups, ReplicaClient client) {
+  TombstoneHorizon(
+      ClusterClock clock, Groups groups, ReplicaClient client, SettingsConfirmer confirmer) {
     this.clock = clock;
     this.groups = groups;
     this.client = client;
+    this.confirmer = confirmer;
   }
 
   /** Takes the next step if one is due. {@code replica} must lead its group. */
@@ -45,7 +48,18 @@ final class TombstoneHorizon {
               .filter(member -> !member.equals(replica.getSelf()))
               .toList();
       pollMembers(replica, status, otherMembers, compactedOffset);
-    } else if (status.replicas().stream().allMatch(p -> p.gapFreeIndex() >= mark.getIndex())) {
+    } else if (isGapFreePastMark(status, mark)) {
+      confirmer.runIfConfirmed(replica, replica.getSettings(), () -> advanceToMark(replica, mark));
+    }
+  }
+
+  private static boolean isGapFreePastMark(GroupStatus status, TombstoneMark mark) {
+    return status.replicas().stream().allMatch(each -> each.gapFreeIndex() >= mark.getIndex());
+  }
+
+  private void advanceToMark(PartitionReplica replica, TombstoneMark mark) {
+    GroupStatus status = groups.getStatus(replica.getGroupId());
+    if (status != null && status.isLeader() && isGapFreePastMark(status, mark)) {
       proposeCommand(
           replica,
           status,

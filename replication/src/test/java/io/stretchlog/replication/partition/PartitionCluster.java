@@ -31,6 +31,7 @@ final class PartitionCluster {
   final TestCluster cluster;
   final SimulatedScheduler scheduler;
   PartitionSettings settings = PartitionSettings.parseTopicConfig(Map.of("retention.ms", "-1"));
+  SettingsSource settingsSource = callback -> callback.accept(true);
   BackfillConfig backfillConfig = BackfillConfig.DEFAULT;
 
   private final int partitionCount;
@@ -208,6 +209,7 @@ final class PartitionCluster {
             node.transport(),
             node.host(),
             cluster.getLocator(),
+            callback -> settingsSource.refreshSettings(callback),
             node.storage(),
             node.loop(),
             backfillConfig,
