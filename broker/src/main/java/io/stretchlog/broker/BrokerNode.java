@@ -65,6 +65,7 @@ public final class BrokerNode {
             transport,
             groups,
             this::getReplicaNodeIds,
+            this::getGeneration,
             this::refreshSettings,
             storage,
             worker,
@@ -127,6 +128,10 @@ public final class BrokerNode {
 
   private List<Integer> getReplicaNodeIds(long groupId) {
     return agent.getReplicaNodeIds(groupId);
+  }
+
+  private int getGeneration(long groupId, int nodeId) {
+    return agent.getGeneration(groupId, nodeId);
   }
 
   private void refreshSettings(Consumer<Boolean> callback) {

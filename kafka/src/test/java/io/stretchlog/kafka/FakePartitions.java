@@ -45,6 +45,7 @@ final class FakePartitions implements Partitions {
   /** Whether offsets past the end exist on the leader, which has not replicated them here. */
   boolean isLagging;
 
+  boolean isLeaderless;
   boolean holdsAppends;
   boolean refusesAppends;
   boolean isUnavailable;
@@ -154,6 +155,11 @@ final class FakePartitions implements Partitions {
   @Override
   public long getEndOffset(long groupId) {
     return getLog(groupId).endOffset;
+  }
+
+  @Override
+  public boolean isEndCurrent(long groupId) {
+    return !isLeaderless;
   }
 
   @Override

@@ -148,6 +148,19 @@ class FetchTest {
   }
 
   @Test
+  void aReplicaWithoutALeaderSignalsNoEndOfPartition() {
+    producer.produceBatch("t", 0, createBatch(1));
+    assertThat(fetchPartitions(createFetch(0, 1)).getFirst().highWatermark()).isEqualTo(1);
+
+    broker.runOnLoop(() -> broker.partitions.isLeaderless = true);
+    assertThat(fetchPartitions(createFetch(0, 1)).getFirst().highWatermark())
+        .isEqualTo(Partitions.UNKNOWN);
+
+    broker.runOnLoop(() -> broker.partitions.isLeaderless = false);
+    assertThat(fetchPartitions(createFetch(0, 1)).getFirst().highWatermark()).isEqualTo(1);
+  }
+
+  @Test
   void recordsThatWereReadAheadCarryTheCurrentHighWatermark() {
     startReplay();
     producer.produceBatch("t", 0, createBatch(1));

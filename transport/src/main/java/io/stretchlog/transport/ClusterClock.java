@@ -30,12 +30,13 @@ public final class ClusterClock {
   /** Each other region's last known clock, minus the local monotonic clock. */
   private final Map<String, Long> offsetsByRegion = new HashMap<>();
 
-  /** The values of {@code offsetsByRegion}, ascending; empty while no other region reports. */
+  /** The values of {@code offsetsByRegion}, ascending. */
   private long[] sortedOffsets = {};
 
   /** The clocks of the connected other regions, ascending. */
   private long[] reportedMillis = {};
 
+  private Map<String, Long> restoredSkewsByRegion = Map.of();
   private long nextRefreshMillis = Long.MIN_VALUE;
 
   public ClusterClock(EventLoop loop, Transport transport) {
@@ -56,7 +57,55 @@ public final class ClusterClock {
     }
     long maxMillis = sortedOffsets.length > 1 ? monotonicMillis + sortedOffsets[1] : Long.MAX_VALUE;
     long medianMillis = Math.clamp(localMillis, monotonicMillis + sortedOffsets[0], maxMillis);
-    return Math.abs(medianMillis - localMillis) <= TOLERANCE_MILLIS ? localMillis : medianMillis;
+    return isWithinTolerance(medianMillis, localMillis) ? localMillis : medianMillis;
+  }
+
+  /**
+   * Returns whether no single region's clocks can have determined {@link #getTimeMillis}: another
+   * region is connected, and it agrees with the local clock or a third region has voted.
+   */
+  public boolean isTimeAgreed() {
+    refreshIfDue();
+    return reportedMillis.length > 0
+        && (sortedOffsets.length > 1
+            || isWithinTolerance(reportedMillis[0], loop.currentTimeMillis()));
+  }
+
+  public static boolean isWithinTolerance(long firstMillis, long secondMillis) {
+    return Math.abs(firstMillis - secondMillis) <= TOLERANCE_MILLIS;
+  }
+
+  /** Returns the vote of each other region that has one, minus the local wall clock. */
+  public Map<String, Long> getSkewsByRegion() {
+    long localOffsetMillis = loop.currentTimeMillis() - refreshIfDue();
+    Map<String, Long> skewsByRegion = new HashMap<>();
+    offsetsByRegion.forEach(
+        (region, offset) -> skewsByRegion.put(region, offset - localOffsetMillis));
+    return skewsByRegion;
+  }
+
+  /**
+   * Takes {@link #getSkewsByRegion} of an earlier process. They become votes only if the first
+   * region that reports still has its skew, since otherwise the local clock may have been set.
+   */
+  public void restoreSkews(Map<String, Long> skewsByRegion) {
+    restoredSkewsByRegion = skewsByRegion;
+  }
+
+  private void applyRestoredSkews(Map<String, Long> clocksByRegion, long monotonicMillis) {
+    long localMillis = loop.currentTimeMillis();
+    boolean isUnchanged =
+        clocksByRegion.entrySet().stream()
+            .allMatch(clock -> {
+              Long skewMillis = restoredSkewsByRegion.get(clock.getKey());
+              return skewMillis != null
+                  && isWithinTolerance(clock.getValue(), localMillis + skewMillis);
+            });
+    if (isUnchanged) {
+      restoredSkewsByRegion.forEach((region, skewMillis) ->
+          offsetsByRegion.putIfAbsent(region, localMillis + skewMillis - monotonicMillis));
+    }
+    restoredSkewsByRegion = Map.of();
   }
 
   /**
@@ -87,8 +136,11 @@ public final class ClusterClock {
       Map<String, Long> clocksByRegion = readRegionClocks();
       clocksByRegion.forEach(
           (region, millis) -> offsetsByRegion.put(region, millis - monotonicMillis));
+      if (!clocksByRegion.isEmpty() && !restoredSkewsByRegion.isEmpty()) {
+        applyRestoredSkews(clocksByRegion, monotonicMillis);
+      }
       reportedMillis = sortValues(clocksByRegion);
-      sortedOffsets = sortValues(clocksByRegion.isEmpty() ? Map.of() : offsetsByRegion);
+      sortedOffsets = sortValues(offsetsByRegion);
     }
     return monotonicMillis;
   }

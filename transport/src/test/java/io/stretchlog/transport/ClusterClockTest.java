@@ -43,6 +43,18 @@ class ClusterClockTest {
   }
 
   @Test
+  void isolatedNodeKeepsTheVotesOfTheOtherRegions() {
+    mesh.nodes[0].getLoop().setWallClockOffsetMillis(-86_400_000);
+    assertThat(clock.isTimeAgreed()).isTrue();
+
+    killRegion(1);
+    killRegion(2);
+
+    assertIsCurrent(clock.getTimeMillis());
+    assertThat(clock.isTimeAgreed()).isFalse();
+  }
+
+  @Test
   void peersWithoutClockReportsConfirmNoTime() {
     InvocationHandler handler =
         (_, method, arguments) ->

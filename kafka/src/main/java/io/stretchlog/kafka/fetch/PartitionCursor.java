@@ -290,8 +290,16 @@ final class PartitionCursor implements AppendListener {
    * unknown instead.
    */
   private long getHighWatermark(long nextOffset) {
+    boolean isLocal = updateLocalOffsets();
     boolean isCurrent =
-        updateLocalOffsets() || lastReadRequestSequence == owner.getRequestSequence();
+        isLocal
+            ? context.partitions().isEndCurrent(groupId)
+            : lastReadRequestSequence == owner.getRequestSequence();
+    if (isLocal && !isCurrent) {
+      // No append may follow the leader's return, and a fetch session must still learn the end.
+      isFollowingEnd = false;
+      owner.markStale(this);
+    }
     return endOffset > nextOffset || (isCurrent && endOffset == nextOffset)
         ? endOffset
         : Partitions.UNKNOWN;

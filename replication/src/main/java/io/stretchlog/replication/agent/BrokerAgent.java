@@ -7,8 +7,10 @@ import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.wire.Wire;
+import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.GroupLocator;
 import io.stretchlog.replication.Groups;
+import io.stretchlog.replication.backfill.SourceGenerations;
 import io.stretchlog.replication.partition.SettingsSource;
 import io.stretchlog.storage.SmallFileStore;
 import io.stretchlog.transport.EventLoop;
@@ -183,6 +185,18 @@ public final class BrokerAgent {
     } else {
       loop.scheduleMillis(POLL_MILLIS, () -> awaitIdleReplicas(callback));
     }
+  }
+
+  /** Implements {@link SourceGenerations}. */
+  public int getGeneration(long groupId, int nodeId) {
+    Partition partition = metadata.getImage().findPartition(groupId);
+    return partition == null
+        ? 0
+        : partition.getMembers().stream()
+            .filter(member -> member.nodeId() == nodeId)
+            .mapToInt(ReplicaId::generation)
+            .max()
+            .orElse(0);
   }
 
   /** Implements {@link GroupLocator}. */

@@ -44,6 +44,7 @@ public final class Backfill {
   private final EventLoop loop;
   private final Transport transport;
   private final NodeHealth health;
+  private final SourceGenerations generations;
   private final DiskCongestionMonitor disk;
   private final TransferClient client;
   private final TransferServer server;
@@ -66,10 +67,12 @@ public final class Backfill {
       CongestionMonitor congestion,
       Storage storage,
       BackfillConfig config,
+      SourceGenerations generations,
       Map<Long, ? extends BackfillReplica> replicas) {
     this.loop = loop;
     this.transport = transport;
     this.health = health;
+    this.generations = generations;
     disk = new DiskCongestionMonitor(loop, storage);
     Rpc<TransferRequest, TransferResponse> rpc =
         new Rpc<>(
@@ -88,7 +91,8 @@ public final class Backfill {
             rpc,
             config,
             () -> disk.isCongested() || congestion.shouldBackfillYield());
-    scheduler = new BackfillScheduler(loop, transport, client, storage.getWal()::isFull);
+    scheduler =
+        new BackfillScheduler(loop, transport, client, generations, storage.getWal()::isFull);
     scrubber = new Scrubber(loop, config, replicas.values(), disk::isCongested);
     transport.addSessionListener(
         new SessionListener() {
@@ -206,6 +210,7 @@ public final class Backfill {
     request
         .addRangesBuilder()
         .setGroupId(groupId)
+        .setMinGeneration(generations.getGeneration(groupId, source.nodeId()))
         .setStartOffset(range.fromOffset())
         .setEndOffset(range.toOffset());
     client.copyRanges(

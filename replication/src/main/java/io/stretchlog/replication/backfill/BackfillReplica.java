@@ -16,6 +16,9 @@ public interface BackfillReplica {
   /** Returns the nodes of the group's other members. */
   List<Integer> getSourceNodeIds();
 
+  /** Returns whether others may read this log, if they expect at least {@code minGeneration}. */
+  boolean canServePeers(int minGeneration);
+
   /** A copied range of {@code sizeBytes} has become durable. */
   void onBackfilled(long sizeBytes);
 }

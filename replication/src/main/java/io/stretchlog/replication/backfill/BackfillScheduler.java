@@ -46,6 +46,7 @@ final class BackfillScheduler {
 
   private final EventLoop loop;
   private final TransferClient client;
+  private final SourceGenerations generations;
   private final BooleanSupplier isDiskFull;
   private final CopyPlan plan = new CopyPlan();
   private final CopyQueue queue;
@@ -60,9 +61,14 @@ final class BackfillScheduler {
   private boolean isRequeueNeeded;
 
   BackfillScheduler(
-      EventLoop loop, Transport transport, TransferClient client, BooleanSupplier isDiskFull) {
+      EventLoop loop,
+      Transport transport,
+      TransferClient client,
+      SourceGenerations generations,
+      BooleanSupplier isDiskFull) {
     this.loop = loop;
     this.client = client;
+    this.generations = generations;
     this.isDiskFull = isDiskFull;
     queue = new CopyQueue(transport);
   }
@@ -241,6 +247,7 @@ final class BackfillScheduler {
       request
           .addRangesBuilder()
           .setGroupId(task.replica.getGroupId())
+          .setMinGeneration(generations.getGeneration(task.replica.getGroupId(), source.nodeId()))
           .setStartOffset(task.nextOffset)
           .setEndOffset(task.endOffset);
     }

@@ -35,7 +35,7 @@ final class RangeReader {
       CopyResponse.Chunk.Builder chunk =
           response.addChunksBuilder().setEndOffset(range.getStartOffset());
       BackfillReplica replica = replicas.apply(range.getGroupId());
-      if (replica == null) {
+      if (replica == null || !replica.canServePeers(range.getMinGeneration())) {
         continue;
       }
       PartitionLog log = replica.getLog();

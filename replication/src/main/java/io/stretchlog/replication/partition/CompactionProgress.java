@@ -1,8 +1,9 @@
 package io.stretchlog.replication.partition;
 
-import io.stretchlog.replication.partition.PartitionProto.LocalProgress;
-
-/** How far one replica has compacted its own log. Not replicated; zero values are always safe. */
+/**
+ * How far one replica has compacted its own log. Zero values are always safe. It is never stored: a
+ * repair makes superseded records durable at once, and a stored value would outlive that.
+ */
 final class CompactionProgress {
   /** The log has no gap below this offset, and no record that one below it supersedes. */
   private long compactedOffset;
@@ -15,19 +16,6 @@ final class CompactionProgress {
 
   /** Counts the changes that invalidate a running pass. */
   private int gapEpoch;
-
-  void restoreProgress(LocalProgress progress) {
-    compactedOffset = progress.getCompactedOffset();
-    purgedHorizon = progress.getPurgedHorizon();
-    dirtyBytes = progress.getDirtyBytes();
-  }
-
-  void writeProgress(LocalProgress.Builder progress) {
-    progress
-        .setCompactedOffset(compactedOffset)
-        .setPurgedHorizon(purgedHorizon)
-        .setDirtyBytes(dirtyBytes);
-  }
 
   void addDirtyBytes(long sizeBytes) {
     dirtyBytes += sizeBytes;

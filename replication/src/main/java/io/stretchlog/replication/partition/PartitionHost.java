@@ -2,15 +2,18 @@ package io.stretchlog.replication.partition;
 
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.GroupLocator;
+import io.stretchlog.replication.GroupStatus;
 import io.stretchlog.replication.Groups;
 import io.stretchlog.replication.backfill.Backfill;
 import io.stretchlog.replication.backfill.BackfillConfig;
+import io.stretchlog.replication.backfill.SourceGenerations;
 import io.stretchlog.replication.partition.PartitionProto.ControlCommand;
 import io.stretchlog.replication.partition.PartitionProto.ReplicaRequest;
 import io.stretchlog.replication.partition.PartitionProto.ReplicaResponse;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.Rpc;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;
@@ -26,8 +29,10 @@ public final class PartitionHost implements Partitions {
   /** How long a replica may take to apply a batch that another one has acknowledged. */
   private static final int APPEND_TIME_WAIT_MILLIS = 1_000;
 
+  private final Transport transport;
   private final Groups groups;
   private final GroupLocator locator;
+  private final SourceGenerations assignedGenerations;
   private final Long2ObjectHashMap<PartitionReplica> replicas =
       new Long2ObjectHashMap<>(64, 0.6f, false);
   private final PartitionReplica.Services services;
@@ -40,6 +45,7 @@ public final class PartitionHost implements Partitions {
   /**
    * Registers the peer services and starts the timers. Call it in the task that creates the node.
    *
+   * @param assignedGenerations the members that the metadata names
    * @param worker decodes records for compaction and lookups off the loop
    * @param maxProducerCount limit on the producer states of all replicas together
    */
@@ -48,13 +54,16 @@ public final class PartitionHost implements Partitions {
       Transport transport,
       Groups groups,
       GroupLocator locator,
+      SourceGenerations assignedGenerations,
       SettingsSource settingsSource,
       Storage storage,
       Executor worker,
       BackfillConfig config,
       long maxProducerCount) {
+    this.transport = transport;
     this.groups = groups;
     this.locator = locator;
+    this.assignedGenerations = assignedGenerations;
     Backfill backfill =
         new Backfill(
             loop,
@@ -63,6 +72,7 @@ public final class PartitionHost implements Partitions {
             groups.getCongestionMonitor(),
             storage,
             config,
+            this::getSourceGeneration,
             replicas);
     services = new PartitionReplica.Services(loop, worker, groups, storage.getSegments(), backfill);
     reader = new ReplicaReader(loop, transport, groups, backfill);
@@ -74,8 +84,11 @@ public final class PartitionHost implements Partitions {
             ReplicaRequest.parser(),
             ReplicaResponse.parser());
     rpc.setHandler(new ReplicaServer(transport, groups, replicas, reader));
-    client = new ReplicaClient(loop, transport, groups.getHealth(), rpc, backfill);
+    client =
+        new ReplicaClient(
+            loop, transport, groups.getHealth(), rpc, backfill, this::getSourceGeneration);
     clock = new ClusterClock(loop, transport);
+    new ClockSkewStore(loop, clock, storage).startStoring();
     featureLevels = new FeatureLevelProposer(transport, groups);
     sweep =
         new MaintenanceSweep(
@@ -87,6 +100,20 @@ public final class PartitionHost implements Partitions {
             settingsSource,
             worker,
             maxProducerCount);
+  }
+
+  /** Either the metadata or the group's own configuration can be the newer one. */
+  private int getSourceGeneration(long groupId, int nodeId) {
+    int generation = assignedGenerations.getGeneration(groupId, nodeId);
+    GroupStatus status = groups.getStatus(groupId);
+    if (status != null) {
+      for (ReplicaId member : PartitionReplica.listMembers(status)) {
+        if (member.nodeId() == nodeId) {
+          generation = Math.max(generation, member.generation());
+        }
+      }
+    }
+    return generation;
   }
 
   /** Returns the ids of all partition logs on this disk, whether or not they are open. */
@@ -156,8 +183,27 @@ public final class PartitionHost implements Partitions {
       throw new IllegalArgumentException(
           "batch of " + batch.length + " bytes for group " + groupId + " has an invalid header");
     }
+    byte[] command = batch;
+    // At the initial level, peers may report no clock.
+    if (BatchHeader.hasLogAppendTime(batch) && transport.getFeatureLevel() > FeatureLevel.INITIAL) {
+      // An early stamp would expire early, and a late one would pin the partition's time.
+      if (!clock.isTimeAgreed()) {
+        client.keepSessions(locator.getReplicaNodeIds(groupId));
+        callback.onComplete(PartitionError.UNAVAILABLE, UNKNOWN);
+        return;
+      }
+      command = correctAppendTime(batch);
+    }
     featureLevels.proposeIfNeeded(groupId, replicas.get(groupId));
-    groups.propose(groupId, batch, new ProposalAdapter(callback));
+    groups.propose(groupId, command, new ProposalAdapter(callback));
+  }
+
+  /** A gateway retries a batch with the stamp of its first attempt. */
+  private byte[] correctAppendTime(byte[] batch) {
+    long timeMillis = clock.getTimeMillis();
+    return ClusterClock.isWithinTolerance(BatchHeader.getMaxTimestamp(batch), timeMillis)
+        ? batch
+        : BatchHeader.copyWithMaxTimestamp(batch, timeMillis);
   }
 
   @Override
@@ -181,7 +227,7 @@ public final class PartitionHost implements Partitions {
   @Override
   public @Nullable ReadResult readFromMemory(long groupId, long offset, int maxBytes) {
     PartitionReplica replica = replicas.get(groupId);
-    return replica == null || replica.isDetachedAt(offset)
+    return replica == null || !replica.canServeClients()
         ? null
         : ReplicaReader.readFromMemory(replica, offset, maxBytes);
   }
@@ -190,7 +236,7 @@ public final class PartitionHost implements Partitions {
   public void read(
       long groupId, long offset, int maxBytes, int maxWaitMillis, Consumer<ReadResult> callback) {
     PartitionReplica replica = replicas.get(groupId);
-    if (replica != null && !replica.isDetachedAt(offset)) {
+    if (replica != null && replica.canServeClients()) {
       reader.read(replica, offset, maxBytes, maxWaitMillis, callback);
       return;
     }
@@ -206,6 +252,11 @@ public final class PartitionHost implements Partitions {
   public long getEndOffset(long groupId) {
     PartitionReplica replica = replicas.get(groupId);
     return replica == null ? UNKNOWN : replica.getEndOffset();
+  }
+
+  @Override
+  public boolean isEndCurrent(long groupId) {
+    return groups.hasCaughtUpWithLeader(groupId);
   }
 
   @Override
@@ -240,7 +291,7 @@ public final class PartitionHost implements Partitions {
   @Override
   public void listOffset(long groupId, long timestamp, Consumer<OffsetResult> callback) {
     PartitionReplica replica = replicas.get(groupId);
-    if (replica == null || groups.isDetached(groupId)) {
+    if (replica == null || !replica.isTrusted()) {
       List<Integer> nodeIds = locator.getReplicaNodeIds(groupId);
       if (nodeIds.isEmpty()) {
         callback.accept(OffsetResult.createFailure(PartitionError.UNKNOWN_PARTITION));

@@ -63,9 +63,15 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     this.self = self;
     this.settings = settings;
     this.services = services;
-    log = services.segments().openLog(groupId);
-    log.setSegmentBytes(settings.getSegmentFileBytes());
-    log.setDamageListener(this::handleNewGaps);
+    log = openLog();
+    compaction.addDirtyBytes(log.getSizeBytes());
+  }
+
+  private PartitionLog openLog() {
+    PartitionLog opened = services.segments().openLog(groupId);
+    opened.setSegmentBytes(settings.getSegmentFileBytes());
+    opened.setDamageListener(this::handleNewGaps);
+    return opened;
   }
 
   @Override
@@ -80,6 +86,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
       discardInheritedLogIfUnsafe();
       return result;
     }
+    lowerLogStartToStateEnd();
     long baseOffset = state.getEndOffset();
     long result = state.applyBatch(command);
     if (result == baseOffset) {
@@ -125,7 +132,6 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
             .setGeneration(self.generation())
             .setGapFreeIndex(lastGapFreeIndex)
             .setGapFreeOffset(lastGapFreeOffset);
-    compaction.writeProgress(progress);
     timeline.writeSamples(progress);
     return state.buildSnapshot().setLocalProgress(progress).build().toByteArray();
   }
@@ -138,7 +144,6 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     if (progress.getDiskId() == self.diskId() && progress.getGeneration() == self.generation()) {
       lastGapFreeIndex = progress.getGapFreeIndex();
       lastGapFreeOffset = progress.getGapFreeOffset();
-      compaction.restoreProgress(progress);
     }
     loadSnapshot(parsed);
   }
@@ -157,7 +162,9 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   @Override
   public boolean prepareSnapshotOnFullDisk(byte[] snapshot) {
     // The log start is committed whether or not the snapshot is installed, and it frees space.
-    log.deleteBefore(parseMessage(PartitionSnapshot.parser(), snapshot).getLogStartOffset());
+    // The state's end assigns the offsets if this copy is ever the only one, so it is the limit.
+    long startOffset = parseMessage(PartitionSnapshot.parser(), snapshot).getLogStartOffset();
+    log.deleteBefore(Math.min(startOffset, state.getEndOffset()));
     updateGapFreeIndex();
     return log.syncBatches();
   }
@@ -182,13 +189,29 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     }
     hasInheritedLog = false;
     if (log.getSizeBytes() > 0 && isJoining()) {
-      services.backfill().cancelGaps(groupId);
-      log.delete();
-      log = services.segments().openLog(groupId);
-      log.setDamageListener(this::handleNewGaps);
-      log.deleteBefore(state.getLogStartOffset());
-      handleNewGaps();
+      replaceLog(state.getLogStartOffset());
     }
+  }
+
+  /**
+   * A full disk under 0.1.0 or 0.2.0 can have left an empty log that starts after the state's end.
+   * Replay or catch-up normally ends that, but after a single-copy recovery the log would drop the
+   * new batches.
+   */
+  private void lowerLogStartToStateEnd() {
+    if (log.getStartOffset() > state.getEndOffset()
+        && log.getEndOffset() == log.getStartOffset()
+        && services.groups().hasCaughtUpWithLeader(groupId)) {
+      replaceLog(state.getEndOffset());
+    }
+  }
+
+  private void replaceLog(long startOffset) {
+    services.backfill().cancelGaps(groupId);
+    log.delete();
+    log = openLog();
+    log.deleteBefore(startOffset);
+    handleNewGaps();
   }
 
   /** A replica's generation exceeds that of each voter that preceded it in its region. */
@@ -233,6 +256,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   @Override
   public void onLeadershipGained(long term) {
     leaderTerm = term;
+    lowerLogStartToStateEnd();
   }
 
   @Override
@@ -327,9 +351,24 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     return isDeleted;
   }
 
-  /** Returns whether {@code offset} is past this replica's end, which no leader will advance. */
-  boolean isDetachedAt(long offset) {
-    return offset >= getEndOffset() && services.groups().isDetached(groupId);
+  /**
+   * Returns whether this replica is a member, and has checked any log that it found on its disk.
+   * Tombstone marks wait for no other copy, so another may hold values of deleted keys.
+   */
+  boolean isTrusted() {
+    Groups groups = services.groups();
+    return !groups.isDetached(groupId) && (groups.hasCaughtUp(groupId) || !isJoining());
+  }
+
+  /** A peer asks only the replicas that it knows as members. */
+  @Override
+  public boolean canServePeers(int minGeneration) {
+    return self.generation() >= minGeneration && isTrusted();
+  }
+
+  /** Until it has a leader, a replica may have been removed while its broker was down. */
+  boolean canServeClients() {
+    return isTrusted() && (!settings.isCompactEnabled() || services.groups().hasCaughtUp(groupId));
   }
 
   boolean hasGaps() {

@@ -46,7 +46,8 @@ public interface Partitions {
 
   /**
    * Replicates one record batch. Batches that this broker appends to one partition are applied in
-   * call order.
+   * call order. A LogAppendTime that is not near the regions' agreed time is replaced by it; while
+   * there is none, such a batch fails with {@code UNAVAILABLE}.
    *
    * @param batch exactly one validated Kafka batch of magic 2 whose {@code lastOffsetDelta} and
    *     {@code maxTimestamp} are correct. Its base offset is ignored, except for {@link
@@ -86,6 +87,9 @@ public interface Partitions {
 
   /** Returns the local replica's committed end offset, which may lag, or {@link #UNKNOWN}. */
   long getEndOffset(long groupId);
+
+  /** Returns whether the local replica has caught up with a leader, and still follows it. */
+  boolean isEndCurrent(long groupId);
 
   /** Returns the local replica's log start offset, which may lag, or {@link #UNKNOWN}. */
   long getLogStartOffset(long groupId);

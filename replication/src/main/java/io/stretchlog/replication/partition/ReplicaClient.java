@@ -4,6 +4,7 @@ import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.backfill.Backfill;
 import io.stretchlog.replication.backfill.BatchCodec;
 import io.stretchlog.replication.backfill.NullOnFailure;
+import io.stretchlog.replication.backfill.SourceGenerations;
 import io.stretchlog.replication.health.HealthView;
 import io.stretchlog.replication.partition.PartitionProto.ReplicaRequest;
 import io.stretchlog.replication.partition.PartitionProto.ReplicaResponse;
@@ -37,6 +38,7 @@ final class ReplicaClient {
   private final Rpc<ReplicaRequest, ReplicaResponse> rpc;
   private final HealthView health;
   private final Backfill backfill;
+  private final SourceGenerations generations;
   private final OnDemandSessions sessions;
   private long forwardedReadCount;
 
@@ -45,12 +47,14 @@ final class ReplicaClient {
       Transport transport,
       HealthView health,
       Rpc<ReplicaRequest, ReplicaResponse> rpc,
-      Backfill backfill) {
+      Backfill backfill,
+      SourceGenerations generations) {
     this.loop = loop;
     this.transport = transport;
     this.health = health;
     this.rpc = rpc;
     this.backfill = backfill;
+    this.generations = generations;
     sessions =
         new OnDemandSessions(
             loop,
@@ -123,13 +127,18 @@ final class ReplicaClient {
         });
   }
 
+  /** Connects to {@code nodeIds}, and stays connected for some seconds. */
+  void keepSessions(List<Integer> nodeIds) {
+    nodeIds.forEach(sessions::keepSession);
+  }
+
   long getForwardedReadCount() {
     return forwardedReadCount;
   }
 
   private void callReplicas(
       List<Integer> nodeIds, ReplicaRequest request, Consumer<@Nullable ReplicaResponse> callback) {
-    nodeIds.forEach(sessions::keepSession);
+    keepSessions(nodeIds);
     callWhenConnected(nodeIds, request, CONNECT_POLL_COUNT, callback);
   }
 
@@ -158,10 +167,11 @@ final class ReplicaClient {
       callback.accept(null);
       return;
     }
+    int generation = generations.getGeneration(request.getGroupId(), nodeIds.getFirst());
     rpc.call(
         nodeIds.getFirst(),
         Channel.LIVE,
-        request,
+        request.toBuilder().setMinGeneration(generation).build(),
         RESPONSE_TIMEOUT_MILLIS + request.getRead().getMaxWaitMillis(),
         new NullOnFailure<>(response -> {
           if (response != null && isDefinite(getError(response))) {
@@ -184,7 +194,9 @@ final class ReplicaClient {
     PartitionError error = getError(response);
     return error == PartitionError.NONE
         ? ReadResult.createForBatches(
-            response.getLogStartOffset(), response.getEndOffset(), batches)
+            response.getLogStartOffset(),
+            response.getIsEndOutdated() ? Partitions.UNKNOWN : response.getEndOffset(),
+            batches)
         : ReadResult.createEmpty(error, response.getLogStartOffset(), response.getEndOffset());
   }
 }

@@ -108,6 +108,9 @@ final class ReplicaReader {
       long endOffset = replica.getEndOffset();
       if (replica.isDeleted()) {
         callback.accept(ReadResult.createFailure(PartitionError.UNKNOWN_PARTITION));
+      } else if (!replica.isTrusted()) {
+        // The next read goes to another replica.
+        callback.accept(ReadResult.createFailure(PartitionError.NONE));
       } else if (offset < replica.getLogStartOffset() || (offset > endOffset && isEndConfirmed)) {
         callback.accept(
             ReadResult.createEmpty(

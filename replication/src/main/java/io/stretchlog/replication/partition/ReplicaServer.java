@@ -37,7 +37,7 @@ final class ReplicaServer implements RpcHandler<ReplicaRequest, ReplicaResponse>
   public void onRequest(
       NodeInfo peer, ReplicaRequest request, Consumer<ReplicaResponse> responder) {
     PartitionReplica replica = replicas.get(request.getGroupId());
-    if (replica == null || groups.isDetached(request.getGroupId())) {
+    if (replica == null || !replica.canServePeers(request.getMinGeneration())) {
       responder.accept(createResponse(PartitionError.UNKNOWN_PARTITION).build());
       return;
     }
@@ -70,9 +70,15 @@ final class ReplicaServer implements RpcHandler<ReplicaRequest, ReplicaResponse>
       PartitionReplica replica,
       ReplicaRequest.Read read,
       Consumer<ReplicaResponse> responder) {
+    Consumer<ReplicaResponse.Builder> finish =
+        response ->
+            responder.accept(
+                response
+                    .setIsEndOutdated(!groups.hasCaughtUpWithLeader(replica.getGroupId()))
+                    .build());
     long offset = read.getOffset();
     if (isHistory(nodeId, replica, offset)) {
-      responder.accept(createTransferResponse(replica.getLogStartOffset(), replica.getEndOffset()));
+      finish.accept(createTransferResponse(replica.getLogStartOffset(), replica.getEndOffset()));
       return;
     }
     reader.read(
@@ -80,7 +86,7 @@ final class ReplicaServer implements RpcHandler<ReplicaRequest, ReplicaResponse>
         offset,
         Math.min(read.getMaxBytes(), MAX_RESPONSE_BYTES),
         Math.min(read.getMaxWaitMillis(), ReplicaClient.MAX_WAIT_MILLIS),
-        result -> responder.accept(encodeResult(nodeId, result)));
+        result -> finish.accept(encodeResult(nodeId, result)));
   }
 
   /** Returns whether {@code offset} is in a gap, or would cross regions from disk. */
@@ -93,7 +99,7 @@ final class ReplicaServer implements RpcHandler<ReplicaRequest, ReplicaResponse>
         : ReplicaReader.readFromMemory(replica, offset, 1) == null;
   }
 
-  private ReplicaResponse encodeResult(int nodeId, ReadResult result) {
+  private ReplicaResponse.Builder encodeResult(int nodeId, ReadResult result) {
     if (result.sizeBytes() > 0 && !transport.isWritable(nodeId, Channel.LIVE)) {
       return createTransferResponse(result.logStartOffset(), result.endOffset());
     }
@@ -104,15 +110,15 @@ final class ReplicaServer implements RpcHandler<ReplicaRequest, ReplicaResponse>
     for (StoredBatch batch : result.batches()) {
       response.addBatches(BatchCodec.encodeBatch(batch));
     }
-    return response.build();
+    return response;
   }
 
-  private static ReplicaResponse createTransferResponse(long logStartOffset, long endOffset) {
+  private static ReplicaResponse.Builder createTransferResponse(
+      long logStartOffset, long endOffset) {
     return createResponse(PartitionError.NONE)
         .setRequiresTransfer(true)
         .setLogStartOffset(logStartOffset)
-        .setEndOffset(endOffset)
-        .build();
+        .setEndOffset(endOffset);
   }
 
   private static ReplicaResponse.Builder createResponse(PartitionError error) {

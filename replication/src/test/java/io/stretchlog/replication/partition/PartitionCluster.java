@@ -9,6 +9,7 @@ import io.stretchlog.replication.TestCluster;
 import io.stretchlog.replication.TestNode;
 import io.stretchlog.replication.backfill.BackfillConfig;
 import io.stretchlog.replication.backfill.BackfillStats;
+import io.stretchlog.replication.backfill.SourceGenerations;
 import io.stretchlog.replication.partition.TestBatches.DecodedRecord;
 import io.stretchlog.transport.SimulatedScheduler;
 import java.time.Duration;
@@ -32,7 +33,11 @@ final class PartitionCluster {
   final SimulatedScheduler scheduler;
   PartitionSettings settings = PartitionSettings.parseTopicConfig(Map.of("retention.ms", "-1"));
   SettingsSource settingsSource = callback -> callback.accept(true);
+  SourceGenerations assignedGenerations = (_, _) -> 0;
   BackfillConfig backfillConfig = BackfillConfig.DEFAULT;
+
+  /** The identities with which these nodes open partition 1 at their next start. */
+  final Map<Integer, ReplicaId> learnersByNodeId = new HashMap<>();
 
   private final int partitionCount;
   private final Map<Integer, PartitionHost> hosts = new HashMap<>();
@@ -209,13 +214,16 @@ final class PartitionCluster {
             node.transport(),
             node.host(),
             cluster.getLocator(),
+            (groupId, nodeId) -> assignedGenerations.getGeneration(groupId, nodeId),
             callback -> settingsSource.refreshSettings(callback),
             node.storage(),
             node.loop(),
             backfillConfig,
             cluster.options.maxProducerCount());
     hosts.put(node.nodeId(), host);
-    if (voters.contains(node.getReplicaId())) {
+    if (learnersByNodeId.containsKey(node.nodeId())) {
+      host.openPartition(1, learnersByNodeId.get(node.nodeId()), List.of(), 1, settings);
+    } else if (voters.contains(node.getReplicaId())) {
       for (long groupId = 1; groupId <= partitionCount; groupId++) {
         host.openPartition(groupId, node.getReplicaId(), voters, 1, settings);
       }

@@ -1,0 +1,263 @@
+package io.stretchlog.replication.partition;
+
+import static io.stretchlog.replication.partition.PartitionCluster.TIMEOUT_MILLIS;
+import static io.stretchlog.replication.partition.TestBatches.createBatch;
+import static io.stretchlog.replication.partition.TestBatches.createRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.replication.GroupStatus;
+import io.stretchlog.replication.Groups;
+import io.stretchlog.replication.backfill.BackfillConfig;
+import io.stretchlog.replication.partition.TestBatches.DecodedRecord;
+import io.stretchlog.storage.PartitionLog;
+import io.stretchlog.storage.SimulatedDisk;
+import io.stretchlog.storage.StorageConfig;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Copies that were removed, abandoned, inherited, repaired or left behind by a full disk. */
+class ReplicaTrustTest {
+  private static final long SETTLE_MILLIS = 40_000;
+
+  private final PartitionCluster fixture = new PartitionCluster(1, 1);
+
+  @Test
+  void abandonedCopyIsNoSourceOfBackfillOrGapReads() {
+    fixture.backfillConfig = new BackfillConfig(3, 100_000, 0, 0);
+    fixture.start().cluster.kill(1);
+    fixture.cluster.awaitLeader(1);
+    fixture.appendBatches(2, 1_000);
+    fixture.cluster.kill(2);
+    fixture.cluster.kill(3);
+    fixture.cluster.start(1);
+    List<ReplicaId> voters = recoverFromSingleCopy(1);
+    fixture.appendBatches(1, 1_000);
+    List<DecodedRecord> expected = fixture.consumeAll(1, 1);
+    fixture.getHost(4).openPartition(1, createSuccessor(4), List.of(), 1, fixture.settings);
+    changeMembership(voters, List.of(createSuccessor(4)));
+    fixture.awaitTail(4, 1);
+
+    fixture.cluster.kill(1);
+    fixture.cluster.kill(2);
+    fixture.cluster.start(3);
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    assertThat(fixture.read(4, 1, 2_900, 0).batches()).isEmpty();
+
+    fixture.cluster.start(1);
+    fixture.awaitNoGaps(4);
+    assertThat(fixture.consumeAll(4, 1)).isEqualTo(expected);
+  }
+
+  @Test
+  void replacedCopiesAnswerNoForwardedRead() {
+    fixture.start().appendBatches(1, 1);
+    assertThat(fixture.read(4, 1, 0, 0).batches()).hasSize(1);
+
+    fixture.assignedGenerations = (_, _) -> 1;
+
+    assertThat(fixture.read(4, 1, 0, 0)).isEqualTo(ReadResult.createFailure(PartitionError.NONE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 10_000})
+  void replicaThatWasRemovedWhileDownServesNoDeletedKey(long delayMillis) {
+    deleteKeyAfterRemovingNodeOne();
+
+    fixture.cluster.start(1);
+    fixture.scheduler.runForMillis(delayMillis);
+
+    assertThat(listKeys(1, 3)).containsExactly("other");
+  }
+
+  @Test
+  void inheritedLogServesNoDeletedKeyBeforeItIsReplacedByOneWithTheTopicsSegmentSize() {
+    fixture.cluster.storageConfig = StorageConfig.DEFAULT;
+    deleteKeyAfterRemovingNodeOne();
+    fixture.learnersByNodeId.put(1, createSuccessor(1));
+
+    fixture.cluster.start(1);
+    assertThat(listKeys(1, 3)).containsExactly("other");
+
+    changeMembership(
+        List.of(getVoter(2), getVoter(3), createSuccessor(4)), List.of(createSuccessor(1)));
+    fixture.scheduler.runForMillis(5_000);
+    assertThat(listKeys(1, 3)).containsExactly("other");
+    fixture.settingsSource = callback -> callback.accept(false);
+    fixture.appendBatches(2, 3_000);
+    checkpointNode(1);
+    SimulatedDisk disk = fixture.cluster.getDisk(1);
+    assertThat(disk.getPaths("segments/"))
+        .hasSizeGreaterThan(1)
+        .allMatch(path -> disk.getSize(path) < 1_100_000);
+  }
+
+  @Test
+  void emptyLearnerReportsNoEndBeforeItHasCaughtUp() {
+    fixture.start().appendBatches(1, 300);
+    fixture.scheduler.runForMillis(10_000);
+    fixture.getHost(4).openPartition(1, createSuccessor(4), List.of(), 1, fixture.settings);
+    getGroups(1).changeMembership(1, fixture.getVoters(), List.of(createSuccessor(4)));
+
+    fixture.scheduler.runUntil(
+        () -> {
+          ReadResult result = fixture.getHost(4).readFromMemory(1, 0, 1);
+          assertThat(result == null ? 900 : result.endOffset()).isEqualTo(900);
+          return getGroups(4).hasCaughtUp(1);
+        },
+        TIMEOUT_MILLIS);
+  }
+
+  @Test
+  void replicaWithoutALeaderClaimsNoCurrentEnd() {
+    fixture.start().appendBatches(1, 1);
+    assertThat(fixture.getHost(1).isEndCurrent(1)).isTrue();
+    assertThat(fixture.read(4, 1, 3, 0).endOffset()).isEqualTo(3);
+
+    fixture.cluster.network.isolateRegion("a");
+    fixture.scheduler.runForMillis(5_000);
+    assertThat(fixture.getHost(1).isEndCurrent(1)).isFalse();
+    assertThat(fixture.read(4, 1, 3, 0).endOffset()).isEqualTo(Partitions.UNKNOWN);
+    assertThat(fixture.consumeRange(4, 1, 0, 3)).hasSize(3);
+
+    fixture.appendBatches(2, 1);
+    fixture.cluster.network.heal();
+    fixture.scheduler.runUntil(() -> fixture.getHost(1).isEndCurrent(1), TIMEOUT_MILLIS);
+    assertThat(fixture.getHost(1).getEndOffset(1)).isEqualTo(6);
+  }
+
+  @Test
+  void valueThatARepairRestoresIsRemovedAlsoAfterARestart() {
+    PartitionSettings compacting = createCompactSettings();
+    fixture.start().getHost(3).updateSettings(1, compacting);
+    appendRecord(1, "deleted", "value");
+    appendRecord(1, "deleted", null);
+    appendRecord(1, "other", "value");
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    checkpointNode(3);
+    fixture.cluster.getDisk(3).flipRandomBit("segments/");
+    assertThat(listKeys(3, 3)).containsExactly("deleted", "deleted", "other");
+    fixture.awaitNoGaps(3);
+
+    fixture.cluster.kill(3);
+    fixture.settings = compacting;
+    fixture.cluster.start(3);
+    List.of(1, 2).forEach(nodeId -> fixture.getHost(nodeId).updateSettings(1, compacting));
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(listKeys(3, 3)).containsExactly("other");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivorWhoseDiskWasFullKeepsNewRecords(boolean hasLogOfPreviousRelease) {
+    fixture.start().appendBatches(3, 2);
+    fixture.cluster.getDisk(3).setFreeBytes(fixture.cluster.storageConfig.minFreeBytes() / 2);
+    fixture.scheduler.runForMillis(5_000);
+    // Unsynced batches make a full follower defer each snapshot.
+    fixture.cluster.setBackgroundIoDelay(3, SETTLE_MILLIS);
+    fixture.appendBatches(1, 1_000);
+    fixture.scheduler.runForMillis(5_000);
+    fixture.deleteRecords(1, 1, 3_000);
+    fixture.scheduler.runForMillis(10_000);
+    PartitionLog log = fixture.cluster.getNode(3).storage().getSegments().openLog(1);
+    assertThat(log.getStartOffset()).isPositive();
+    assertThat(fixture.cluster.getNode(3).host().getStats().getInstalledSnapshotCount()).isZero();
+    if (hasLogOfPreviousRelease) {
+      log.deleteBefore(3_000);
+    }
+
+    fixture.cluster.kill(1);
+    fixture.cluster.kill(2);
+    fixture.cluster.getDisk(3).setFreeBytes(Long.MAX_VALUE);
+    fixture.cluster.setBackgroundIoDelay(3, 0);
+    fixture.scheduler.runForMillis(2 * SETTLE_MILLIS);
+    recoverFromSingleCopy(3);
+    long offset = fixture.append(3, 1, fixture.createDistinctBatch()).baseOffset();
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(offset).isLessThan(3_000);
+    assertThat(fixture.consumeRange(3, 1, offset, offset + 3)).hasSize(3);
+  }
+
+  /** Node 1 is left stopped, with a value at offset 0 whose tombstone no member has. */
+  private void deleteKeyAfterRemovingNodeOne() {
+    fixture.settings = createCompactSettings();
+    fixture.start();
+    appendRecord(1, "deleted", "value");
+    fixture.scheduler.runForMillis(5_000);
+    fixture.cluster.kill(1);
+    fixture.getHost(4).openPartition(1, createSuccessor(4), List.of(), 1, fixture.settings);
+    changeMembership(fixture.getVoters(), List.of(createSuccessor(4)));
+    changeMembership(List.of(getVoter(2), getVoter(3), createSuccessor(4)), List.of());
+    appendRecord(2, "deleted", null);
+    appendRecord(2, "other", "value");
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    assertThat(listKeys(2, 3)).containsExactly("other");
+  }
+
+  /** Node 2 takes part on an empty disk, and the third node stays stopped. */
+  private List<ReplicaId> recoverFromSingleCopy(int survivorId) {
+    fixture.cluster.wipeDisk(2);
+    long diskId = fixture.cluster.defineGroup(1, 1, 2, 3).get(1).diskId();
+    ReplicaId replacement = new ReplicaId(2, diskId, "b", 1);
+    fixture.learnersByNodeId.put(2, replacement);
+    fixture.cluster.start(2);
+    List<ReplicaId> voters =
+        List.of(getVoter(survivorId), replacement, createSuccessor(4 - survivorId));
+    assertThat(getGroups(survivorId).forceVoters(1, voters)).isNull();
+    fixture.cluster.awaitLeader(1);
+    return voters;
+  }
+
+  private void changeMembership(List<ReplicaId> voters, List<ReplicaId> learners) {
+    for (int attempt = 0; attempt < 5; attempt++) {
+      fixture.cluster.awaitLeader(1).host().changeMembership(1, voters, learners);
+      fixture.scheduler.runForMillis(200);
+    }
+    GroupStatus status = fixture.cluster.awaitLeader(1).host().getStatus(1);
+    assertThat(Set.copyOf(status.voters())).isEqualTo(Set.copyOf(voters));
+    assertThat(Set.copyOf(status.learners())).isEqualTo(Set.copyOf(learners));
+  }
+
+  private static PartitionSettings createCompactSettings() {
+    Map<String, String> config = new HashMap<>();
+    config.put("cleanup.policy", "compact");
+    config.put("delete.retention.ms", "1000");
+    config.put("segment.ms", "1");
+    config.put("segment.bytes", "1048576");
+    return PartitionSettings.parseTopicConfig(config);
+  }
+
+  private ReplicaId getVoter(int nodeId) {
+    return fixture.getVoters().get(nodeId - 1);
+  }
+
+  private ReplicaId createSuccessor(int nodeId) {
+    ReplicaId first = fixture.cluster.getNode(nodeId).getReplicaId();
+    return new ReplicaId(nodeId, first.diskId(), first.region(), nodeId == 1 ? 2 : 1);
+  }
+
+  private Groups getGroups(int nodeId) {
+    return fixture.cluster.getNode(nodeId).host();
+  }
+
+  private void checkpointNode(int nodeId) {
+    fixture.awaitResult(callback ->
+        fixture.cluster.getNode(nodeId).storage().checkpoint(() -> callback.accept(true)));
+  }
+
+  private void appendRecord(int nodeId, String key, String value) {
+    byte[] batch = createBatch(createRecord(fixture.getWallClockMillis(), key, value));
+    assertThat(fixture.append(nodeId, 1, batch).error()).isEqualTo(PartitionError.NONE);
+  }
+
+  private List<String> listKeys(int nodeId, long endOffset) {
+    return fixture.consumeRange(nodeId, 1, 0, endOffset).stream().map(DecodedRecord::key).toList();
+  }
+}
