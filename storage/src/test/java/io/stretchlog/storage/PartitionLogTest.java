@@ -130,6 +130,57 @@ class PartitionLogTest {
   }
 
   @Test
+  void replacesFileThatCannotBeOpenedOrDeleted() throws IOException {
+    append(0, 100);
+    restart();
+    node.disk.damagedPaths.add(node.disk.getPaths("segments/").getFirst());
+
+    assertThat(node.read(log, 0, 1000).batches()).isEmpty();
+    node.awaitCompletion(done -> log.backfill(0, 17, createBatches(0, 17), done));
+    restart();
+
+    assertContent(0, 100);
+    assertThat(node.failures).isEmpty();
+  }
+
+  @Test
+  void writesToNoDamagedFileAfterAStart() throws IOException {
+    node.formatVersion = DataDirectory.INITIAL_FORMAT_VERSION;
+    node.disk.wipe();
+    openLog();
+    append(0, 5);
+    restart();
+    node.disk.damagedPaths.addAll(node.disk.getPaths("segments/"));
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      restart();
+      assertThat(log.getGaps(5)).containsExactly(new OffsetRange(0, 5));
+    }
+    append(0, 10);
+    restart();
+
+    assertContent(0, 10);
+    assertThat(node.failures).isEmpty();
+  }
+
+  @Test
+  void rewriteUsesHalfOfTheReserveAndNoMore() throws IOException {
+    append(0, 100);
+    restart();
+    node.disk.setFreeBytes(node.config.minFreeBytes() / 2 + 4 * STORED_BYTES);
+    node.runMaintenance();
+    assertThat(node.wal.isFull()).isTrue();
+
+    assertThat(node.<Boolean>await(done -> log.rewrite(100, batch -> batch, done))).isFalse();
+    assertThat(
+            node.<Boolean>await(
+                done -> log.rewrite(100, batch -> batch.baseOffset() == 1 ? batch : null, done)))
+        .isTrue();
+
+    assertThat(node.readCovered(log, 0)).map(StoredBatch::baseOffset).containsExactly(1L);
+  }
+
+  @Test
   void findsFirstBatchByUnorderedTimestamps() {
     append(0, 50);
     log.append(50, TestBatches.create(1, 9999, BODY_BYTES, 50));

@@ -1,5 +1,6 @@
 package io.stretchlog.storage;
 
+import io.stretchlog.storage.disk.DamagedFileException;
 import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.DiskFile;
 import io.stretchlog.storage.disk.DiskFullException;
@@ -9,8 +10,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
@@ -49,6 +52,9 @@ public final class SimulatedDisk implements Disk {
       @Nullable String removedPath,
       @Nullable String addedPath,
       @Nullable SimulatedFile file) {}
+
+  /** The files that can be neither opened nor deleted. */
+  final Set<String> damagedPaths = new HashSet<>();
 
   public SimulatedDisk(long seed) {
     random = new Random(seed);
@@ -229,6 +235,7 @@ public final class SimulatedDisk implements Disk {
   @Override
   public DiskFile open(String path, Mode mode) throws IOException {
     requireRunning();
+    requireIntactInode(path);
     SimulatedFile file = files.get(path);
     if (file == null) {
       String directory = getDirectory(path);
@@ -276,6 +283,7 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public void delete(String path) throws IOException {
+    requireIntactInode(path);
     startOperation();
     if (files.remove(path) != null) {
       unsyncedChanges.add(new DirectoryChange(getDirectory(path), path, null, null));
@@ -350,6 +358,12 @@ public final class SimulatedDisk implements Disk {
   private void startOperation() throws IOException {
     hasCrashed |= operationsUntilCrash >= 0 && operationsUntilCrash-- == 0;
     requireRunning();
+  }
+
+  private void requireIntactInode(String path) throws DamagedFileException {
+    if (damagedPaths.contains(path)) {
+      throw new DamagedFileException(path, "Structure needs cleaning");
+    }
   }
 
   private void requireRunning() throws IOException {

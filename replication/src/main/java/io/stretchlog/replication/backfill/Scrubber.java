@@ -33,6 +33,10 @@ final class Scrubber {
   private long passStartNanos;
   private long bytesPerSecond;
   private long stepBytes;
+
+  /** Where the current log ended when its scrub began. Writes can outrun the scrub. */
+  private long endOffset;
+
   private long passCount;
 
   Scrubber(
@@ -80,10 +84,14 @@ final class Scrubber {
       loop.scheduleMillis(CONGESTION_PAUSE_MILLIS, () -> verifyNextStep(offset));
     } else {
       if (offset == 0) {
+        endOffset = replica.getLog().getEndOffset();
         stepBytes = Math.clamp(replica.getLog().getSizeBytes(), MIN_STEP_BYTES, STEP_BYTES);
       }
       long nextStepNanos = loop.nanoTime() + TimeUnit.SECONDS.toNanos(stepBytes) / bytesPerSecond;
-      replica.getLog().verify(offset, STEP_BYTES, next -> finishStep(next, nextStepNanos));
+      replica
+          .getLog()
+          .verify(
+              offset, STEP_BYTES, next -> finishStep(next < endOffset ? next : -1, nextStepNanos));
     }
   }
 

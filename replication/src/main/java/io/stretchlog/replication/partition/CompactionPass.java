@@ -33,7 +33,6 @@ final class CompactionPass {
   private final PartitionLog log;
   private final Runnable onFinished;
   private final KeyOffsetMap latestOffsets = new KeyOffsetMap();
-  private final int startGapEpoch;
   private final long limitOffset;
   private final long logEndOffset;
   private final long tombstoneHorizon;
@@ -62,15 +61,15 @@ final class CompactionPass {
     this.limitOffset = limitOffset;
     this.onFinished = onFinished;
     log = replica.getLog();
-    startGapEpoch = replica.getCompaction().getGapEpoch();
+    replica.getCompaction().startPass();
     logEndOffset = replica.getEndOffset();
-    tombstoneHorizon = replica.getState().getTombstoneHorizon();
+    tombstoneHorizon = replica.getPurgeableOffset();
     indexedOffset = replica.getCompaction().getCompactedOffset();
   }
 
   void indexNextBatches() {
     indexedOffset = Math.max(indexedOffset, log.getStartOffset());
-    if (!replica.isOpenWith(settings) || replica.getCompaction().getGapEpoch() != startGapEpoch) {
+    if (!replica.isOpenWith(settings) || replica.getCompaction().hasNewGapBelow(limitOffset)) {
       onFinished.run();
     } else if (indexedOffset >= limitOffset || isIndexFull) {
       log.rewrite(log.getEndOffset(), this::filterBatch, this::finishPass);
@@ -146,7 +145,7 @@ final class CompactionPass {
   private void finishPass(boolean isRewritten) {
     if (isRewritten && !isCancelled) {
       long purgedHorizon = Math.min(tombstoneHorizon, indexedOffset);
-      replica.getCompaction().recordPass(startGapEpoch, indexedOffset, purgedHorizon, indexedBytes);
+      replica.getCompaction().recordPass(indexedOffset, purgedHorizon, indexedBytes);
     }
     onFinished.run();
   }

@@ -14,8 +14,11 @@ final class CompactionProgress {
   /** Roughly the size of the batches from {@code compactedOffset}. */
   private long dirtyBytes;
 
-  /** Counts the changes that invalidate a running pass. */
+  /** Counts the appearances of gaps. */
   private int gapEpoch;
+
+  /** The lowest gap that has appeared since {@link #startPass}. */
+  private long minNewGapOffset = Long.MAX_VALUE;
 
   void addDirtyBytes(long sizeBytes) {
     dirtyBytes += sizeBytes;
@@ -25,12 +28,22 @@ final class CompactionProgress {
   void recordGap(long offset) {
     compactedOffset = Math.min(compactedOffset, offset);
     purgedHorizon = Math.min(purgedHorizon, offset);
+    minNewGapOffset = Math.min(minNewGapOffset, offset);
     gapEpoch++;
   }
 
-  /** Records a finished pass, unless a gap has appeared since {@code startGapEpoch}. */
-  void recordPass(int startGapEpoch, long offset, long horizon, long cleanedBytes) {
-    if (startGapEpoch == gapEpoch) {
+  void startPass() {
+    minNewGapOffset = Long.MAX_VALUE;
+  }
+
+  /** Returns whether a gap below {@code offset} has appeared since {@link #startPass}. */
+  boolean hasNewGapBelow(long offset) {
+    return minNewGapOffset < offset;
+  }
+
+  /** Records a finished pass, unless a gap has appeared in its range. */
+  void recordPass(long offset, long horizon, long cleanedBytes) {
+    if (!hasNewGapBelow(offset)) {
       compactedOffset = Math.max(compactedOffset, offset);
       purgedHorizon = Math.max(purgedHorizon, horizon);
       dirtyBytes = Math.max(0, dirtyBytes - cleanedBytes);

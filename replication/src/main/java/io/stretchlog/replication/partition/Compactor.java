@@ -4,6 +4,7 @@ import io.stretchlog.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -23,6 +24,7 @@ final class Compactor {
   private final EventLoop loop;
   private final Executor worker;
   private final SettingsConfirmer confirmer;
+  private final BooleanSupplier isDiskFull;
 
   /** By group id. Their settings have been confirmed. */
   private final SequencedMap<Long, Candidate> candidates = new LinkedHashMap<>();
@@ -30,17 +32,21 @@ final class Compactor {
   private boolean isRunning;
   private long passCount;
 
-  Compactor(EventLoop loop, Executor worker, SettingsConfirmer confirmer) {
+  Compactor(
+      EventLoop loop, Executor worker, SettingsConfirmer confirmer, BooleanSupplier isDiskFull) {
     this.loop = loop;
     this.worker = worker;
     this.confirmer = confirmer;
+    this.isDiskFull = isDiskFull;
   }
 
+  /** {@code replica} must belong to a compacted topic. */
   void compactIfNeeded(PartitionReplica replica, long confirmedTimeMillis) {
     if (!canCompact(replica)) {
       return;
     }
-    long headOffset = findHeadOffset(replica, confirmedTimeMillis);
+    long headOffset =
+        Math.min(findHeadOffset(replica, confirmedTimeMillis), replica.getGapFreeOffset());
     if (mayBeOverdue(replica, confirmedTimeMillis) || isPassNeeded(replica, headOffset)) {
       Candidate candidate =
           new Candidate(
@@ -64,9 +70,12 @@ final class Compactor {
     return passCount;
   }
 
-  /** A replica that lacks records could drop a tombstone and then receive the value it deletes. */
-  private static boolean canCompact(PartitionReplica replica) {
-    return !replica.isDeleted() && !replica.hasGaps() && replica.getSettings().isCompactEnabled();
+  /**
+   * A replica with a gap waits for backfill, except on a full disk, where backfill waits for space.
+   * It then compacts up to its first gap.
+   */
+  private boolean canCompact(PartitionReplica replica) {
+    return !replica.hasGaps() || isDiskFull.getAsBoolean();
   }
 
   private static long getDirtyOffset(PartitionReplica replica) {
@@ -101,7 +110,7 @@ final class Compactor {
 
   private static boolean isPassNeeded(PartitionReplica replica, long limitOffset) {
     CompactionProgress progress = replica.getCompaction();
-    long horizon = Math.min(replica.getState().getTombstoneHorizon(), limitOffset);
+    long horizon = Math.min(replica.getPurgeableOffset(), limitOffset);
     if (horizon > progress.getPurgedHorizon()) {
       return true;
     }
@@ -160,7 +169,10 @@ final class Compactor {
 
   private void startPass(Candidate candidate, long maxOffset, boolean isOverdue) {
     PartitionReplica replica = candidate.replica();
-    long limitOffset = isOverdue ? maxOffset : Math.min(maxOffset, candidate.headOffset());
+    long limitOffset = Math.min(maxOffset, replica.getGapFreeOffset());
+    if (!isOverdue) {
+      limitOffset = Math.min(limitOffset, candidate.headOffset());
+    }
     boolean isForced = isOverdue && limitOffset > getDirtyOffset(replica);
     if (!replica.isOpenWith(candidate.settings())
         || !canCompact(replica)

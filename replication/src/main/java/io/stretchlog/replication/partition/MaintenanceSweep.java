@@ -6,6 +6,7 @@ import io.stretchlog.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * Visits every local replica once per sweep, for retention, compaction and producer eviction. One
@@ -33,6 +34,7 @@ final class MaintenanceSweep {
       Collection<PartitionReplica> replicas,
       ReplicaClient client,
       SettingsSource settingsSource,
+      BooleanSupplier isDiskFull,
       Executor worker,
       long maxProducerCount) {
     this.loop = loop;
@@ -40,7 +42,7 @@ final class MaintenanceSweep {
     this.replicas = replicas;
     confirmer = new SettingsConfirmer(settingsSource);
     retention = new Retention(groups, confirmer);
-    compactor = new Compactor(loop, worker, confirmer);
+    compactor = new Compactor(loop, worker, confirmer, isDiskFull);
     horizon = new TombstoneHorizon(clock, groups, client, confirmer);
     evictor = new ProducerEvictor(groups, maxProducerCount);
     loop.scheduleAligned(TICK_MILLIS, this::runTick);

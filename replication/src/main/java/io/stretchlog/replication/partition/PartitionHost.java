@@ -98,6 +98,7 @@ public final class PartitionHost implements Partitions {
             replicas.values(),
             client,
             settingsSource,
+            storage.getWal()::isFull,
             worker,
             maxProducerCount);
   }

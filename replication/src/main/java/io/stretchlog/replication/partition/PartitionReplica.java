@@ -375,6 +375,11 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     return gapFreeIndex != Long.MAX_VALUE;
   }
 
+  /** Returns the offset below which tombstones may be removed: none while there is a gap. */
+  long getPurgeableOffset() {
+    return hasGaps() ? 0 : state.getTombstoneHorizon();
+  }
+
   /** Returns the end of the gap-free prefix of the committed log. */
   long getGapFreeOffset() {
     List<OffsetRange> gaps = hasGaps() ? getGaps() : List.of();

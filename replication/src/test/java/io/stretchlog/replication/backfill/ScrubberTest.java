@@ -8,8 +8,10 @@ import io.stretchlog.transport.SimulatedScheduler;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,6 +38,27 @@ final class ScrubberTest {
 
     assertThat(verifiedBytes).isEqualTo(totalBytes);
     assertThat(scheduler.getNowMillis()).isGreaterThan(TimeUnit.HOURS.toMillis(minHours));
+  }
+
+  @Test
+  void logThatGrowsFasterThanTheScrubEndsWhereItsScrubBegan() {
+    PartitionLog log =
+        createFake(
+            PartitionLog.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("verify")) {
+                long nextOffset = (long) arguments[0] + (int) arguments[1];
+                loop.scheduleMillis(10, () -> ((LongConsumer) arguments[2]).accept(nextOffset));
+              }
+              return scheduler.getNowMillis() * 6_000;
+            });
+    BackfillReplica replica = createFake(BackfillReplica.class, (proxy, method, arguments) -> log);
+    Scrubber scrubber = new Scrubber(loop, BackfillConfig.DEFAULT, List.of(replica), () -> false);
+
+    scrubber.start();
+    scheduler.runForMillis(TimeUnit.MINUTES.toMillis(3));
+
+    assertThat(scrubber.getPassCount()).isOne();
   }
 
   private PartitionLog createLog(long sizeBytes) {

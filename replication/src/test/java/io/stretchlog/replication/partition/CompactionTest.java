@@ -163,6 +163,25 @@ class CompactionTest {
     assertThat(fixture.consumeAll(2, 1)).hasSize(500_001).noneMatch(each -> each.offset() == 0);
   }
 
+  @Test
+  void followerThatSupersededRecordsHaveFilledCompactsThemAndThenFillsItsGap() {
+    startCluster(Map.of("min.compaction.lag.ms", "60000"));
+    long reserveBytes = fixture.cluster.storageConfig.minFreeBytes();
+    fixture.cluster.getDisk(3).setFreeBytes(reserveBytes + 1_000_000);
+    for (int index = 0; index < 300; index++) {
+      appendRecord("k", index + "x".repeat(4_000));
+      fixture.scheduler.runForMillis(50);
+    }
+    assertThat(fixture.cluster.getNode(3).storage().getWal().isFull()).isTrue();
+    assertThat(fixture.getBackfillStats(3).partitionCount()).isOne();
+
+    fixture.scheduler.runForMillis(3 * SETTLE_MILLIS);
+
+    assertThat(fixture.cluster.getNode(3).storage().getWal().isFull()).isFalse();
+    assertThat(fixture.getBackfillStats(3).partitionCount()).isZero();
+    assertThat(fixture.cluster.fatalErrors).isEmpty();
+  }
+
   private void startCluster(Map<String, String> overrides) {
     Map<String, String> config = new HashMap<>();
     config.put("cleanup.policy", "compact");

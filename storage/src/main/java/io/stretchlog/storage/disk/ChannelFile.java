@@ -15,6 +15,10 @@ final class ChannelFile implements DiskFile {
   private static final Pattern DISK_FULL_REASON =
       Pattern.compile("No space left|[Qq]uota exceeded");
 
+  /** EIO, EUCLEAN and EBADMSG. Another error, such as EMFILE, says nothing about the file. */
+  private static final Pattern DAMAGE_REASON =
+      Pattern.compile("Input/output error|I/O error|Structure needs cleaning|Bad message");
+
   /** Only the few storage threads use files. */
   private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER =
       ThreadLocal.withInitial(() ->
@@ -38,6 +42,15 @@ final class ChannelFile implements DiskFile {
         error instanceof FileSystemException failure ? failure.getReason() : error.getMessage();
     boolean isFull = reason != null && DISK_FULL_REASON.matcher(reason).find();
     return isFull ? new DiskFullException(path.toString()) : error;
+  }
+
+  /** As {@link #classifyError}, for a call that takes the file's name: an open or a deletion. */
+  static IOException classifyLookupError(Path path, IOException error) {
+    return error instanceof FileSystemException failure
+            && failure.getReason() != null
+            && DAMAGE_REASON.matcher(failure.getReason()).find()
+        ? new DamagedFileException(path.toString(), failure.getReason())
+        : classifyError(path, error);
   }
 
   @Override

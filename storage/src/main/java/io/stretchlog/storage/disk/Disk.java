@@ -27,6 +27,7 @@ public interface Disk {
     SYNCHRONOUS
   }
 
+  /** Fails with {@link DamagedFileException}, as {@link #delete} does, if the inode is damaged. */
   DiskFile open(String path, Mode mode) throws IOException;
 
   boolean exists(String path) throws IOException;

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
@@ -27,6 +28,8 @@ import java.util.stream.Stream;
 
 /** A {@link Disk} on a directory of the local file system. */
 public final class FileSystemDisk implements Disk {
+  static final int MAX_UNSYNCED_FILE_COUNT = 1_024;
+
   /** POSIX locks belong to the process: closing a second channel would release the first's lock. */
   private static final Set<Path> LOCKED_ROOTS = ConcurrentHashMap.newKeySet();
 
@@ -35,6 +38,7 @@ public final class FileSystemDisk implements Disk {
       Executors.newCachedThreadPool(
           Thread.ofPlatform().daemon().name("storage-sync-", 0).factory());
 
+  private final UnsyncedFiles unsyncedFiles = new UnsyncedFiles(MAX_UNSYNCED_FILE_COUNT);
   private final Path root;
   private final FileStore fileStore;
 
@@ -55,12 +59,16 @@ public final class FileSystemDisk implements Disk {
     try {
       return switch (mode) {
         case READ -> createFile(file, FileChannel.open(file, READ));
-        case WRITE -> createFile(file, FileChannel.open(file, CREATE, READ, WRITE));
-        case CACHED_WRITE -> new ChannelFile(file, FileChannel.open(file, CREATE, WRITE));
+        case WRITE ->
+            unsyncedFiles.trackFile(
+                file, createFile(file, FileChannel.open(file, CREATE, READ, WRITE)));
+        case CACHED_WRITE ->
+            unsyncedFiles.trackFile(
+                file, new ChannelFile(file, FileChannel.open(file, CREATE, WRITE)));
         case SYNCHRONOUS -> new ChannelFile(file, openSynchronous(file));
       };
     } catch (IOException e) {
-      throw ChannelFile.classifyError(file, e);
+      throw ChannelFile.classifyLookupError(file, e);
     }
   }
 
@@ -110,12 +118,21 @@ public final class FileSystemDisk implements Disk {
 
   @Override
   public void rename(String source, String target) throws IOException {
+    syncRetainedFile(root.resolve(source));
     Files.move(root.resolve(source), root.resolve(target), StandardCopyOption.ATOMIC_MOVE);
+    unsyncedFiles.discardFile(root.resolve(target));
   }
 
   @Override
   public void delete(String path) throws IOException {
-    Files.deleteIfExists(root.resolve(path));
+    Path file = root.resolve(path);
+    try {
+      Files.deleteIfExists(file);
+    } catch (FileSystemException e) {
+      throw ChannelFile.classifyLookupError(file, e);
+    } finally {
+      unsyncedFiles.discardFile(file);
+    }
   }
 
   @Override
@@ -138,11 +155,23 @@ public final class FileSystemDisk implements Disk {
 
   private void syncIfPresent(String path) {
     try {
-      syncPath(root.resolve(path), false);
+      if (!syncRetainedFile(root.resolve(path))) {
+        syncPath(root.resolve(path), false);
+      }
     } catch (NoSuchFileException deleted) {
       return;
     } catch (IOException e) {
       throw new UncheckedIOException(path, e);
+    }
+  }
+
+  /** Returns false if {@code path} has no descriptor with unsynced writes. */
+  private boolean syncRetainedFile(Path path) throws IOException {
+    try (DiskFile file = unsyncedFiles.takeFile(path)) {
+      if (file != null) {
+        file.sync();
+      }
+      return file != null;
     }
   }
 

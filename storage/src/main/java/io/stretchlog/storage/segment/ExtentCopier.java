@@ -1,5 +1,6 @@
 package io.stretchlog.storage.segment;
 
+import io.stretchlog.storage.disk.DamagedFileException;
 import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.DiskFile;
 import io.stretchlog.storage.disk.DiskFullException;
@@ -71,8 +72,8 @@ final class ExtentCopier {
       } catch (IOException e) {
         LOG.error("Cannot read {} at position {}", path, position, e);
       }
-    } catch (NoSuchFileException e) {
-      LOG.error("Extent file {} is missing", path);
+    } catch (NoSuchFileException | DamagedFileException e) {
+      LOG.error("Cannot open extent file {}: {}", path, e.toString());
     }
     target.put(new byte[target.remaining()]);
   }

@@ -36,7 +36,8 @@ final class ExtentFiles {
   void release(List<Extent> extents) {
     for (Extent extent : extents) {
       if (--extent.file().referenceCount == 0) {
-        io.background().execute(() -> io.disk().delete(extent.file().path), () -> {});
+        io.background()
+            .execute(() -> DamagedFiles.tryDelete(io.disk(), extent.file().path), () -> {});
       }
     }
   }

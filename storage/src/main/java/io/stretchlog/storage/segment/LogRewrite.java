@@ -69,9 +69,7 @@ final class LogRewrite {
 
   private void rewriteNextRun() {
     remaining.removeIf(segment -> segment.getToOffset() <= state.getMap().getStartOffset());
-    if (remaining.isEmpty()
-        || remaining.stream().anyMatch(Segment::isRemoved)
-        || context.io.freeSpace().isLow()) {
+    if (remaining.isEmpty() || remaining.stream().anyMatch(Segment::isRemoved)) {
       onComplete.accept(remaining.isEmpty());
       return;
     }
@@ -126,13 +124,23 @@ final class LogRewrite {
             return new Copy(false, source.segment(), outcome.damage());
           }
           long targetPosition = target.getEndPosition();
-          writer.write(file, targetPosition, filterChunk(chunk.toResult(), target));
+          List<StoredBatch> keptBatches = filterChunk(chunk.toResult(), target);
+          // A rewrite may be what frees a full disk, so it can use half of the reserve.
+          long writeBytes = target.getEndPosition() - targetPosition;
+          if (writeBytes > 0
+              && disk.getFreeBytes() - writeBytes < context.config.minFreeBytes() / 2) {
+            throw new DiskFullException(target.getFile().getPath());
+          }
+          writer.write(file, targetPosition, keptBatches);
           position = outcome.position();
         }
       }
       file.sync();
       return new Copy(true, null, null);
-    } catch (DiskFullException | FilterException e) {
+    } catch (DiskFullException e) {
+      LOG.warn("Skipped a rewrite of log {}: {}", state.getLogId(), e.getMessage());
+      return new Copy(false, null, null);
+    } catch (FilterException e) {
       LOG.error("Skipped a rewrite of log {}", state.getLogId(), e);
       return new Copy(false, null, null);
     }
@@ -187,7 +195,9 @@ final class LogRewrite {
     context
         .io
         .background()
-        .execute(() -> context.io.disk().delete(file.getPath()), () -> onComplete.accept(false));
+        .execute(
+            () -> DamagedFiles.tryDelete(context.io.disk(), file.getPath()),
+            () -> onComplete.accept(false));
   }
 
   private static final class FilterException extends RuntimeException {

@@ -85,7 +85,7 @@ final class LogSyncer {
             io.readExecutor(),
             () -> {
               for (String path : paths) {
-                io.disk().delete(path);
+                DamagedFiles.tryDelete(io.disk(), path);
               }
               return paths;
             },

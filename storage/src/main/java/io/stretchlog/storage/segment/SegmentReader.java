@@ -1,6 +1,7 @@
 package io.stretchlog.storage.segment;
 
 import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.storage.disk.DamagedFileException;
 import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.DiskFile;
 import java.io.IOException;
@@ -84,10 +85,9 @@ final class SegmentReader {
         if (outcome.position() < endPosition) {
           return outcome;
         }
-      } catch (NoSuchFileException e) {
+      } catch (NoSuchFileException | DamagedFileException e) {
         long fromPosition = source.extents().isEmpty() ? 0 : range.position();
-        return new Outcome(
-            position, new Damage(fromPosition, endPosition - 1, range.path() + " is missing"));
+        return new Outcome(position, new Damage(fromPosition, endPosition - 1, e.toString()));
       }
     }
     return new Outcome(Math.max(position, limitPosition), null);

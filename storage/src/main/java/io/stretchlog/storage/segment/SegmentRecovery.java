@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +33,7 @@ final class SegmentRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentRecovery.class);
   private static final Pattern FILE_NAME =
       Pattern.compile("-?[0-9]+-[0-9]+\\.(log|index)|[0-9]+\\.extents");
+  private static final Pattern SEGMENT_ID = Pattern.compile("-([0-9]+)\\.(log|index)$");
   private static final List<String> DIRECTORIES =
       List.of(SegmentFile.DIRECTORY, ExtentFile.DIRECTORY, IndexFiles.DIRECTORY);
 
@@ -89,7 +91,7 @@ final class SegmentRecovery {
     deleteUnusedFiles();
   }
 
-  /** Returns false if the segment has no file, is deleted or overlaps a newer one. */
+  /** Returns false if the segment has no usable file, is deleted or overlaps a newer one. */
   private boolean recoverSegment(long id, SegmentRecord record) throws IOException {
     LogState log = logs.apply(record.getLogId());
     SegmentFile file = files.get(record.getFileId());
@@ -100,7 +102,7 @@ final class SegmentRecovery {
     }
     file.setWrittenBytes(Math.max(file.writtenBytes, record.getEndPosition()));
     Segment segment = removeMissingBlocks(new Segment(id, file, record));
-    if (segment == null) {
+    if (segment == null || isUnwritable(segment)) {
       return false;
     }
     long fromOffset = Math.max(segment.getFromOffset(), log.getMap().getStartOffset());
@@ -122,6 +124,19 @@ final class SegmentRecovery {
       isUsedByPath.replace(IndexFiles.getPath(segment), true);
     }
     return true;
+  }
+
+  /** A read finds any damaged file, but a write to one would stop the node after every start. */
+  private boolean isUnwritable(Segment segment) throws IOException {
+    SegmentFile file = segment.getFile();
+    boolean isDamaged =
+        (!segment.isSealed() || !file.extents.isEmpty())
+            && isUsedByPath.containsKey(file.getPath())
+            && DamagedFiles.isDamaged(disk, file.getPath());
+    if (isDamaged) {
+      context.damagedRangeCount++;
+    }
+    return isDamaged;
   }
 
   private void loadExtents(SegmentFile file) throws IOException {
@@ -182,8 +197,12 @@ final class SegmentRecovery {
 
   private void deleteUnusedFiles() throws IOException {
     for (Map.Entry<String, Boolean> file : isUsedByPath.entrySet()) {
-      if (!file.getValue()) {
-        disk.delete(file.getKey());
+      if (!file.getValue() && !DamagedFiles.tryDelete(disk, file.getKey())) {
+        // A new file must not get the same name. Extent files never do.
+        Matcher name = SEGMENT_ID.matcher(file.getKey());
+        if (name.find()) {
+          context.nextId = Math.max(context.nextId, Long.parseLong(name.group(1)) + 1);
+        }
       }
     }
     for (String directory : DIRECTORIES) {

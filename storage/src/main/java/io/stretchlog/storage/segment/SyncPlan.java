@@ -44,7 +44,7 @@ final class SyncPlan {
       checkpointFile.commit(mutations);
     }
     for (String path : obsoletePaths) {
-      disk.delete(path);
+      DamagedFiles.tryDelete(disk, path);
     }
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A full disk is retried and every other error stops the node, so the two must not be confused. */
@@ -22,6 +23,21 @@ class ChannelFileTest {
     assertThat(
             ChannelFile.classifyError(PATH, new FileSystemException(PATH.toString(), null, reason)))
         .isInstanceOf(DiskFullException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Structure needs cleaning, true",
+    "Input/output error, true",
+    "Bad message, true",
+    "Too many open files, false",
+    "Read-only file system, false"
+  })
+  void recognizesADamagedInode(String reason, boolean isDamage) {
+    IOException error = new FileSystemException(PATH.toString(), null, reason);
+
+    assertThat(ChannelFile.classifyLookupError(PATH, error) instanceof DamagedFileException)
+        .isEqualTo(isDamage);
   }
 
   @Test
