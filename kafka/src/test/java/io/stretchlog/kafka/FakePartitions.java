@@ -3,6 +3,7 @@ package io.stretchlog.kafka;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.partition.AppendCallback;
 import io.stretchlog.replication.partition.AppendListener;
+import io.stretchlog.replication.partition.BatchRecords;
 import io.stretchlog.replication.partition.OffsetResult;
 import io.stretchlog.replication.partition.PartitionError;
 import io.stretchlog.replication.partition.PartitionSettings;
@@ -84,6 +85,16 @@ final class FakePartitions implements Partitions {
   @Override
   public void findAppendTime(long groupId, long baseOffset, LongConsumer callback) {
     callback.accept(readLog(getLog(groupId), baseOffset, 1).findAppendTime(baseOffset));
+  }
+
+  @Override
+  public void verifyBatch(
+      long groupId, long baseOffset, byte[] batch, Consumer<PartitionError> callback) {
+    boolean differs =
+        getLog(groupId).chunks.stream()
+            .anyMatch(stored ->
+                stored.baseOffset() == baseOffset && !BatchRecords.hasSameRecords(stored, batch));
+    callback.accept(differs ? PartitionError.OUT_OF_ORDER_SEQUENCE : PartitionError.NONE);
   }
 
   void commitAppend(HeldAppend append) {

@@ -214,7 +214,19 @@ public final class PartitionHost implements Partitions {
 
   @Override
   public void findAppendTime(long groupId, long baseOffset, LongConsumer callback) {
-    Consumer<ReadResult> onRead = result -> callback.accept(result.findAppendTime(baseOffset));
+    readAppendedBatch(
+        groupId, baseOffset, result -> callback.accept(result.findAppendTime(baseOffset)));
+  }
+
+  @Override
+  public void verifyBatch(
+      long groupId, long baseOffset, byte[] batch, Consumer<PartitionError> callback) {
+    BatchVerifier verifier = new BatchVerifier(services.loop(), services.worker());
+    readAppendedBatch(
+        groupId, baseOffset, result -> verifier.verifyBatch(result, baseOffset, batch, callback));
+  }
+
+  private void readAppendedBatch(long groupId, long baseOffset, Consumer<ReadResult> onRead) {
     PartitionReplica replica = replicas.get(groupId);
     if (replica != null && replica.getEndOffset() <= baseOffset) {
       // The leader has answered for this replica, which may be far behind.

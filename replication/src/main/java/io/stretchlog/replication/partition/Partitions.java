@@ -65,6 +65,14 @@ public interface Partitions {
   void findAppendTime(long groupId, long baseOffset, LongConsumer callback);
 
   /**
+   * Checks that the batch at {@code baseOffset}, which {@link #append} has returned for {@code
+   * batch}, has the same records, because a retry is recognized by its sequence alone. Passes
+   * {@code NONE} if it has, or has been removed; {@code OUT_OF_ORDER_SEQUENCE} if it differs; and
+   * {@code OUTCOME_UNKNOWN} if no replica answers.
+   */
+  void verifyBatch(long groupId, long baseOffset, byte[] batch, Consumer<PartitionError> callback);
+
+  /**
    * Reads without I/O. Returns the batches in memory from the one that contains {@code offset}, or
    * an empty result if {@code offset} is the local end offset. Returns null in every other case;
    * call {@link #read} then.

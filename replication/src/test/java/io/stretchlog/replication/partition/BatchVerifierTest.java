@@ -1,0 +1,55 @@
+package io.stretchlog.replication.partition;
+
+import static io.stretchlog.replication.partition.TestBatches.createBatch;
+import static io.stretchlog.replication.partition.TestBatches.createRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.apache.kafka.common.compress.Compression;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes 1 to 3 have a replica, and node 4 has none. */
+class BatchVerifierTest {
+  private final PartitionCluster fixture = new PartitionCluster(1, 1);
+  private final byte[] batch = createBatch(createRecord(1, "key", "value"));
+
+  private PartitionError verifyBatch(int nodeId, long baseOffset, byte[] sent) {
+    return fixture.awaitResult(
+        callback -> fixture.getHost(nodeId).verifyBatch(1, baseOffset, sent, callback));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void onlyABatchWithTheStoredRecordsIsConfirmed(int nodeId) {
+    fixture.start();
+    long offset = fixture.append(nodeId, 1, batch).baseOffset();
+    byte[] rebuilt = createBatch(Compression.gzip().build(), createRecord(2, "key", "value"));
+
+    assertThat(verifyBatch(nodeId, offset, batch)).isEqualTo(PartitionError.NONE);
+    assertThat(verifyBatch(nodeId, offset, rebuilt)).isEqualTo(PartitionError.NONE);
+    assertThat(verifyBatch(nodeId, offset, createBatch(createRecord(1, "key", "other"))))
+        .isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE);
+  }
+
+  @Test
+  void deletedBatchIsConfirmed() {
+    fixture.start();
+    long offset = fixture.append(1, 1, batch).baseOffset();
+    fixture.<OffsetResult>awaitResult(
+        callback -> fixture.getHost(1).deleteRecords(1, -1, callback));
+
+    assertThat(verifyBatch(1, offset, batch)).isEqualTo(PartitionError.NONE);
+  }
+
+  @Test
+  void outcomeIsUnknownIfNoReplicaAnswers() {
+    fixture.start();
+    long offset = fixture.append(4, 1, batch).baseOffset();
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      fixture.cluster.kill(nodeId);
+    }
+
+    assertThat(verifyBatch(4, offset, batch)).isEqualTo(PartitionError.OUTCOME_UNKNOWN);
+  }
+}
