@@ -61,10 +61,11 @@ public interface PartitionLog {
   void read(long offset, long toOffset, int maxBytes, Consumer<ReadResult> callback);
 
   /**
-   * Finds the first retained batch whose maximum timestamp is at least {@code timestamp}, or null.
-   * Gaps are skipped, so check {@link #getGaps} in the callback.
+   * Finds the first retained batch from {@code fromOffset} whose maximum timestamp is at least
+   * {@code timestamp}, or null. Gaps are skipped, so check {@link #getGaps} in the callback.
    */
-  void findBatchByTimestamp(long timestamp, Consumer<@Nullable StoredBatch> callback);
+  void findBatchByTimestamp(
+      long fromOffset, long timestamp, Consumer<@Nullable StoredBatch> callback);
 
   /** Returns the highest batch timestamp, or -1. It may belong to a recently deleted batch. */
   long getMaxTimestamp();

@@ -51,7 +51,7 @@ class IndexFileTest {
     restart();
 
     assertThat(node.read(log, 15, 1).nextOffset()).isEqualTo(16);
-    StoredBatch found = node.await(done -> log.findBatchByTimestamp(1425, done));
+    StoredBatch found = node.await(done -> log.findBatchByTimestamp(0, 1425, done));
     assertThat(found.baseOffset()).isEqualTo(143);
     assertThat(node.storage.getStats().segmentReadBytes()).isEqualTo(2 * BLOCK_BYTES);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -266,6 +267,27 @@ class PartitionLogTest {
   }
 
   @Test
+  void checkpointCompletesOnlyAfterTheDeletionOfALog() throws IOException {
+    append(0, 100);
+    restart();
+    node.isBackgroundHeld = true;
+    node.openLog(2).backfill(0, 1, createBatches(0, 1), () -> {});
+    node.runUntilIdle();
+
+    log.delete();
+    List<SimulatedDisk> crashedDisks = new ArrayList<>();
+    node.storage.checkpoint(() -> crashedDisks.add(node.disk.copyDurableContent()));
+    node.runUntilIdle();
+    while (crashedDisks.isEmpty()) {
+      node.runHeldTask();
+    }
+    node.disk.restore(crashedDisks.getFirst());
+    node.open();
+
+    assertThat(node.storage.getSegments().getLogIds()).containsExactly(2L);
+  }
+
+  @Test
   void keepsCoverageAndMergesFilesInRewrite() throws IOException {
     append(0, 100);
     for (int pass = 0; pass < 2; pass++) {
@@ -310,7 +332,7 @@ class PartitionLogTest {
   }
 
   private long findOffsetByTimestamp(long timestamp) {
-    StoredBatch batch = node.await(done -> log.findBatchByTimestamp(timestamp, done));
+    StoredBatch batch = node.await(done -> log.findBatchByTimestamp(0, timestamp, done));
     return batch == null ? -1 : batch.baseOffset();
   }
 

@@ -2,10 +2,8 @@ package io.stretchlog.replication.partition;
 
 import io.stretchlog.replication.Groups;
 import io.stretchlog.storage.StoredBatch;
-import java.util.List;
-import java.util.Objects;
+import io.stretchlog.transport.EventLoop;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +14,6 @@ import org.slf4j.LoggerFactory;
  */
 final class OffsetFinder {
   private static final Logger LOG = LoggerFactory.getLogger(OffsetFinder.class);
-  private static final int SCAN_BYTES = 256 << 10;
   private static final OffsetResult NOT_FOUND = OffsetResult.createForOffset(Partitions.UNKNOWN);
   private static final OffsetResult UNAVAILABLE =
       OffsetResult.createFailure(PartitionError.UNAVAILABLE);
@@ -62,6 +59,7 @@ final class OffsetFinder {
       searchMaxTimestamp(NOT_FOUND, 0, maxTimestamp, maxTimestamp);
     } else {
       findFirstRecord(
+          0,
           timestamp,
           result ->
               finishLookup(
@@ -82,6 +80,7 @@ final class OffsetFinder {
       return;
     }
     findFirstRecord(
+        0,
         probe,
         result -> {
           boolean isFound = result.offset() != Partitions.UNKNOWN;
@@ -96,70 +95,44 @@ final class OffsetFinder {
         });
   }
 
-  private void findFirstRecord(long timestamp, Consumer<OffsetResult> consumer) {
+  private void findFirstRecord(long fromOffset, long timestamp, Consumer<OffsetResult> consumer) {
     replica
         .getLog()
         .findBatchByTimestamp(
+            fromOffset,
             timestamp,
             batch -> {
               if (batch == null) {
                 consumer.accept(NOT_FOUND);
               } else {
-                scanBatches(List.of(batch), batch.getEndOffset(), timestamp, consumer);
+                scanBatch(batch, timestamp, consumer);
               }
             });
   }
 
-  /** Continues past {@code batches} only if the matching records precede the log start. */
-  private void scanBatches(
-      List<StoredBatch> batches, long nextOffset, long timestamp, Consumer<OffsetResult> consumer) {
+  /** Continues past {@code batch} only if its matching records precede the log start. */
+  private void scanBatch(StoredBatch batch, long timestamp, Consumer<OffsetResult> consumer) {
     long logStartOffset = replica.getLogStartOffset();
+    EventLoop loop = services.loop();
     // A batch can decompress to 64 MiB, which would stall the loop.
     services
         .worker()
         .execute(() -> {
           try {
-            OffsetResult record = findRecord(batches, logStartOffset, timestamp);
-            services
-                .loop()
-                .execute(() -> {
-                  if (record != null) {
-                    consumer.accept(record);
-                  } else {
-                    scanFrom(
-                        Math.max(nextOffset, replica.getLogStartOffset()), timestamp, consumer);
-                  }
-                });
+            OffsetResult record = BatchRecords.findRecord(batch, logStartOffset, timestamp);
+            loop.execute(() -> {
+              if (record != null) {
+                consumer.accept(record);
+              } else {
+                findFirstRecord(batch.getEndOffset(), timestamp, consumer);
+              }
+            });
           } catch (RuntimeException e) {
             LOG.error(
                 "cannot search group {} for timestamp {}", replica.getGroupId(), timestamp, e);
-            services.loop().execute(() -> callback.accept(UNAVAILABLE));
+            loop.execute(() -> callback.accept(UNAVAILABLE));
           }
         });
-  }
-
-  private static @Nullable OffsetResult findRecord(
-      List<StoredBatch> batches, long minOffset, long minTimestamp) {
-    return batches.stream()
-        .filter(batch -> batch.getMaxTimestamp() >= minTimestamp)
-        .map(batch -> BatchRecords.findRecord(batch, minOffset, minTimestamp))
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(null);
-  }
-
-  private void scanFrom(long offset, long timestamp, Consumer<OffsetResult> consumer) {
-    if (!replica.getLog().isCovered(offset)) {
-      consumer.accept(NOT_FOUND);
-      return;
-    }
-    replica
-        .getLog()
-        .read(
-            offset,
-            Long.MAX_VALUE,
-            SCAN_BYTES,
-            result -> scanBatches(result.batches(), result.nextOffset(), timestamp, consumer));
   }
 
   private boolean hasSeenWholeLog() {

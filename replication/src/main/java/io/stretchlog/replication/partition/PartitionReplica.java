@@ -392,6 +392,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   void findOffsetByTimestamp(long timestamp, LongConsumer callback) {
     long searchedOffset = getGapFreeOffset();
     log.findBatchByTimestamp(
+        0,
         timestamp,
         batch -> {
           // The search skips the damage that it finds.

@@ -129,6 +129,21 @@ class PartitionReadTest {
   }
 
   @Test
+  void lookupAfterATrimInsideABatchUsesTheIndex() {
+    long futureMillis = fixture.getWallClockMillis() + 86_400_000;
+    fixture.append(
+        1, 1, createBatch(createRecord(futureMillis, "k", "v"), createRecord(1, "k", "v")));
+    fixture.appendBatches(1, 1_000);
+    fixture.deleteRecords(1, 1, 1);
+    long startBytes = fixture.cluster.getNode(1).storage().getStats().segmentReadBytes();
+
+    assertThat(fixture.listOffset(1, 1, MAX_TIMESTAMP).offset()).isGreaterThan(2_900);
+
+    assertThat(fixture.cluster.getNode(1).storage().getStats().segmentReadBytes() - startBytes)
+        .isLessThan(500_000);
+  }
+
+  @Test
   void brokerWithoutAReplicaReadsHistoryFromAnotherRegionWhenItsOwnIsDown() {
     fixture.appendBatches(1, 200);
     List<DecodedRecord> expected = fixture.consumeAll(1, 1);

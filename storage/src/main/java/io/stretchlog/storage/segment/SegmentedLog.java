@@ -202,8 +202,9 @@ final class SegmentedLog implements PartitionLog {
   }
 
   @Override
-  public void findBatchByTimestamp(long timestamp, Consumer<@Nullable StoredBatch> callback) {
-    reader.findBatchByTimestamp(0, timestamp, callback);
+  public void findBatchByTimestamp(
+      long fromOffset, long timestamp, Consumer<@Nullable StoredBatch> callback) {
+    reader.findBatchByTimestamp(fromOffset, timestamp, callback);
   }
 
   @Override

@@ -7,15 +7,21 @@ import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.disk.IoContext;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** All partition logs of a node. Loop-owned. */
 public final class Segments implements SegmentStore {
   private final SegmentContext context;
   private final TreeMap<Long, SegmentedLog> logs = new TreeMap<>();
+
+  /** Set until that deletion is durable, and with it all earlier ones. */
+  private @Nullable LogState lastDeletedLog;
 
   /**
    * Recovers the logs that the loaded {@code checkpointFile} describes. Blocks.
@@ -44,7 +50,19 @@ public final class Segments implements SegmentStore {
   }
 
   private SegmentedLog getOrCreateLog(long logId) {
-    return logs.computeIfAbsent(logId, id -> new SegmentedLog(context, id, () -> logs.remove(id)));
+    return logs.computeIfAbsent(logId, id -> new SegmentedLog(context, id, () -> removeLog(id)));
+  }
+
+  private void removeLog(long logId) {
+    LogState deleted = Objects.requireNonNull(logs.remove(logId)).getState();
+    lastDeletedLog = deleted;
+    context.syncer.sync(
+        deleted,
+        () -> {
+          if (deleted.equals(lastDeletedLog)) {
+            lastDeletedLog = null;
+          }
+        });
   }
 
   @Override
@@ -64,17 +82,26 @@ public final class Segments implements SegmentStore {
     return log != null && log.getState().hasUnsyncedBatches();
   }
 
-  /** Makes those of the logs durable that exist. {@code onDurable} may run inside the call. */
+  /**
+   * Makes those of the logs durable that exist, and all deletions of logs. {@code onDurable} may
+   * run inside the call.
+   */
   public void sync(List<Long> logIds, Runnable onDurable) {
-    List<Long> dirtyIds = logIds.stream().filter(id -> !isDurable(id)).toList();
-    if (dirtyIds.isEmpty()) {
+    List<LogState> dirtyLogs =
+        Stream.concat(
+                logIds.stream()
+                    .filter(id -> !isDurable(id))
+                    .map(id -> getOrCreateLog(id).getState()),
+                Stream.ofNullable(lastDeletedLog))
+            .toList();
+    if (dirtyLogs.isEmpty()) {
       onDurable.run();
       return;
     }
-    AtomicInteger remainingCount = new AtomicInteger(dirtyIds.size());
-    for (long logId : dirtyIds) {
+    AtomicInteger remainingCount = new AtomicInteger(dirtyLogs.size());
+    for (LogState log : dirtyLogs) {
       context.syncer.sync(
-          getOrCreateLog(logId).getState(),
+          log,
           () -> {
             if (remainingCount.decrementAndGet() == 0) {
               onDurable.run();
