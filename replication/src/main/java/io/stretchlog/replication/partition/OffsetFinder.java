@@ -45,7 +45,30 @@ final class OffsetFinder {
       Groups groups, PartitionReplica replica, long timestamp, Consumer<OffsetResult> callback) {
     groups.confirmRead(
         replica.getGroupId(),
-        isConfirmed -> new OffsetFinder(replica, isConfirmed, callback).findOffset(timestamp));
+        isConfirmed -> {
+          if (timestamp == Partitions.EARLIEST_TIMESTAMP
+              || timestamp == Partitions.LATEST_TIMESTAMP) {
+            new OffsetFinder(replica, isConfirmed, callback).findOffset(timestamp);
+          } else {
+            queueLookup(replica, isConfirmed, timestamp, callback);
+          }
+        });
+  }
+
+  private static void queueLookup(
+      PartitionReplica replica,
+      boolean isConfirmed,
+      long timestamp,
+      Consumer<OffsetResult> callback) {
+    LookupQueue lookups = replica.getServices().lookups();
+    Consumer<OffsetResult> finish =
+        result -> {
+          lookups.finishLookup();
+          callback.accept(result);
+        };
+    lookups.submitLookup(
+        () -> new OffsetFinder(replica, isConfirmed, finish).findOffset(timestamp),
+        () -> callback.accept(UNAVAILABLE));
   }
 
   private void findOffset(long timestamp) {

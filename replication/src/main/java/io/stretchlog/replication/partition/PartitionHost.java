@@ -74,7 +74,9 @@ public final class PartitionHost implements Partitions {
             config,
             this::getSourceGeneration,
             replicas);
-    services = new PartitionReplica.Services(loop, worker, groups, storage.getSegments(), backfill);
+    services =
+        new PartitionReplica.Services(
+            loop, worker, groups, storage.getSegments(), backfill, new LookupQueue(loop));
     reader = new ReplicaReader(loop, transport, groups, backfill);
     Rpc<ReplicaRequest, ReplicaResponse> rpc =
         new Rpc<>(

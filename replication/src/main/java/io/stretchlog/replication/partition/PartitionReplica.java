@@ -33,7 +33,12 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   /** What all replicas of a broker share. */
   record Services(
-      EventLoop loop, Executor worker, Groups groups, SegmentStore segments, Backfill backfill) {}
+      EventLoop loop,
+      Executor worker,
+      Groups groups,
+      SegmentStore segments,
+      Backfill backfill,
+      LookupQueue lookups) {}
 
   private final long groupId;
   private final ReplicaId self;
@@ -368,7 +373,11 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   /** Until it has a leader, a replica may have been removed while its broker was down. */
   boolean canServeClients() {
-    return isTrusted() && (!settings.isCompactEnabled() || services.groups().hasCaughtUp(groupId));
+    Groups groups = services.groups();
+    return isTrusted()
+        && (!settings.isCompactEnabled()
+            || groups.hasCaughtUp(groupId)
+            || groups.getLeaderNodeId(groupId) != Groups.NO_NODE);
   }
 
   boolean hasGaps() {

@@ -129,6 +129,32 @@ class PartitionReadTest {
   }
 
   @Test
+  void concurrentLookupsByTimeHoldFewBlocksAtOnce() {
+    fixture.appendBatches(1, 1_000);
+    fixture.cluster.setIoDelay(1, 10);
+    List<Long> answerTimesMillis = new ArrayList<>();
+
+    for (int index = 0; index < 100; index++) {
+      fixture
+          .getHost(1)
+          .listOffset(
+              1,
+              0,
+              result -> {
+                assertThat(result.offset()).isZero();
+                answerTimesMillis.add(fixture.scheduler.getNowMillis());
+              });
+    }
+    fixture.scheduler.runUntil(() -> answerTimesMillis.size() == 100, 5_000);
+
+    for (int index = LookupQueue.MAX_RUNNING_COUNT; index < 100; index++) {
+      assertThat(answerTimesMillis.get(index))
+          .isGreaterThanOrEqualTo(
+              answerTimesMillis.get(index - LookupQueue.MAX_RUNNING_COUNT) + 10);
+    }
+  }
+
+  @Test
   void lookupAfterATrimInsideABatchUsesTheIndex() {
     long futureMillis = fixture.getWallClockMillis() + 86_400_000;
     fixture.append(
