@@ -76,7 +76,7 @@ final class Election {
     if (canCampaign()) {
       replica.restartTimer(getTimeoutMillis());
     }
-    if (needsSuccessor) {
+    if (needsSuccessor && !replica.isStopped()) {
       seekLeader();
       isAwaitingSuccessor = phase == Phase.IDLE && canCampaign();
       if (held != null) {
@@ -129,7 +129,8 @@ final class Election {
     Configuration configuration = replica.log.getConfiguration();
     Configuration previous =
         replica.isConfigurationCommitted() ? null : replica.log.getPreviousConfiguration();
-    return (configuration.isVoter(replica.self)
+    return !replica.isStopped()
+        && (configuration.isVoter(replica.self)
             || (previous != null && previous.isVoter(replica.self)))
         && configuration.hasQuorum(replica::isReachable);
   }

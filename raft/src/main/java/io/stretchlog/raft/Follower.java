@@ -46,12 +46,16 @@ final class Follower {
 
   void onAppend(ReplicaId leader, Append append) {
     RaftLog log = replica.log;
+    if (!checkAppend(append)) {
+      return;
+    }
     // Not the commit index: a new leader's can be below that of its predecessor.
     catchUpIndex = Math.min(catchUpIndex, append.durableIndex());
     long previousIndex = append.previousIndex();
-    // Committed entries match by definition, and their rows may be pruned.
-    if (previousIndex > replica.getCommitIndex()
-        && log.getTerm(previousIndex) != append.previousTerm()) {
+    // The rows of committed entries may be pruned.
+    if (previousIndex > log.getLastIndex()
+        || (previousIndex > replica.getCommitIndex()
+            && log.getTerm(previousIndex) != append.previousTerm())) {
       long hintIndex =
           Math.max(
               replica.getCommitIndex(),
@@ -72,6 +76,64 @@ final class Follower {
     }
   }
 
+  /** Stops the replica and returns false if {@code append} contradicts it or itself. */
+  private boolean checkAppend(Append append) {
+    if (!checkTerm(append.previousIndex(), append.previousTerm())) {
+      return false;
+    }
+    long previousTerm = append.previousTerm();
+    for (int i = 0; i < append.entries().size(); i++) {
+      Entry entry = append.entries().get(i);
+      if (entry.term() < Math.max(1, previousTerm) || entry.term() > append.term()) {
+        replica.stop(
+            "entry %d has term %d, outside %d..%d"
+                .formatted(entry.index(), entry.term(), previousTerm, append.term()),
+            false);
+        return false;
+      }
+      if (!checkTerm(entry.index(), entry.term())) {
+        return false;
+      }
+      previousTerm = entry.term();
+    }
+    return true;
+  }
+
+  /**
+   * Stops the replica and returns false if the leader has another entry at an index that is
+   * committed or verified. The former means that a disk has lost entries and then voted.
+   */
+  private boolean checkTerm(long index, long leaderTerm) {
+    if (index > Math.max(replica.getCommitIndex(), verifiedIndex)) {
+      return true;
+    }
+    long term = replica.log.getTerm(index);
+    if (term == leaderTerm
+        || term == TermTable.UNKNOWN_TERM
+        || leaderTerm == TermTable.UNKNOWN_TERM) {
+      return true;
+    }
+    replica.stop(
+        "entry %d has term %d here, where the commit index is %d, but term %d on leader %s"
+            .formatted(index, term, replica.getCommitIndex(), leaderTerm, replica.getLeader()),
+        index <= replica.getCommitIndex());
+    return false;
+  }
+
+  /** Stops the replica and returns false if {@code snapshot} contradicts it or itself. */
+  private boolean checkSnapshot(InstallSnapshot snapshot) {
+    SnapshotMetadata metadata = snapshot.metadata();
+    TermTable terms = new TermTable(metadata.termTable());
+    if (terms.getTerm(metadata.index()) != metadata.term()
+        || terms.getTerm(Long.MAX_VALUE) != metadata.term()
+        || metadata.term() > snapshot.term()) {
+      replica.stop("a snapshot of term " + snapshot.term() + " has metadata " + metadata, false);
+      return false;
+    }
+    long index = Math.min(replica.getCommitIndex(), metadata.index());
+    return checkTerm(index, terms.getTerm(index));
+  }
+
   /** Skips the entries that the log has, so that only a term conflict truncates. */
   private void appendNewEntries(List<Entry> entries) {
     RaftLog log = replica.log;
@@ -90,6 +152,9 @@ final class Follower {
   }
 
   void onInstallSnapshot(InstallSnapshot snapshot) {
+    if (!checkSnapshot(snapshot)) {
+      return;
+    }
     SnapshotMetadata metadata = snapshot.metadata();
     replica.commitTo(findProvenIndex(metadata));
     if (replica.getCommitIndex() < metadata.index()

@@ -81,6 +81,7 @@ final class MembershipChange {
     if (replica.getLeader() != null) {
       return "the group has leader " + replica.getLeader();
     }
+    replica.setStopped(false);
     long term = replica.getTerm() + FORCED_TERM_INCREMENT;
     replica.startOwnTerm(term);
     byte[] payload = StateCodec.encodeConfiguration(Configuration.ofVoters(voters));

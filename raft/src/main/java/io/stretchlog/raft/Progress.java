@@ -124,11 +124,6 @@ final class Progress {
   }
 
   void onAck(AppendAck ack) {
-    Invariants.check(
-        ack.matchIndex() <= replica.log.getLastIndex(),
-        "match index %d is beyond last index %d",
-        ack.matchIndex(),
-        replica.log.getLastIndex());
     recordAnswer();
     knownCommitIndex = Math.max(knownCommitIndex, ack.commitIndex());
     ackedReadRound = Math.max(ackedReadRound, ack.readRound());

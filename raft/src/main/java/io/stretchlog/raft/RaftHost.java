@@ -83,4 +83,13 @@ public interface RaftHost {
 
   /** Completes {@link RaftNode#requestRead}; {@code isConfirmed} is false after a timeout. */
   void onReadCompleted(long readId, boolean isConfirmed);
+
+  /**
+   * A message has contradicted this replica's state. The replica keeps its log, but neither votes,
+   * follows nor leads, until {@link RaftNode#forceConfiguration}.
+   *
+   * @param hasDiverged whether its committed entries differ from the leader's, so that its state
+   *     must not be served, after a restart either
+   */
+  void onStopped(String reason, boolean hasDiverged);
 }

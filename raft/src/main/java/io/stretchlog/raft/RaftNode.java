@@ -45,6 +45,15 @@ public final class RaftNode {
     replica.election.seekLeader();
   }
 
+  /** Instead of {@link #start}, for a replica that has diverged: see {@link RaftHost#onStopped}. */
+  public void startStopped() {
+    replica.setStopped(true);
+  }
+
+  public boolean isStopped() {
+    return replica.isStopped();
+  }
+
   /** Handles a message. Its entries must not be of type {@link Entry.Type#REFERENCE}. */
   public void step(ReplicaId from, Message message) {
     replica.step(from, message);

@@ -35,6 +35,7 @@ final class ReplicaState {
   private @Nullable ReplicaId leader;
   private boolean isLeaderChangeUnreported;
   private boolean isTimerScheduled;
+  private boolean isStopped;
   private long commitIndex;
   private long appliedIndex;
 
@@ -126,7 +127,25 @@ final class ReplicaState {
     }
   }
 
+  boolean isStopped() {
+    return isStopped;
+  }
+
+  void setStopped(boolean newValue) {
+    isStopped = newValue;
+  }
+
+  /** See {@link RaftHost#onStopped}. */
+  void stop(String reason, boolean hasDiverged) {
+    isStopped = true;
+    dropLeader(true);
+    host.onStopped(reason, hasDiverged);
+  }
+
   void step(ReplicaId from, Message message) {
+    if (isStopped) {
+      return;
+    }
     switch (message) {
       case Append append -> {
         if (acceptLeader(from, append.term())) {
@@ -140,7 +159,12 @@ final class ReplicaState {
       }
       case AppendAck ack -> {
         Leadership current = findLeadership(from, ack.term());
-        if (current != null) {
+        if (current != null && ack.matchIndex() > log.getLastIndex()) {
+          stop(
+              "%s has acknowledged index %d, beyond last index %d"
+                  .formatted(from, ack.matchIndex(), log.getLastIndex()),
+              false);
+        } else if (current != null) {
           current.onAck(from, ack);
         }
       }
@@ -183,9 +207,10 @@ final class ReplicaState {
     } else if (leader == null) {
       setLeader(from);
     }
-    Invariants.check(
-        from.equals(leader), "node %d is a second leader of term %d", from.nodeId(), term);
-    return true;
+    if (!from.equals(leader)) {
+      stop("both %s and %s lead term %d".formatted(leader, from, term), false);
+    }
+    return !isStopped;
   }
 
   /** Returns this replica's leadership if it is the one that a follower of {@code term} means. */

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -28,6 +29,10 @@ final class SimulatedReplica implements RaftHost {
 
   long timerDeadline = NO_TIMER;
   boolean isDiskStalled;
+  BiConsumer<String, Boolean> stopListener =
+      (reason, _) -> {
+        throw new AssertionError(reason);
+      };
 
   /** Applied or backfilled indexes. Like segments, they survive a crash. */
   final BitSet heldIndexes = new BitSet();
@@ -251,5 +256,10 @@ final class SimulatedReplica implements RaftHost {
     if (isConfirmed) {
       group.checker.checkRead(readId, appliedIndex);
     }
+  }
+
+  @Override
+  public void onStopped(String reason, boolean hasDiverged) {
+    stopListener.accept(reason, hasDiverged);
   }
 }

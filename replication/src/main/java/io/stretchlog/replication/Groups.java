@@ -31,6 +31,15 @@ public interface Groups {
       int preferredLeaderNodeId,
       StateMachine stateMachine);
 
+  /**
+   * Reports that every group is open that metadata newer than this process assigns to the node. A
+   * group that is opened later cannot have had state that a restore of the directory has lost.
+   */
+  void onAssignedGroupsOpened();
+
+  /** Returns the groups whose local replica a peer has contradicted; those are detached. */
+  List<Long> listStoppedGroupIds();
+
   /** Changes the node to which the leadership of an open group gradually returns. */
   void setPreferredLeader(long groupId, int nodeId);
 

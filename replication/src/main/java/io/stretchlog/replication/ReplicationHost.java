@@ -30,6 +30,7 @@ import io.stretchlog.replication.replica.MessageValidator;
 import io.stretchlog.replication.replica.Replica;
 import io.stretchlog.replication.replica.RetainedEntries;
 import io.stretchlog.replication.replica.SessionChanges;
+import io.stretchlog.replication.replica.StoppedReplicas;
 import io.stretchlog.replication.replica.UncommittedLimit;
 import io.stretchlog.storage.GroupState;
 import io.stretchlog.storage.OffsetRange;
@@ -72,6 +73,11 @@ public final class ReplicationHost implements Groups {
   private final Forwarder forwarder;
   private final LeaderBalancer balancer;
   private final LeaderReplacer replacer;
+
+  /** If the data directory is a copy: the replicas opened from it that have not caught up. */
+  private final List<Replica> copiedReplicas = new ArrayList<>();
+
+  private boolean isOpeningCopiedReplicas;
   private long tickCount;
   private boolean isCampaignAllowed = true;
   private boolean hasImpairedDisk;
@@ -100,6 +106,7 @@ public final class ReplicationHost implements Groups {
     this.locator = locator;
     this.onFatalError = onFatalError;
     unopenedGroups = storage.getRecovery().groups();
+    isOpeningCopiedReplicas = storage.isUnverifiedCopy();
     Events events = new Events();
     storage.start(events, this::captureState);
     WriteAheadLog wal = storage.getWal();
@@ -126,6 +133,7 @@ public final class ReplicationHost implements Groups {
             new RetainedEntries(options.retainedEntryBytes()),
             new UncommittedLimit(options.maxPendingProposalBytes()),
             new ActiveReplicas(),
+            new StoppedReplicas(wal, storage.getRecovery()),
             new SessionChanges(loop, replicas),
             health,
             options,
@@ -180,6 +188,7 @@ public final class ReplicationHost implements Groups {
       throw new IllegalArgumentException(
           "group " + groupId + " is already open, or " + self + " is not on " + localNode);
     }
+    boolean isCopied = isOpeningCopiedReplicas;
     Replica replica =
         new Replica(
             groupId,
@@ -188,14 +197,28 @@ public final class ReplicationHost implements Groups {
             preferredLeaderNodeId,
             stateMachine,
             unopenedGroups.remove(groupId),
+            nodeId -> isCopied && locator.getReplicaNodeIds(groupId).contains(nodeId),
             context,
             forwarder);
     replicas.put(groupId, replica);
+    if (isCopied) {
+      copiedReplicas.add(replica);
+    }
     TreeSet<Integer> peerNodeIds = new TreeSet<>(locator.getReplicaNodeIds(groupId));
     replica.getRaft().getConfiguration().listMembers().forEach(m -> peerNodeIds.add(m.nodeId()));
     peerNodeIds.forEach(replica.getMessenger()::sendReset);
     replica.start(isCampaignAllowed);
     forwarder.reroute(groupId);
+  }
+
+  @Override
+  public void onAssignedGroupsOpened() {
+    isOpeningCopiedReplicas = false;
+  }
+
+  @Override
+  public List<Long> listStoppedGroupIds() {
+    return context.stoppedReplicas().listGroupIds();
   }
 
   @Override
@@ -217,6 +240,7 @@ public final class ReplicationHost implements Groups {
     }
     if (unopenedGroups.remove(groupId) != null || replica != null) {
       context.wal().deleteGroup(groupId);
+      context.stoppedReplicas().remove(groupId);
       context.scheduler().requestFlush();
     }
     forwarder.onGroupDeleted(groupId);
@@ -328,9 +352,14 @@ public final class ReplicationHost implements Groups {
   @Override
   public @Nullable String forceVoters(long groupId, List<ReplicaId> voters) {
     Replica replica = replicas.get(groupId);
-    return replica == null
-        ? "group " + groupId + " is not open"
-        : replica.modifyRaft().forceConfiguration(voters);
+    if (replica == null) {
+      return "group " + groupId + " is not open";
+    }
+    String refusal = replica.modifyRaft().forceConfiguration(voters);
+    if (refusal == null) {
+      context.stoppedReplicas().remove(groupId);
+    }
+    return refusal;
   }
 
   @Override
@@ -440,6 +469,14 @@ public final class ReplicationHost implements Groups {
       context.activeReplicas().removeIdleReplicas(Replica::hasPeriodicWork);
       links.announcePosition();
       storage.runMaintenance();
+      confirmCopyIfVerified();
+    }
+  }
+
+  private void confirmCopyIfVerified() {
+    copiedReplicas.removeIf(replica -> replica.isClosed() || replica.hasAppliedLeaderLog());
+    if (storage.isUnverifiedCopy() && !isOpeningCopiedReplicas && copiedReplicas.isEmpty()) {
+      storage.confirmCopy();
     }
   }
 
@@ -570,6 +607,16 @@ public final class ReplicationHost implements Groups {
           "the data directory is older than WAL position %d, which %s has seen; it now has a new disk id, and rejoins its groups as a learner after a restart"
               .formatted(seen.getWalPosition(), peer.address());
       storage.replaceDiskId(_ -> onFatalError.accept(new IOException(message)));
+    }
+
+    @Override
+    public void onDiskRefused() {
+      stop();
+      onFatalError.accept(
+          new IOException(
+              "nodes of both other regions refuse the data directory, which is not of the backup"
+                  + " that the cluster was restored from. Move its content away to rejoin with an"
+                  + " empty disk"));
     }
 
     @Override

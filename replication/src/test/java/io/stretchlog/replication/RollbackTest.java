@@ -12,6 +12,7 @@ import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +41,66 @@ class RollbackTest {
     list.assertConsistent(1, 2, 3);
     assertThat(list.getValues(3, 1)).containsExactly(write.value);
     assertThat(cluster.fatalErrors).isEmpty();
+  }
+
+  @Test
+  void copiedDirectoryElectsNoLeaderUntilTheOnlyWitnessReturns() {
+    SimulatedDisk backup = isolateNode3AndCopyDisk2();
+    Write write = list.proposeAndWait(2, 1);
+    List.of(1, 2, 3, 4).forEach(cluster::powerOff);
+    cluster.replaceDisk(2, backup);
+    cluster.copiedNodeIds.add(2);
+    cluster.network.heal();
+    List.of(2, 3).forEach(cluster::start);
+    list.getHost(2).onAssignedGroupsOpened();
+
+    list.scheduler.runForMillis(60_000);
+    assertThat(list.proposeAndWait(3, 1).failure).isEqualTo(ProposalFailure.NO_LEADER);
+    assertThat(cluster.copiedNodeIds).containsExactly(2);
+
+    cluster.start(1);
+    list.assertConsistent(1, 2, 3);
+    assertThat(list.getValues(2, 1)).containsExactly(write.value);
+    assertThat(cluster.copiedNodeIds).isEmpty();
+  }
+
+  @Test
+  void copiedDirectoriesDoNotWaitForAVoterWhoseDiskWasReplaced() {
+    list.proposeAndWait(1, 1);
+    List.of(1, 2, 3).forEach(cluster::kill);
+    cluster.copiedNodeIds.addAll(List.of(2, 3));
+    cluster.wipeDisk(1);
+    List.of(1, 2, 3).forEach(cluster::start);
+    list.scheduler.runForMillis(6000);
+    list.assertAcknowledgedWithin(list.runLoad(100, 2, 3), 200);
+  }
+
+  /** A volume snapshot votes while its witness is down, so the witness's log has diverged. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void replicaWithAConflictingCommittedEntryStopsForGoodAndKeepsItsData(int laterWriteCount) {
+    SimulatedDisk backup = isolateNode3AndCopyDisk2();
+    Write lost = list.proposeAndWait(2, 1);
+    list.scheduler.runForMillis(20);
+    List.of(2, 3, 4).forEach(cluster::powerOff);
+    list.scheduler.runForMillis(2000);
+    cluster.powerOff(1);
+    cluster.replaceDisk(2, backup);
+    cluster.network.heal();
+    List.of(2, 3).forEach(cluster::start);
+    cluster.awaitLeader(1);
+    IntStream.range(0, laterWriteCount).forEach(_ -> list.proposeAndWait(3, 1));
+
+    cluster.start(1);
+    list.scheduler.runForMillis(10_000);
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      assertThat(list.getHost(1).listStoppedGroupIds()).containsExactly(1L);
+      assertThat(list.getHost(1).isDetached(1)).isTrue();
+      assertThat(list.getValues(1, 1)).containsExactly(lost.value);
+      cluster.kill(1);
+      cluster.start(1);
+    }
   }
 
   /** Node 3 resumes as the leader of an old term, which the backup may still have as its own. */

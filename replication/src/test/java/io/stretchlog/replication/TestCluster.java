@@ -21,7 +21,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -46,6 +48,9 @@ public final class TestCluster {
 
   public StorageConfig storageConfig = StorageConfig.SIMULATION;
   public ReplicationOptions options = ReplicationOptions.SIMULATION;
+
+  /** The nodes whose directory is a copy that has not been confirmed. */
+  public final Set<Integer> copiedNodeIds = new TreeSet<>();
 
   private final int nodeCount;
   private final Map<Integer, SimulatedDisk> disks = new TreeMap<>();
@@ -98,6 +103,9 @@ public final class TestCluster {
     initializeDisk(nodeId);
     SimulatedLoop loop = scheduler.createLoop();
     Storage storage = openStorage(nodeId, loop);
+    if (copiedNodeIds.contains(nodeId)) {
+      storage.markAsCopy(() -> copiedNodeIds.remove(nodeId));
+    }
     String region = getRegion(nodeId);
     SimulatedNode process =
         network.startNode(

@@ -8,6 +8,7 @@ import io.stretchlog.storage.wal.WalRecovery;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -139,6 +140,12 @@ public final class DataDirectory {
             .build()
             .toByteArray();
     AtomicFiles.replace(disk, IDENTITY_PATH, List.of(payload, payload).iterator());
+  }
+
+  /** Copies the identity file, so that an operator can reinstate it. */
+  static void savePreviousIdentity(Disk disk) throws IOException {
+    byte[] payload = Objects.requireNonNull(readRecord(disk)).toByteArray();
+    AtomicFiles.replace(disk, IDENTITY_PATH + ".previous", List.of(payload, payload).iterator());
   }
 
   private static long createDiskId(RandomGenerator random) {

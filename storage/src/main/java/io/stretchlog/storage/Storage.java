@@ -14,6 +14,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -42,6 +43,7 @@ public final class Storage {
   private final SmallFiles smallFiles;
   private final List<Runnable> closeCallbacks = new ArrayList<>();
   private @Nullable WalListener listener;
+  private SerialQueue.@Nullable Action copyConfirmation;
   private long nextCheckpointNanos;
   private long timedCheckpointCount;
   private State state = State.OPEN;
@@ -209,8 +211,30 @@ public final class Storage {
     wal.getCheckpointer().requestCheckpoint(onComplete);
   }
 
-  /** Durably takes a new disk id, keeping the data. It applies from the next {@link #open}. */
+  /**
+   * Declares that the directory is a copy, which may lack later writes of its original. Call it
+   * before {@link #start}. {@link #confirmCopy} runs {@code confirmation}.
+   */
+  public void markAsCopy(SerialQueue.Action confirmation) {
+    copyConfirmation = confirmation;
+  }
+
+  public boolean isUnverifiedCopy() {
+    return copyConfirmation != null;
+  }
+
+  /** Makes the directory an original, because its replicas have caught up. */
+  public void confirmCopy() {
+    io.background().execute(Objects.requireNonNull(copyConfirmation), () -> {});
+    copyConfirmation = null;
+  }
+
+  /**
+   * Durably takes a new disk id, keeping the data and a copy of the previous identity file. It
+   * applies from the next {@link #open}.
+   */
   public void replaceDiskId(Consumer<DiskIdentity> onDurable) {
+    io.background().execute(() -> DataDirectory.savePreviousIdentity(io.disk()), () -> {});
     DiskIdentity renewed = DataDirectory.renewDiskId(identity, random);
     rewriteIdentity(renewed, queuedFormatVersion, () -> onDurable.accept(renewed));
   }

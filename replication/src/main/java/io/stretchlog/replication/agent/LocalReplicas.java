@@ -11,4 +11,9 @@ public interface LocalReplicas {
 
   /** Returns this node's identity in the group, or null if the group is not open. */
   @Nullable ReplicaId findIdentity(long groupId);
+
+  /** Returns whether every change of the current image has been processed. */
+  default boolean isIdle() {
+    return true;
+  }
 }

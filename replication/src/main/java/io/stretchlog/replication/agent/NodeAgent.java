@@ -44,6 +44,8 @@ public final class NodeAgent {
 
   private final EventLoop loop;
   private final Transport transport;
+  private final Groups groups;
+  private final LocalReplicas replicas;
   private final MetadataSource metadata;
   private final ControllerChannel controllers;
   private final List<PeerAddress> controllerAddresses;
@@ -76,6 +78,8 @@ public final class NodeAgent {
       Owner owner) {
     this.loop = loop;
     this.transport = transport;
+    this.groups = groups;
+    this.replicas = replicas;
     this.metadata = metadata;
     this.controllers = controllers;
     this.owner = owner;
@@ -189,6 +193,9 @@ public final class NodeAgent {
       peers.alternateControllerAddresses();
     }
     registerIfNeeded();
+    if (isRegistered() && replicas.isIdle()) {
+      groups.onAssignedGroupsOpened();
+    }
     drain.update();
     scanner.scanGroups(report -> {
       sendReport(report);
@@ -224,6 +231,7 @@ public final class NodeAgent {
     }
     report
         .setMetadataVersion(metadata.getImage().getVersion())
+        .addAllStoppedGroupIds(groups.listStoppedGroupIds())
         .setIsDraining(drain.isDraining())
         .setIsServing(owner.isServing());
     transport.getPeers().forEach(peer -> report.addConnectedNodeIds(peer.nodeId()));

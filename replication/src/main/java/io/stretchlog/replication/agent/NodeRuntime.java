@@ -5,6 +5,7 @@ import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.TransportConfigs;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.storage.DataDirectory;
+import io.stretchlog.storage.DirectoryOrigin;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.storage.StorageConfig;
 import io.stretchlog.storage.StorageThreads;
@@ -59,6 +60,10 @@ public final class NodeRuntime implements AutoCloseable {
               storageThreads.getExecutors(loop),
               System::nanoTime,
               random);
+      DirectoryOrigin origin = new DirectoryOrigin(config.getNode(nodeId).dataDirectory(), disk);
+      if (origin.detectCopy()) {
+        storage.markAsCopy(origin::recordAsOriginal);
+      }
       transport =
           NettyTransport.bind(
               loop, TransportConfigs.create(config, nodeId, storage.getIdentity().diskId()));

@@ -100,8 +100,8 @@ final class ReplicaManager implements LocalReplicas {
     isClosed = true;
   }
 
-  /** Returns whether every change of the current image has been processed. */
-  boolean isIdle() {
+  @Override
+  public boolean isIdle() {
     return dirtyGroupIds.isEmpty();
   }
 

@@ -118,6 +118,29 @@ public final class DiskHistory {
     return !isForgottenBoot;
   }
 
+  List<Long> listBootIds() {
+    return boots.stream().map(DiskPosition::getBootId).toList();
+  }
+
+  /** Returns whether a peer's memory names this disk and one of its boots. */
+  boolean isOwnBoot(DiskPosition seen) {
+    return seen.getDiskId() == diskId && listBootIds().contains(seen.getBootId());
+  }
+
+  /** Returns whether this node remembers a boot of {@code node}'s disk that the disk lacks. */
+  boolean hasSeenOtherBoot(NodeInfo node, List<Long> peerBootIds) {
+    DiskPosition seen = getPeer(node);
+    return seen.getDiskId() != 0
+        && !peerBootIds.isEmpty()
+        && !peerBootIds.contains(seen.getBootId())
+        && peerBootIds.size() < MAX_BOOT_COUNT;
+  }
+
+  /** Returns whether this disk has ever been connected with {@code nodeId}. */
+  boolean isKnownPeer(int nodeId) {
+    return !getOrCreatePeer(nodeId).disks.isEmpty();
+  }
+
   /** Returns the durable position, and records that it is sent to {@code nodeId}. */
   long recordSentPosition(int nodeId) {
     Peer peer = getOrCreatePeer(nodeId);

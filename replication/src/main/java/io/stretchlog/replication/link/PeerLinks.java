@@ -19,9 +19,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Batches the messages of all groups per peer, and admits a peer only after the disk check.
@@ -29,6 +33,11 @@ import org.jspecify.annotations.Nullable;
  * <p>In a new session each side sends a hello with its memory of the other's disk. A node answers
  * "ready" once it has checked that hello and, after a start, the hellos of all reachable peers. A
  * peer is connected when both sides have said so.
+ *
+ * <p>A hello that names lost writes makes the node give up its disk id. But after a restore of the
+ * whole cluster, so does the hello of any directory that was not part of the backup. Such a peer is
+ * refused instead, if it lacks a boot too, or if this disk has never met it and nodes of both other
+ * regions confirm this disk's boots.
  */
 public final class PeerLinks implements SessionListener {
   /** The events that the groups see. */
@@ -42,10 +51,15 @@ public final class PeerLinks implements SessionListener {
     /** {@code peer} has seen writes that this disk lacks. Called at most once. */
     void onDiskRolledBack(NodeInfo peer, DiskPosition seen);
 
+    /** Nodes of both other regions have refused this disk. Called at most once. */
+    void onDiskRefused();
+
     /** {@link PeerLinks#flush} has work. */
     void requestFlush();
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(PeerLinks.class);
+  private static final int OTHER_REGION_COUNT = 2;
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
   /** Queued payloads are shared with the log, so this bounds staleness more than memory. */
@@ -60,6 +74,7 @@ public final class PeerLinks implements SessionListener {
     boolean isHelloChecked;
     boolean isReadySent;
     boolean isPeerReady;
+    boolean isRefusalDue;
 
     Link(NodeInfo peer) {
       this.peer = peer;
@@ -79,6 +94,15 @@ public final class PeerLinks implements SessionListener {
   private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>();
   private final List<Link> linksToFlush = new ArrayList<>();
   private final PeerBatchCodec codec = new PeerBatchCodec();
+
+  /** The other regions in which a known peer remembers a boot of this disk, and no lost write. */
+  private final Set<String> confirmingRegions = new HashSet<>();
+
+  private final Set<String> refusingRegions = new HashSet<>();
+
+  /** A node that this disk has never met has named a boot that the disk lacks. */
+  private boolean isDisputed;
+
   private boolean hasHadRemoteSession;
   private boolean isDiskTrusted;
   private boolean isStopped;
@@ -232,9 +256,18 @@ public final class PeerLinks implements SessionListener {
     for (Link link : new ArrayList<>(links.values())) {
       if (!link.isHelloSent) {
         link.isHelloSent = true;
-        sendBatch(link, PeerBatch.newBuilder().setHello(history.getPeer(link.peer)), List.of());
+        sendBatch(
+            link,
+            PeerBatch.newBuilder()
+                .setHello(history.getPeer(link.peer))
+                .addAllBootIds(history.listBootIds()),
+            List.of());
       }
-      if (isDiskTrusted && link.isHelloChecked && !link.isReadySent) {
+      if (link.isRefusalDue && !isAwaitingConfirmation()) {
+        link.isRefusalDue = false;
+        sendBatch(link, PeerBatch.newBuilder().setIsRefused(true), List.of());
+      }
+      if (isDiskTrusted && !isAwaitingConfirmation() && link.isHelloChecked && !link.isReadySent) {
         link.isReadySent = true;
         sendBatch(link, PeerBatch.newBuilder().setIsReady(true), List.of());
         notifyIfConnected(link);
@@ -282,7 +315,13 @@ public final class PeerLinks implements SessionListener {
     PeerBatchCodec.Batch decoded = codec.decodeBatch(payload);
     PeerBatch batch = decoded.header();
     if (batch.hasHello()) {
-      checkHello(link, batch.getHello());
+      checkHello(link, batch);
+    } else if (batch.getIsRefused()) {
+      addIfRemote(refusingRegions, peer);
+      if (refusingRegions.size() >= OTHER_REGION_COUNT) {
+        stop();
+        listener.onDiskRefused();
+      }
     } else if (batch.getIsReady()) {
       link.isPeerReady = true;
       notifyIfConnected(link);
@@ -305,14 +344,52 @@ public final class PeerLinks implements SessionListener {
     return false;
   }
 
-  private void checkHello(Link link, DiskPosition seen) {
-    if (history.isRolledBack(link.peer.nodeId(), seen)) {
+  private void checkHello(Link link, PeerBatch hello) {
+    NodeInfo peer = link.peer;
+    DiskPosition seen = hello.getHello();
+    if (!history.isRolledBack(peer.nodeId(), seen)) {
+      link.isHelloChecked = true;
+      if (history.isOwnBoot(seen) && history.isKnownPeer(peer.nodeId())) {
+        addIfRemote(confirmingRegions, peer);
+      }
+    } else if (!history.isOwnBoot(seen) && history.hasSeenOtherBoot(peer, hello.getBootIdsList())) {
+      LOG.error("Refusing {}: its disk and this one each lack a boot that the other saw", peer);
+      link.isRefusalDue = true;
+    } else if (!history.isOwnBoot(seen)
+        && !history.isKnownPeer(peer.nodeId())
+        && !history.getPeerNodeIds().isEmpty()) {
+      handleUnknownWitness(link);
+    } else {
       stop();
-      listener.onDiskRolledBack(link.peer, seen);
-      return;
+      listener.onDiskRolledBack(peer, seen);
     }
-    link.isHelloChecked = true;
     advanceHandshakes();
+  }
+
+  private void handleUnknownWitness(Link witness) {
+    isDisputed = true;
+    witness.isRefusalDue = true;
+    LOG.error(
+        "{} is unknown to this disk, but has seen a boot that the disk lacks. {}",
+        witness.peer,
+        isAwaitingConfirmation()
+            ? "This node leaves its groups until both other regions confirm or contradict its disk"
+            : "It is refused, because both other regions confirm this disk");
+    for (Link link : links.values()) {
+      if (link.isReadySent && isAwaitingConfirmation()) {
+        transport.endSession(link.peer.nodeId(), "this node's disk may have been rolled back");
+      }
+    }
+  }
+
+  private boolean isAwaitingConfirmation() {
+    return isDisputed && confirmingRegions.size() < OTHER_REGION_COUNT;
+  }
+
+  private void addIfRemote(Set<String> regions, NodeInfo peer) {
+    if (!peer.region().equals(transport.getLocalNode().region())) {
+      regions.add(peer.region());
+    }
   }
 
   /** Some former peers share no group with this node, so nothing else would dial them. */

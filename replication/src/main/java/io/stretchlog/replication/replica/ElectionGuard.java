@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * seen those writes. Another voter then holds the only copy. So the replica helps to elect only a
  * log that is as complete as that of every voter, not only its own. The disk may lack terms too, so
  * it follows only a leader whose term no voter's log exceeds. It does both by delaying messages,
- * which is always safe in Raft. See journal/restored-disks.md.
+ * which is always safe in Raft. The wait for a voter has a timeout, unless the data directory is
+ * known to be a copy. See journal/restored-disks.md.
  */
 public final class ElectionGuard {
   /** In disk check timeouts: a connected voter that never takes over must not block the group. */
@@ -39,6 +41,7 @@ public final class ElectionGuard {
 
   private final Replica replica;
   private final HostContext context;
+  private final IntPredicate isRequiredVoter;
 
   /** By node id. No voter holds a later entry that this replica had before it was opened. */
   private final Map<Integer, LogEnd> voterLogEnds = new TreeMap<>();
@@ -54,8 +57,9 @@ public final class ElectionGuard {
   private @Nullable Timer timer;
   private boolean hasTimedOut;
 
-  ElectionGuard(Replica replica, HostContext context) {
+  ElectionGuard(Replica replica, HostContext context, IntPredicate isRequiredVoter) {
     this.replica = replica;
+    this.isRequiredVoter = isRequiredVoter;
     this.context = context;
   }
 
@@ -133,7 +137,10 @@ public final class ElectionGuard {
   }
 
   private boolean isBlocked(HeldMessage held) {
-    List<Integer> nodeIds = hasTimedOut || isFinished() ? List.of() : listBlockingNodeIds(held);
+    List<Integer> nodeIds = isFinished() ? List.of() : listBlockingNodeIds(held);
+    if (hasTimedOut) {
+      nodeIds = nodeIds.stream().filter(this::isAwaitedWithoutTimeout).toList();
+    }
     for (int nodeId : nodeIds) {
       if (replica.isPeerConnected(nodeId) && queriedNodeIds.add(nodeId)) {
         GroupMessage.Builder query = GroupMessage.newBuilder().setGroupId(replica.getGroupId());
@@ -141,6 +148,12 @@ public final class ElectionGuard {
       }
     }
     return !nodeIds.isEmpty();
+  }
+
+  /** A voter whose node runs on another disk will never answer. */
+  private boolean isAwaitedWithoutTimeout(int nodeId) {
+    return isRequiredVoter.test(nodeId)
+        && (replica.isPeerConnected(nodeId) || !context.links().isConnected(nodeId));
   }
 
   /** Returns the voters that may expose a rollback, or have a later log than the sender's. */
@@ -216,6 +229,7 @@ public final class ElectionGuard {
       scheduleTimeout(periodCount + 1);
     } else {
       hasTimedOut = true;
+      timer = null;
       releaseMessages();
     }
   }

@@ -20,6 +20,7 @@ public record HostContext(
     RetainedEntries retainedEntries,
     UncommittedLimit uncommittedLimit,
     ActiveReplicas activeReplicas,
+    StoppedReplicas stoppedReplicas,
     SessionChanges sessionChanges,
     NodeHealth health,
     ReplicationOptions options,

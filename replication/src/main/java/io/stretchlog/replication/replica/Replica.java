@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,9 @@ public final class Replica implements RaftHost {
   /** Owned by {@link ActiveReplicas}. */
   boolean isActive;
 
+  /**
+   * {@code isRequiredVoter} selects the node ids for which {@link ElectionGuard} has no timeout.
+   */
   public Replica(
       long groupId,
       ReplicaId self,
@@ -74,6 +78,7 @@ public final class Replica implements RaftHost {
       int preferredLeaderNodeId,
       StateMachine stateMachine,
       @Nullable GroupState stored,
+      IntPredicate isRequiredVoter,
       HostContext context,
       Forwarder forwarder) {
     this.groupId = groupId;
@@ -94,7 +99,7 @@ public final class Replica implements RaftHost {
     messenger = new ReplicaMessenger(groupId, raft, stateMachine, context, forwarder);
     applier = new CommandApplier(groupId, raft, state, messenger, context, forwarder);
     snapshotSender = new SnapshotSender(groupId, raft, state, context);
-    electionGuard = new ElectionGuard(this, context);
+    electionGuard = new ElectionGuard(this, context, isRequiredVoter);
     commitHint = recovered.commitHint();
     appliedSessionVersion = context.sessionChanges().getVersion();
     leaderLostNanos = context.loop().nanoTime();
@@ -103,7 +108,11 @@ public final class Replica implements RaftHost {
   /** Starts Raft, and applies the entries that are known to be committed. */
   public void start(boolean isCampaignAllowed) {
     raft.setCampaignAllowed(isCampaignAllowed);
-    raft.start();
+    if (context.stoppedReplicas().contains(groupId)) {
+      raft.startStopped();
+    } else {
+      raft.start();
+    }
     context.activeReplicas().add(this);
     flush();
   }
@@ -184,6 +193,7 @@ public final class Replica implements RaftHost {
       return configuration.isMember(raft.getSelf());
     }
     return !isExcluded
+        && !raft.isStopped()
         && (configuration.voters().contains(raft.getSelf())
             || configuration.learners().contains(raft.getSelf()));
   }
@@ -235,7 +245,7 @@ public final class Replica implements RaftHost {
   }
 
   public void confirmRead(Consumer<Boolean> callback) {
-    if (isHoldExpired() || isExcluded) {
+    if (isHoldExpired() || isExcluded || raft.isStopped()) {
       callback.accept(false);
       return;
     }
@@ -347,7 +357,7 @@ public final class Replica implements RaftHost {
   /** See {@link Groups#hasCaughtUp}. */
   public boolean hasAppliedLeaderLog() {
     hasAppliedLeaderLog |= raft.hasCaughtUpWithLeader();
-    return hasAppliedLeaderLog;
+    return hasAppliedLeaderLog && !raft.isStopped();
   }
 
   /** Treats the leader as disconnected until another is elected, or {@link #stopIgnoringNode}. */
@@ -583,6 +593,12 @@ public final class Replica implements RaftHost {
     if (callback != null) {
       callback.accept(isConfirmed);
     }
+  }
+
+  @Override
+  public void onStopped(String reason, boolean hasDiverged) {
+    context.stoppedReplicas().add(groupId, reason, hasDiverged);
+    context.scheduler().requestFlush();
   }
 
   private long trackWrite(long position) {

@@ -26,9 +26,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Sends one message from node 2 to the leader or a follower of a live partition. No node may stop,
- * except that Raft deliberately stops on a well-formed message that contradicts its log. The first
- * byte of the input selects the receiver and the service.
+ * Sends one message from node 2 to the leader or a follower of a live partition. No node may stop.
+ * The first byte of the input selects the receiver and the service.
  */
 public final class PeerMessageFuzzer {
   private static final List<Service> SERVICES =
@@ -116,23 +115,9 @@ public final class PeerMessageFuzzer {
         .getNode(2)
         .transport()
         .send(selector % 2 == 0 ? 1 : 3, Channel.LIVE, SERVICES.get(selector / 2), payload);
-    try {
-      fixture.scheduler.runForMillis(300);
-    } catch (RuntimeException | AssertionError e) {
-      if (!isRaftInvariantViolation(e)) {
-        throw e;
-      }
-    }
+    fixture.scheduler.runForMillis(300);
     // A hello can truthfully report that the receiver's disk was rolled back.
     assertThat(fixture.cluster.fatalErrors)
         .allMatch(error -> error.getMessage().contains("data directory is older"));
-  }
-
-  private static boolean isRaftInvariantViolation(Throwable error) {
-    if (error.getCause() != null) {
-      return isRaftInvariantViolation(error.getCause());
-    }
-    return error instanceof IllegalStateException
-        && error.getStackTrace()[0].getClassName().startsWith("io.stretchlog.raft.");
   }
 }

@@ -77,6 +77,8 @@ final class RaftChecker {
         cursor.lacksAcknowledgedEntries = history.acknowledgements.hasDetectableLoss(raft);
         history.cursors.put(node, cursor);
       }
+      Invariant.REPLICAS_AGREE.check(
+          !raft.isStopped(), "group %d: a peer has contradicted %s", groupId, raft.getSelf());
       if (cursor.lacksAcknowledgedEntries) {
         Invariant.NO_AMNESIA.check(
             raft.getLeader() == null && raft.getTerm() == cursor.openedTerm,
