@@ -66,8 +66,12 @@ final class DurableState {
     this.cluster = cluster;
   }
 
-  /** Writes the first state, and waits until every region has compacted its part. */
-  void createState() throws Throwable {
+  /**
+   * Writes the first state, and waits until every region has compacted its part.
+   *
+   * @param compactionSettings what the cluster's release needs to compact its newest records
+   */
+  void createState(Map<String, String> compactionSettings) throws Throwable {
     callAsUser(
         "root",
         admin -> {
@@ -83,10 +87,9 @@ final class DurableState {
           admin.createAcls(List.of(new AclBinding(topic, grant))).all().get();
         });
     cluster.createTopic(PLAIN.topic(), 1, Map.of("message.timestamp.type", "LogAppendTime"));
-    cluster.createTopic(
-        COMPACTED.topic(),
-        1,
-        Map.of("cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0"));
+    Map<String, String> settings = new HashMap<>(compactionSettings);
+    settings.putAll(Map.of("cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0"));
+    cluster.createTopic(COMPACTED.topic(), 1, settings);
     cluster.createTopic("idempotent", 1, Map.of());
     extendState("a");
     for (String region : LocalCluster.REGIONS) {

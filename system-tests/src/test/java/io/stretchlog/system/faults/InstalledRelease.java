@@ -22,8 +22,8 @@ import java.util.stream.Stream;
 record InstalledRelease(Path launcher, Path libDirectory) {
   private static final Path REPOSITORY = Path.of("..").toAbsolutePath().normalize();
 
-  static InstalledRelease findPrevious() throws IOException {
-    Path directory = REPOSITORY.resolve(".build/previous-release");
+  static InstalledRelease findInBuildDirectory(String name) throws IOException {
+    Path directory = REPOSITORY.resolve(".build").resolve(name);
     assertThat(directory).as("the output of system-tests/build-previous-release").exists();
     return new InstalledRelease(
         directory.resolve("bin/stretchlog"), directory.resolve("lib").toRealPath());

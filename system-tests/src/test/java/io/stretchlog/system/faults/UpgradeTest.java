@@ -5,16 +5,12 @@ import static io.stretchlog.system.faults.RecordedClients.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.stretchlog.controller.api.UpgradeStatus;
-import io.stretchlog.local.ClusterAdmin;
 import io.stretchlog.local.LocalCluster;
 import io.stretchlog.local.LocalOptions;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ConfigFile;
-import io.stretchlog.metadata.config.NodeConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.supervisor.process.StateFiles;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,63 +19,32 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Upgrades a cluster that the previous release created, under recorded load: with cuts and empty
- * disks while the releases are mixed, a rollback, and a crash of all nodes after finalizing.
+ * Upgrades a cluster that release 0.1.0 created, under recorded load: with cuts and empty disks
+ * while the releases are mixed, a rollback, and a crash of all nodes after finalizing.
  */
 @EnabledIfSystemProperty(
     named = "upgrade",
     matches = "true",
     disabledReason = "run system-tests/build-previous-release, and pass -Dupgrade")
 @Timeout(value = 30, unit = TimeUnit.MINUTES)
-class UpgradeTest {
-  private static final Logger LOG = LoggerFactory.getLogger(UpgradeTest.class);
-
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  private Path directory;
-
-  private InstalledRelease previous;
-  private InstalledRelease current;
-  private LocalCluster cluster;
-  private DurableState state;
-  private RecordedClients clients;
-
+class UpgradeTest extends UpgradeFixture {
   @Test
   void upgradeAndRollbackUnderLoadLoseNothing() throws Throwable {
-    previous = InstalledRelease.findPrevious();
-    current = InstalledRelease.installCurrent(directory.resolve("lib"));
-    runCommand(
-        previous,
-        "local up --brokers-per-region 1 --jvm-option=-XX:TieredStopAtLevel=1 --jvm-option=-Xmx256m"
-            + " --set controller.offsets_partition_count=3 --set"
-            + " transport.heartbeat_timeout_ms=1500");
-    try (LocalCluster running = LocalCluster.open(directory)) {
-      cluster = running;
-      // Broker 6 exists only in the supervisor's state.
-      runCommand(previous, "supervisor scale --region a --brokers 2");
-      state = new DurableState(cluster);
-      state.createState();
-      try (RecordedClients load = new RecordedClients(cluster, "load")) {
-        clients = load;
-        clients.startClients();
-        clients.awaitProgress(REGIONS);
-        runMixedReleases();
-        rollBackRegions();
-        upgradeAndFinalize();
-        refusePreviousRelease();
-        cluster.killAll();
-        LocalCluster.start(directory, new LocalOptions());
-        verifyCluster("after a crash of all nodes");
-        enableAdminTls();
-        clients.verifyHistory();
-      }
-      state.verifyAccessControl();
-    }
+    runUnderLoad(
+        "previous-release",
+        Map.of(),
+        () -> {
+          runMixedReleases();
+          rollBackRegions();
+          upgradeAndFinalize();
+          refusePreviousRelease();
+          cluster.killAll();
+          LocalCluster.start(directory, new LocalOptions());
+          verifyCluster("after a crash of all nodes");
+          enableAdminTls();
+        });
   }
 
   private void runMixedReleases() throws Exception {
@@ -156,59 +121,5 @@ class UpgradeTest {
     cluster = LocalCluster.open(directory);
     assertThat(runCommand(current, "status-page --via b")).contains("https://");
     assertThat(runCommand(current, "status --via b")).contains("led by controller");
-  }
-
-  private String runCommand(InstalledRelease release, String arguments)
-      throws IOException, InterruptedException {
-    LOG.info("Running '{}' from {}", arguments, release.libDirectory());
-    return release.runCommand(0, arguments + " --dir " + directory);
-  }
-
-  private static String formatRollingUpgrade(String region, InstalledRelease release) {
-    return "supervisor upgrade --region " + region + " --lib " + release.libDirectory();
-  }
-
-  /** Kills the region and starts it on {@code release}, which must replay the other's WAL. */
-  private void crashRegion(String region, InstalledRelease release) throws Exception {
-    cluster.killRegion(region);
-    runCommand(release, "local start-region " + region);
-    cluster.awaitInSync(TIMEOUT);
-  }
-
-  private void isolateRegion(String region, List<String> otherRegions) throws Exception {
-    cluster.isolate(region);
-    clients.awaitProgress(otherRegions);
-    state.extendState(otherRegions.getFirst());
-    clients.awaitGroupProgress();
-    cluster.heal();
-    cluster.awaitInSync(TIMEOUT);
-  }
-
-  private void wipeDisks(String region) throws Exception {
-    for (NodeConfig node : cluster.readConfig().getRegion(region).getNodes()) {
-      cluster.getNode(node.id()).wipeDisk();
-    }
-    clients.awaitProgress(REGIONS);
-    cluster.awaitInSync(TIMEOUT);
-  }
-
-  private void awaitReleases(Map<String, List<Integer>> expected) throws IOException {
-    try (ClusterAdmin admin = cluster.createAdmin()) {
-      await("the nodes' releases")
-          .atMost(TIMEOUT)
-          .untilAsserted(() ->
-              assertThat(admin.findUpgradeStatus().map(UpgradeStatus::nodeIdsByRelease))
-                  .contains(expected));
-    }
-  }
-
-  private void verifyCluster(String phase) throws Exception {
-    LOG.info("Verifying the cluster {}", phase);
-    cluster.awaitInSync(TIMEOUT);
-    clients.awaitProgress(REGIONS);
-    state.verifyData();
-    for (String region : REGIONS) {
-      clients.verifyAcksAreReadable(region);
-    }
   }
 }
