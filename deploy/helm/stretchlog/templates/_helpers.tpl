@@ -41,6 +41,24 @@ app.kubernetes.io/component: {{ . }}
 {{- if (.Values.loadBalancer).enabled }}true{{ end -}}
 {{- end -}}
 
+{{/*
+The number of brokers that the load balancer routes to, or 0 without one. Brokers advertise their
+Services until the operator has decommissioned or restarted them, which is after this upgrade.
+*/}}
+{{- define "stretchlog.routeCount" -}}
+{{- $isNeeded := include "stretchlog.hasLoadBalancer" . -}}
+{{- $count := $isNeeded | empty | ternary 0 (int .Values.brokers.count) -}}
+{{- range (lookup "v1" "Pod" .Release.Namespace "").items -}}
+{{- if and (hasPrefix "stretchlog-broker-" .metadata.name) (toJson .spec.containers | contains "stretchlog-client-$(NODE_ID)") -}}
+{{- $isNeeded = "true" -}}
+{{- end -}}
+{{- end -}}
+{{- if $isNeeded -}}
+{{- $count = max $count (dig "spec" "replicas" 0 (lookup "apps/v1" "StatefulSet" .Release.Namespace "stretchlog-broker")) -}}
+{{- end -}}
+{{- $count -}}
+{{- end -}}
+
 {{/* The common fields of a Deployment's pods. Takes the root context, their values and their component. */}}
 {{- define "stretchlog.podOptions" -}}
 {{- $root := index . 0 -}}

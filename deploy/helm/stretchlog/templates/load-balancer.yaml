@@ -1,6 +1,7 @@
-{{- if include "stretchlog.hasLoadBalancer" . }}
+{{- $routeCount := include "stretchlog.routeCount" . | int }}
+{{- if $routeCount }}
 {{- $firstId := include "stretchlog.firstBrokerId" . | int }}
-{{- $indexes := int .Values.brokers.count | until }}
+{{- $indexes := until $routeCount }}
 {{- $firstPort := 10000 }}
 apiVersion: apps/v1
 kind: Deployment

@@ -1,4 +1,5 @@
-# An uninstallation stops the whole region without permits. "helm uninstall --no-hooks" skips this check.
+# An uninstallation stops the whole region under the one permit that this check acquires.
+# "helm uninstall --no-hooks" skips this check.
 apiVersion: v1
 kind: Pod
 metadata:
@@ -19,6 +20,7 @@ spec:
       args:
         - permit
         - check-region
+        - --reserve
         - {{ quote .Values.region }}
         {{- include "stretchlog.adminArguments" . | nindent 8 }}
         {{- if (include "stretchlog.config" . | fromJson).admin_token_file }}

@@ -32,17 +32,17 @@ data: {{ toJson $data }}
 {{- /*
 The API server evaluates these conditions itself, so they also hold while no operator runs.
 Objects are matched by name: an objectSelector would let every eviction through, because an Eviction
-has no labels, and a collection deletion has a name only in oldObject.
+has no labels, and a collection deletion has a name only in oldObject. The phase exempts no pod:
+one that is Failed can still run, or keep a deleted volume claim.
 */}}
 {{- $nodeName := "stretchlog-(broker|controller)-[0-9]+$" }}
 {{- $isNodePod := printf "oldObject.metadata.name.matches('^%s')" $nodeName }}
 {{- $isLive := "!has(oldObject.metadata.deletionTimestamp)" }}
-{{- $hasNotEnded := "!(oldObject.?status.?phase.orValue('') in ['Failed', 'Succeeded'])" }}
 {{- $needsPermit := "oldObject.metadata.?annotations[?'stretchlog.io/skip-permit'].orValue('') != 'true'" }}
 {{- $stopsContainer := "object.spec.containers.map(c, c.image) != oldObject.spec.containers.map(c, c.image) || object.spec.?activeDeadlineSeconds.orValue(0) != oldObject.spec.?activeDeadlineSeconds.orValue(0)" }}
 {{- $webhooks := list
   (dict "name" "evictions" "operation" "CREATE" "resource" "pods/eviction" "conditions" (list (printf "request.name.matches('^%s')" $nodeName)))
-  (dict "name" "deletions" "operation" "DELETE" "resource" "pods" "conditions" (list $isNodePod $isLive $hasNotEnded $needsPermit))
+  (dict "name" "deletions" "operation" "DELETE" "resource" "pods" "conditions" (list $isNodePod $isLive $needsPermit))
   (dict "name" "updates" "operation" "UPDATE" "resource" "pods" "conditions" (list $isNodePod $stopsContainer $needsPermit))
   (dict "name" "disks" "operation" "DELETE" "resource" "persistentvolumeclaims" "conditions" (list (printf "oldObject.metadata.name.matches('^data-%s')" $nodeName) $isLive $needsPermit))
 }}

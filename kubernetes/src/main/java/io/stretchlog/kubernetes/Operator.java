@@ -1,5 +1,6 @@
 package io.stretchlog.kubernetes;
 
+import io.fabric8.kubernetes.api.model.HasMetadata;
 import io.fabric8.kubernetes.client.Config;
 import io.fabric8.kubernetes.client.KubernetesClient;
 import io.fabric8.kubernetes.client.KubernetesClientBuilder;
@@ -18,7 +19,6 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -95,7 +95,7 @@ public final class Operator implements AutoCloseable {
     AdmissionReviewer reviewer =
         new AdmissionReviewer(
             options.namespace(),
-            name -> Optional.ofNullable(client.pods().withName(name).get()),
+            this::findObject,
             new PermitGate(controller, MAX_PERMIT_WAIT),
             REVIEW_TIMEOUT);
     webhook =
@@ -146,6 +146,10 @@ public final class Operator implements AutoCloseable {
     webhook.close();
     controller.close();
     client.close();
+  }
+
+  private <T extends HasMetadata> @Nullable T findObject(Class<T> type, String name) {
+    return client.resources(type).withName(name).get();
   }
 
   /** After a change of {@code controller.admin_tls}, the old process grants its own restart. */

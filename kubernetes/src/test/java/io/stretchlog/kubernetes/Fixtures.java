@@ -88,6 +88,8 @@ public final class Fixtures {
         true,
         false,
         isRunning,
-        isRunning);
+        isRunning,
+        false,
+        null);
   }
 }

@@ -1,8 +1,11 @@
 package io.stretchlog.kubernetes.admission;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fabric8.kubernetes.api.model.PersistentVolumeClaim;
 import io.fabric8.kubernetes.api.model.Pod;
+import io.fabric8.kubernetes.api.model.apps.StatefulSet;
 import io.fabric8.kubernetes.client.utils.KubernetesSerialization;
+import io.stretchlog.kubernetes.resource.Claims;
 import io.stretchlog.kubernetes.resource.Deadlines;
 import io.stretchlog.kubernetes.resource.NodePod;
 import io.stretchlog.kubernetes.resource.PermitReasons;
@@ -11,7 +14,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.function.Function;
 
 /**
  * Finds the node that an admission request would stop, and asks the {@link PermitGate}. Every error
@@ -19,8 +21,6 @@ import java.util.function.Function;
  * no webhook replica runs.
  */
 public final class AdmissionReviewer {
-  /** With the value {@code true}, exempts a pod or volume claim. For emergencies. */
-  static final String SKIP_PERMIT_ANNOTATION = "stretchlog.io/skip-permit";
 
   private static final KubernetesSerialization SERIALIZATION = new KubernetesSerialization();
   private static final Verdict DRY_RUN =
@@ -29,23 +29,19 @@ public final class AdmissionReviewer {
               + " one");
 
   private final String namespace;
-  private final Function<String, Optional<Pod>> podReader;
+  private final ObjectReader reader;
   private final PermitGate gate;
   private final Duration timeout;
 
   /**
    * Creates a reviewer.
    *
-   * @param podReader reads a pod from the API server by name
    * @param timeout must be shorter than the API server's, whose expiry would abort a drain
    */
   public AdmissionReviewer(
-      String namespace,
-      Function<String, Optional<Pod>> podReader,
-      PermitGate gate,
-      Duration timeout) {
+      String namespace, ObjectReader reader, PermitGate gate, Duration timeout) {
     this.namespace = namespace;
-    this.podReader = podReader;
+    this.reader = reader;
     this.gate = gate;
     this.timeout = timeout;
   }
@@ -89,10 +85,8 @@ public final class AdmissionReviewer {
     String operation = describeOperation(request);
     return switch (operation) {
       case "CREATE pods/eviction" -> {
-        Optional<Pod> pod = podReader.apply(name);
-        yield pod.isEmpty()
-            ? Verdict.ALLOWED
-            : decideStop(request, pod.get(), PermitReasons.EVICTION);
+        Pod pod = reader.findObject(Pod.class, name);
+        yield pod == null ? Verdict.ALLOWED : decideStop(request, pod, PermitReasons.EVICTION);
       }
       case "DELETE pods" -> decideStop(request, readOldPod(request), PermitReasons.DELETION);
       case "UPDATE pods" -> decideUpdate(request);
@@ -123,20 +117,56 @@ public final class AdmissionReviewer {
       throws IOException, InterruptedException {
     Optional<NodePod> nodePod = NodePod.convertPod(pod);
     if (nodePod.isEmpty()
-        || "true".equals(pod.getMetadata().getAnnotations().get(SKIP_PERMIT_ANNOTATION))) {
+        || "true".equals(pod.getMetadata().getAnnotations().get(Claims.SKIP_PERMIT_ANNOTATION))) {
       return Verdict.ALLOWED;
     }
-    return isDryRun(request) ? DRY_RUN : gate.admitStop(nodePod.get(), reason);
+    return isDryRun(request) ? DRY_RUN : admitStop(nodePod.get(), reason);
+  }
+
+  private Verdict admitStop(NodePod pod, String reason) throws IOException, InterruptedException {
+    if (pod.isTerminating()) {
+      return Verdict.ALLOWED;
+    }
+    String statefulSetName = pod.role().getStatefulSetName();
+    if (pod.isRunning()
+        && !pod.isManagedBy(reader.findObject(StatefulSet.class, statefulSetName))) {
+      // Its permit would never end, and would block all regions.
+      return Verdict.requireRetry(
+          "StatefulSet "
+              + statefulSetName
+              + " was deleted, so pod "
+              + pod.getName()
+              + " would not be replaced");
+    }
+    if (pod.isScheduled() && !reason.equals(PermitReasons.IMAGE_CHANGE)) {
+      var claim =
+          reader.findObject(PersistentVolumeClaim.class, Role.formatClaimName(pod.getName()));
+      if (claim != null && Claims.awaitsGatedWipe(claim)) {
+        return gate.admitDiskDeletion(pod.nodeId(), pod.isRunning());
+      }
+    }
+    return gate.admitStop(pod, reason);
   }
 
   private Verdict decideClaimDeletion(JsonNode request, int nodeId)
       throws IOException, InterruptedException {
     JsonNode metadata = request.at("/oldObject/metadata");
     if (metadata.hasNonNull("deletionTimestamp")
-        || metadata.path("annotations").path(SKIP_PERMIT_ANNOTATION).asText().equals("true")) {
+        || metadata
+            .path("annotations")
+            .path(Claims.SKIP_PERMIT_ANNOTATION)
+            .asText()
+            .equals("true")) {
       return Verdict.ALLOWED;
     }
-    return isDryRun(request) ? DRY_RUN : gate.admitDiskDeletion(nodeId);
+    if (isDryRun(request)) {
+      return DRY_RUN;
+    }
+    Pod pod =
+        reader.findObject(
+            Pod.class, getObjectName(request).replaceFirst("^" + Role.DATA_VOLUME + "-", ""));
+    return gate.admitDiskDeletion(
+        nodeId, pod != null && NodePod.convertPod(pod).filter(NodePod::isRunning).isPresent());
   }
 
   /** {@code kubectl drain --dry-run=server} sets the flag only inside the Eviction. */

@@ -5,11 +5,11 @@ import io.stretchlog.controller.api.AdminException;
 import io.stretchlog.controller.api.ClusterStatus;
 import io.stretchlog.controller.api.PermitInfo;
 import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.kubernetes.resource.Claims;
 import io.stretchlog.kubernetes.resource.Deadlines;
 import io.stretchlog.kubernetes.resource.NodePod;
 import io.stretchlog.kubernetes.resource.PermitReasons;
 import io.stretchlog.kubernetes.resource.Role;
-import io.stretchlog.metadata.Node;
 import java.io.IOException;
 import java.time.Duration;
 
@@ -34,21 +34,19 @@ public final class PermitGate {
 
   /** Decides on a request that would stop the process of {@code pod} and keep its disk. */
   Verdict admitStop(NodePod pod, String reason) throws IOException, InterruptedException {
-    if (pod.isTerminating() || isDead(pod)) {
+    if (isDead(pod)) {
       return Verdict.ALLOWED;
     }
     return acquirePermit(new PermitRequest(pod.nodeId(), false, false, reason));
   }
 
-  /** Decides on the deletion of a node's volume claim. The reconciler then deletes the pod. */
-  Verdict admitDiskDeletion(int nodeId) throws IOException, InterruptedException {
+  /**
+   * Decides on the deletion of a node's volume claim, or of the pod that still keeps a deleted one.
+   */
+  Verdict admitDiskDeletion(int nodeId, boolean isRunning)
+      throws IOException, InterruptedException {
     ClusterStatus status = controller.getStatus();
-    if (!status.isStale()
-        && status.brokers().stream()
-            .anyMatch(broker ->
-                broker.id() == nodeId
-                    && broker.state() == Node.State.DECOMMISSIONED
-                    && !broker.isUp())) {
+    if (Claims.isDiskUnused(nodeId, isRunning, status.isStale() ? null : status)) {
       return Verdict.ALLOWED;
     }
     return acquirePermit(new PermitRequest(nodeId, true, false, PermitReasons.DISK_REPLACEMENT));

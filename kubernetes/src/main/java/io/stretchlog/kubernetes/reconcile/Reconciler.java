@@ -1,5 +1,6 @@
 package io.stretchlog.kubernetes.reconcile;
 
+import io.fabric8.kubernetes.api.model.PersistentVolumeClaim;
 import io.fabric8.kubernetes.api.model.apps.StatefulSet;
 import io.fabric8.kubernetes.client.KubernetesClient;
 import io.fabric8.kubernetes.client.KubernetesClientException;
@@ -8,6 +9,7 @@ import io.fabric8.kubernetes.client.dsl.base.PatchType;
 import io.stretchlog.controller.api.AdminClient;
 import io.stretchlog.controller.api.ClusterStatus;
 import io.stretchlog.controller.api.PermitInfo;
+import io.stretchlog.kubernetes.resource.Claims;
 import io.stretchlog.kubernetes.resource.Deadlines;
 import io.stretchlog.kubernetes.resource.NodePod;
 import io.stretchlog.kubernetes.resource.PermitReasons;
@@ -22,7 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -90,12 +91,18 @@ public final class Reconciler {
       }
       // Permits are served even if the spec is invalid, because an open one blocks the other
       // regions.
-      Set<String> deletedClaimNames = workloads.listDeletedClaimNames();
-      // An unscheduled pod is already the replacement, and does not keep the claim.
-      pods.stream()
-          .filter(pod ->
-              pod.isScheduled() && deletedClaimNames.contains(Role.formatClaimName(pod.getName())))
-          .forEach(pod -> stopReasons.put(pod.nodeId(), PermitReasons.DISK_REPLACEMENT));
+      Map<String, PersistentVolumeClaim> deletedClaims = workloads.listDeletedClaims();
+      for (NodePod pod : pods) {
+        PersistentVolumeClaim claim = deletedClaims.get(Role.formatClaimName(pod.getName()));
+        // An unscheduled pod is already the replacement, and does not keep the claim.
+        if (claim != null && pod.isScheduled()) {
+          stopReasons.put(
+              pod.nodeId(),
+              Claims.awaitsGatedWipe(claim)
+                  ? PermitReasons.DISK_REPLACEMENT
+                  : PermitReasons.FORCED_DISK_REPLACEMENT);
+        }
+      }
       stopPlanner
           .planActions(spec.region(), pods, stopReasons, status, System.nanoTime())
           .forEach(this::executeAction);
@@ -149,6 +156,12 @@ public final class Reconciler {
     }
 
     private void applyStatefulSets(Manifests manifests, Map<Role, StatefulSet> current) {
+      pods.stream()
+          .filter(pod -> pod.ownerUid() != null && !pod.isManagedBy(current.get(pod.role())))
+          .forEach(pod ->
+              executeCall(
+                  "release pod " + pod.getName() + " from its deleted StatefulSet",
+                  () -> workloads.releasePod(pod)));
       StatefulSet brokers = current.get(Role.BROKER);
       ScalePlan plan =
           ScalePlan.computePlan(

@@ -3,6 +3,7 @@ package io.stretchlog.kubernetes.reconcile;
 import io.stretchlog.controller.api.ClusterStatus;
 import io.stretchlog.controller.api.PermitInfo;
 import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.kubernetes.resource.Claims;
 import io.stretchlog.kubernetes.resource.NodePod;
 import io.stretchlog.kubernetes.resource.PermitReasons;
 import io.stretchlog.kubernetes.resource.Role;
@@ -12,9 +13,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +47,7 @@ final class StopPlanner {
 
   record ConfirmAndDelete(long permitId, NodePod pod) implements Action {}
 
-  /** Deletes a pod that runs no process. */
+  /** Deletes a pod that runs no process, and whose deletion destroys no replica. */
   record DeleteStoppedPod(NodePod pod) implements Action {}
 
   private record PermitPhase(long permitId, Permit.State state) {}
@@ -55,15 +58,20 @@ final class StopPlanner {
   /**
    * Returns the next actions.
    *
-   * @param stopReasons by node id, why a pod must go: one of {@link PermitReasons}
+   * @param requestedStops by node id, why a pod must go: one of {@link PermitReasons}
    * @param status null if the region's controller gave no current status
    */
   List<Action> planActions(
       String region,
       List<NodePod> pods,
-      Map<Integer, String> stopReasons,
+      Map<Integer, String> requestedStops,
       @Nullable ClusterStatus status,
       long nowNanos) {
+    // Kubernetes gives up on evicting a pod from a failed machine after five refusals in a row.
+    Map<Integer, String> stopReasons = new HashMap<>(requestedStops);
+    pods.stream()
+        .filter(NodePod::isDisrupted)
+        .forEach(pod -> stopReasons.putIfAbsent(pod.nodeId(), PermitReasons.DISRUPTION));
     List<PermitInfo> permits =
         status == null
             ? List.of()
@@ -89,8 +97,13 @@ final class StopPlanner {
             .ifPresent(open -> actions.add(new ConfirmAndDelete(open.permitId(), pod)));
         continue;
       }
-      if (reason != null && pod.isStopped(status)) {
+      if (reason != null && needsNoPermit(pod, reason, status)) {
         actions.add(new DeleteStoppedPod(pod));
+      } else if (reason != null
+          && wipesDisk(reason)
+          && permit.filter(open -> !permitsWipe(open)).isPresent()) {
+        // The controller replaces the open permit if the node is dead, and otherwise refuses.
+        actions.add(createRequest(pod, reason));
       } else if (status != null && permit.isPresent()) {
         if (isStopDue(pod, permit.get(), reason != null, status, nowNanos)) {
           actions.add(new ConfirmAndDelete(permit.get().permitId(), pod));
@@ -101,17 +114,47 @@ final class StopPlanner {
           && reason != null
           && (pod.role() == Role.BROKER || (permits.isEmpty() && stopReasons.size() == 1))) {
         // The controller goes last: without it, the region could not roll back its brokers.
-        actions.add(
-            new RequestPermit(
-                new PermitRequest(
-                    pod.nodeId(), reason.equals(PermitReasons.DISK_REPLACEMENT), false, reason)));
+        actions.add(createRequest(pod, reason));
       }
     }
     permits.stream()
         .filter(
             permit -> !stopReasons.containsKey(permit.nodeId()) && isAbandoned(permit, nowNanos))
+        .filter(permit ->
+            permit.state().isUngranted() || isUp(permit.nodeId(), Objects.requireNonNull(status)))
         .forEach(permit -> actions.add(new WithdrawPermit(permit.permitId())));
     return actions;
+  }
+
+  private static boolean needsNoPermit(NodePod pod, String reason, @Nullable ClusterStatus status) {
+    if (reason.equals(PermitReasons.DISK_REPLACEMENT)) {
+      return pod.isStopped(status) && Claims.isDiskUnused(pod.nodeId(), pod.isRunning(), status);
+    }
+    // The kubelet of a failed machine never reports that the controller has stopped.
+    boolean isLostController =
+        status == null && pod.role() == Role.CONTROLLER && pod.isDisrupted() && !pod.isReady();
+    return pod.isStopped(status) || isLostController;
+  }
+
+  private static boolean wipesDisk(String reason) {
+    return reason.equals(PermitReasons.DISK_REPLACEMENT)
+        || reason.equals(PermitReasons.FORCED_DISK_REPLACEMENT);
+  }
+
+  private static boolean permitsWipe(PermitInfo permit) {
+    return permit.wipesDisk()
+        && permit.state() != Permit.State.RECOVERING
+        && permit.state() != Permit.State.WITHDRAWING;
+  }
+
+  private static RequestPermit createRequest(NodePod pod, String reason) {
+    return new RequestPermit(new PermitRequest(pod.nodeId(), wipesDisk(reason), false, reason));
+  }
+
+  /** The withdrawal of a grant ends only when the node acknowledges it. */
+  private static boolean isUp(int nodeId, ClusterStatus status) {
+    return Stream.concat(status.brokers().stream(), status.controllers().stream())
+        .anyMatch(node -> node.id() == nodeId && node.isUp());
   }
 
   private boolean isStopDue(
@@ -142,7 +185,8 @@ final class StopPlanner {
   private boolean isAbandoned(PermitInfo permit, long nowNanos) {
     boolean isReconcilerRequest =
         permit.reason().equals(PermitReasons.ROLLOUT)
-            || permit.reason().equals(PermitReasons.SCALE_DOWN);
+            || permit.reason().equals(PermitReasons.SCALE_DOWN)
+            || permit.reason().equals(PermitReasons.DISRUPTION);
     return switch (permit.state()) {
       case WAITING, DRAINING -> isReconcilerRequest;
       case GRANTED ->

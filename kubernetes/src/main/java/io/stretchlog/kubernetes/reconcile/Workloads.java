@@ -1,8 +1,11 @@
 package io.stretchlog.kubernetes.reconcile;
 
 import io.fabric8.kubernetes.api.model.DeleteOptionsBuilder;
+import io.fabric8.kubernetes.api.model.PersistentVolumeClaim;
 import io.fabric8.kubernetes.api.model.apps.StatefulSet;
 import io.fabric8.kubernetes.client.KubernetesClient;
+import io.fabric8.kubernetes.client.dsl.base.PatchContext;
+import io.fabric8.kubernetes.client.dsl.base.PatchType;
 import io.stretchlog.kubernetes.resource.NodePod;
 import io.stretchlog.kubernetes.resource.Role;
 import java.util.EnumMap;
@@ -10,7 +13,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -55,12 +57,11 @@ public final class Workloads {
         .toList();
   }
 
-  /** Returns the claims that were deleted and that only their pods still keep. */
-  Set<String> listDeletedClaimNames() {
+  /** Returns by name the claims that were deleted and that only their pods still keep. */
+  Map<String, PersistentVolumeClaim> listDeletedClaims() {
     return client.persistentVolumeClaims().withLabels(SELECTOR).list().getItems().stream()
         .filter(claim -> claim.isMarkedForDeletion())
-        .map(claim -> claim.getMetadata().getName())
-        .collect(Collectors.toSet());
+        .collect(Collectors.toMap(claim -> claim.getMetadata().getName(), claim -> claim));
   }
 
   Map<Role, StatefulSet> readStatefulSets() {
@@ -99,6 +100,17 @@ public final class Workloads {
     return isObserved
         ? Optional.ofNullable(stored.getStatus().getUpdateRevision())
         : Optional.empty();
+  }
+
+  /** Removes the pod's reference to its deleted StatefulSet, so that the next one adopts it. */
+  void releasePod(NodePod pod) {
+    client
+        .pods()
+        .withName(pod.getName())
+        .patch(
+            PatchContext.of(PatchType.STRATEGIC_MERGE),
+            "{\"metadata\":{\"uid\":\"%s\",\"ownerReferences\":[{\"$patch\":\"delete\",\"uid\":\"%s\"}]}}"
+                .formatted(pod.uid(), pod.ownerUid()));
   }
 
   /**

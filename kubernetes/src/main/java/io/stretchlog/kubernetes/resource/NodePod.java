@@ -1,8 +1,11 @@
 package io.stretchlog.kubernetes.resource;
 
 import io.fabric8.kubernetes.api.model.ObjectMeta;
+import io.fabric8.kubernetes.api.model.OwnerReference;
 import io.fabric8.kubernetes.api.model.Pod;
+import io.fabric8.kubernetes.api.model.PodCondition;
 import io.fabric8.kubernetes.api.model.PodStatus;
+import io.fabric8.kubernetes.api.model.apps.StatefulSet;
 import io.stretchlog.controller.api.ClusterStatus;
 import java.util.Objects;
 import java.util.Optional;
@@ -15,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision the StatefulSet revision that the pod was created from
  * @param isRunning whether the kubelet last reported the node's container as running
+ * @param isDisrupted whether Kubernetes has tried to remove the pod, as from a failed machine
+ * @param ownerUid the uid of the pod's StatefulSet, or null if the pod is an orphan
  */
 public record NodePod(
     Role role,
@@ -24,7 +29,9 @@ public record NodePod(
     boolean isScheduled,
     boolean isTerminating,
     boolean isRunning,
-    boolean isReady) {
+    boolean isReady,
+    boolean isDisrupted,
+    @Nullable String ownerUid) {
   public static final String CONTAINER_NAME = "stretchlog";
 
   /** Returns nothing for a pod that is neither a broker nor a controller. */
@@ -32,17 +39,26 @@ public record NodePod(
     ObjectMeta metadata = pod.getMetadata();
     OptionalInt nodeId = Role.parseNodeId(metadata.getName());
     PodStatus status = Objects.requireNonNullElseGet(pod.getStatus(), PodStatus::new);
+    // The pod garbage collector sets the phase Failed when the Node object is deleted, whatever
+    // runs.
     boolean isRunning =
-        "Running".equals(status.getPhase())
-            && status.getContainerStatuses().stream()
-                .noneMatch(container ->
-                    CONTAINER_NAME.equals(container.getName())
-                        && container.getState() != null
-                        && container.getState().getRunning() == null);
+        status.getContainerStatuses().stream()
+            .filter(container ->
+                CONTAINER_NAME.equals(container.getName()) && container.getState() != null)
+            .map(container -> container.getState().getRunning() != null)
+            .findFirst()
+            .orElse("Running".equals(status.getPhase()));
     boolean isReady =
-        status.getConditions().stream()
-            .anyMatch(condition ->
-                "Ready".equals(condition.getType()) && "True".equals(condition.getStatus()));
+        !"Failed".equals(status.getPhase()) && "True".equals(findCondition(status, "Ready"));
+    // Kubernetes resets the condition to False if the pod is not deleted within two minutes.
+    String disruption = findCondition(status, "DisruptionTarget");
+    boolean isDisrupted = "True".equals(disruption) || (disruption != null && !isReady);
+    String ownerUid =
+        metadata.getOwnerReferences().stream()
+            .filter(owner -> "StatefulSet".equals(owner.getKind()))
+            .map(OwnerReference::getUid)
+            .findFirst()
+            .orElse(null);
     return Stream.of(Role.values())
         .filter(role ->
             nodeId.isPresent() && role.formatPodName(nodeId.getAsInt()).equals(metadata.getName()))
@@ -56,7 +72,28 @@ public record NodePod(
                 pod.getSpec().getNodeName() != null,
                 metadata.getDeletionTimestamp() != null,
                 isRunning,
-                isReady));
+                isReady,
+                isDisrupted,
+                ownerUid));
+  }
+
+  private static @Nullable String findCondition(PodStatus status, String type) {
+    return status.getConditions().stream()
+        .filter(condition -> type.equals(condition.getType()))
+        .map(PodCondition::getStatus)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns whether the pod's StatefulSet would create it again.
+   *
+   * @param statefulSet the one that now has the name of the pod's role, or null
+   */
+  public boolean isManagedBy(@Nullable StatefulSet statefulSet) {
+    return statefulSet != null
+        && !statefulSet.isMarkedForDeletion()
+        && (ownerUid == null || ownerUid.equals(statefulSet.getMetadata().getUid()));
   }
 
   public String getName() {

@@ -10,6 +10,8 @@ public final class PermitReasons {
   public static final String DELETION = PREFIX + "pod deletion";
   public static final String IMAGE_CHANGE = PREFIX + "image change";
   public static final String DISK_REPLACEMENT = PREFIX + "disk replacement";
+  public static final String FORCED_DISK_REPLACEMENT = PREFIX + "forced disk replacement";
+  public static final String DISRUPTION = PREFIX + "disruption";
   public static final String ROLLOUT = PREFIX + "rollout";
   public static final String SCALE_DOWN = PREFIX + "scale-down";
 

@@ -4,19 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fabric8.kubernetes.api.model.HasMetadata;
+import io.fabric8.kubernetes.api.model.PersistentVolumeClaim;
+import io.fabric8.kubernetes.api.model.PersistentVolumeClaimBuilder;
 import io.fabric8.kubernetes.api.model.Pod;
 import io.fabric8.kubernetes.api.model.PodBuilder;
+import io.fabric8.kubernetes.api.model.apps.StatefulSet;
+import io.fabric8.kubernetes.api.model.apps.StatefulSetBuilder;
 import io.stretchlog.controller.api.AdminClient;
 import io.stretchlog.controller.api.PermitRequest;
 import io.stretchlog.kubernetes.Fixtures;
 import io.stretchlog.kubernetes.admission.FakeController.Behaviour;
+import io.stretchlog.kubernetes.resource.Claims;
 import io.stretchlog.kubernetes.resource.PermitReasons;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +44,10 @@ class AdmissionReviewerTest {
   private final FakeController controller = new FakeController();
   private final AdminClient client = new AdminClient(controller.getUri(), null);
   private Pod pod = createPod("stretchlog-broker-101", "Running", true);
+  private PersistentVolumeClaim claim =
+      new PersistentVolumeClaimBuilder().withNewMetadata().endMetadata().build();
+  private StatefulSet statefulSet =
+      new StatefulSetBuilder().withNewMetadata().withUid("owner").endMetadata().build();
   private Duration timeout = Duration.ofMinutes(1);
 
   AdmissionReviewerTest() throws IOException {}
@@ -160,7 +171,7 @@ class AdmissionReviewerTest {
                 .build(),
             pod.edit()
                 .editMetadata()
-                .addToAnnotations(AdmissionReviewer.SKIP_PERMIT_ANNOTATION, "true")
+                .addToAnnotations(Claims.SKIP_PERMIT_ANNOTATION, "true")
                 .endMetadata()
                 .build(),
             createPod("stretchlog-operator-12345-abcde", "Running", true))) {
@@ -192,9 +203,83 @@ class AdmissionReviewerTest {
         .isFalse();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"EVICTION", "DELETION"})
+  void deadPodThatKeepsADeletedClaimNeedsAPermitToWipe(Stop stop) {
+    pod = createPod("stretchlog-broker-101", "Failed", false);
+    claim.getMetadata().setDeletionTimestamp("2027-01-01T00:00:00Z");
+    controller.status =
+        Fixtures.createStatus(List.of(Fixtures.createNode(101, Node.State.ACTIVE, false)));
+
+    assertThat(review(createRequest(stop)).code()).isEqualTo(429);
+    assertThat(controller.requests)
+        .containsExactly(new PermitRequest(101, true, false, PermitReasons.DISK_REPLACEMENT));
+    controller.behaviour = Behaviour.DROP_CONNECTION;
+    assertThat(review(createRequest(stop)).code()).isEqualTo(429);
+    claim.getMetadata().getAnnotations().put(Claims.SKIP_PERMIT_ANNOTATION, "true");
+    assertThat(review(createRequest(stop))).isEqualTo(Verdict.ALLOWED);
+  }
+
+  @Test
+  void runningContainerOfAFailedPodNeedsAPermitUnlessItIsASilentController() {
+    controller.behaviour = Behaviour.DROP_CONNECTION;
+    for (String name : List.of("stretchlog-broker-101", "stretchlog-controller-1001")) {
+      pod =
+          createPod(name, "Failed", true)
+              .edit()
+              .editStatus()
+              .addNewContainerStatus()
+              .withName("stretchlog")
+              .withNewState()
+              .withNewRunning()
+              .endRunning()
+              .endState()
+              .endContainerStatus()
+              .endStatus()
+              .build();
+      assertThat(review(createRequest(Stop.DELETION)).isAllowed())
+          .isEqualTo(name.contains("controller"));
+    }
+  }
+
+  @Test
+  void claimOfAnUnregisteredBrokerNeedsNoPermitUnlessItRuns() {
+    controller.status = Fixtures.createStatus(List.of());
+    assertThat(review(createRequest(Stop.CLAIM_DELETION)).code()).isEqualTo(429);
+    pod = createPod("stretchlog-broker-101", "Pending", false);
+    assertThat(review(createRequest(Stop.CLAIM_DELETION))).isEqualTo(Verdict.ALLOWED);
+  }
+
+  @Test
+  void podThatNoStatefulSetWouldReplaceIsNotStopped() {
+    controller.permitState = Permit.State.GRANTED;
+    for (StatefulSet current :
+        Arrays.asList(
+            null,
+            statefulSet.edit().editMetadata().withUid("successor").endMetadata().build(),
+            statefulSet
+                .edit()
+                .editMetadata()
+                .withDeletionTimestamp("2027-01-01T00:00:00Z")
+                .endMetadata()
+                .build())) {
+      statefulSet = current;
+      assertThat(review(createRequest(Stop.DELETION)).message()).contains("would not be replaced");
+    }
+    assertThat(controller.requests).isEmpty();
+  }
+
+  private <T extends HasMetadata> T findObject(Class<T> type, String unusedName) {
+    return Stream.<HasMetadata>of(pod, claim, statefulSet)
+        .filter(type::isInstance)
+        .map(type::cast)
+        .findFirst()
+        .orElse(null);
+  }
+
   private Verdict review(ObjectNode request) {
     return new AdmissionReviewer(
-            "stretchlog", name -> Optional.of(pod), new PermitGate(client, Duration.ZERO), timeout)
+            "stretchlog", this::findObject, new PermitGate(client, Duration.ZERO), timeout)
         .reviewRequest(request);
   }
 
@@ -241,8 +326,13 @@ class AdmissionReviewerTest {
         .withNewMetadata()
         .withName(name)
         .withUid("uid")
+        .addNewOwnerReference()
+        .withKind("StatefulSet")
+        .withUid("owner")
+        .endOwnerReference()
         .endMetadata()
         .withNewSpec()
+        .withNodeName("node-1")
         .addNewContainer()
         .withName("stretchlog")
         .withImage("current")

@@ -8,6 +8,7 @@ import static io.stretchlog.kubernetes.resource.PermitReasons.EVICTION;
 import static io.stretchlog.kubernetes.resource.PermitReasons.ROLLOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabric8.kubernetes.api.model.PodBuilder;
 import io.stretchlog.controller.api.ClusterStatus.NodeStatus;
 import io.stretchlog.controller.api.PermitInfo;
 import io.stretchlog.controller.api.PermitRequest;
@@ -17,14 +18,17 @@ import io.stretchlog.kubernetes.reconcile.StopPlanner.DeleteStoppedPod;
 import io.stretchlog.kubernetes.reconcile.StopPlanner.RequestPermit;
 import io.stretchlog.kubernetes.reconcile.StopPlanner.WithdrawPermit;
 import io.stretchlog.kubernetes.resource.NodePod;
+import io.stretchlog.kubernetes.resource.PermitReasons;
 import io.stretchlog.kubernetes.resource.Role;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit.State;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When the reconciler deletes a pod, and how it treats permits. */
 class StopPlannerTest {
@@ -120,7 +124,9 @@ class StopPlannerTest {
 
   @Test
   void terminatingPodIsDeletedAgainOnlyIfItsProcessHangs() {
-    pods = List.of(new NodePod(Role.BROKER, 101, "uid", "revision", true, true, true, false));
+    pods =
+        List.of(
+            new NodePod(Role.BROKER, 101, "uid", "revision", true, true, true, false, false, null));
     assertThat(planActions(Map.of(), createPermit(101, State.STOPPING, EVICTION, false))).isEmpty();
     PermitInfo exempt =
         new PermitInfo(
@@ -139,6 +145,98 @@ class StopPlannerTest {
                 createStatus(nodes, createPermit(101, State.GRANTED, ROLLOUT, false)),
                 0))
         .isEmpty();
+  }
+
+  @Test
+  void stoppedPodThatKeepsADeletedClaimIsDeletedOnlyUnderAPermitToWipe() {
+    pods = List.of(createPod(101, false));
+    nodes = List.of(Fixtures.createNode(101, Node.State.ACTIVE, false));
+    Map<Integer, String> reasons = Map.of(101, PermitReasons.DISK_REPLACEMENT);
+    var request =
+        new RequestPermit(new PermitRequest(101, true, false, PermitReasons.DISK_REPLACEMENT));
+
+    assertThat(planner.planActions("a", pods, reasons, null, 0)).isEmpty();
+    assertThat(planActions(reasons)).containsExactly(request);
+    assertThat(planActions(reasons, createPermit(101, State.STOPPING, EVICTION, false)))
+        .containsExactly(request);
+    assertThat(planActions(reasons, createWipePermit(State.WITHDRAWING))).containsExactly(request);
+    assertThat(planActions(reasons, createWipePermit(State.WAITING))).isEmpty();
+    assertThat(planActions(reasons, createWipePermit(State.STOPPING)))
+        .containsExactly(new ConfirmAndDelete(7, pods.getFirst()));
+  }
+
+  @Test
+  void stoppedPodNeedsNoPermitToWipeAnExemptOrUnusedDisk() {
+    pods = List.of(createPod(101, false));
+    nodes = List.of();
+    assertThat(planActions(Map.of(101, PermitReasons.DISK_REPLACEMENT)))
+        .containsExactly(new DeleteStoppedPod(pods.getFirst()));
+    assertThat(
+            planner.planActions(
+                "a", pods, Map.of(101, PermitReasons.FORCED_DISK_REPLACEMENT), null, 0))
+        .containsExactly(new DeleteStoppedPod(pods.getFirst()));
+  }
+
+  @Test
+  void grantOfADeadNodeIsNotWithdrawn() {
+    nodes = List.of(Fixtures.createNode(101, Node.State.ACTIVE, false));
+    PermitInfo permit = createWipePermit(State.GRANTED);
+    assertThat(planActions(Map.of(), permit)).isEmpty();
+    nowNanos += StopPlanner.ABANDONED_GRANT_TIMEOUT.toNanos();
+    assertThat(planActions(Map.of(), permit)).isEmpty();
+    nodes = List.of(createUpNode(101));
+    assertThat(planActions(Map.of(), permit)).containsExactly(new WithdrawPermit(7));
+  }
+
+  /** The kubelet's last report says that the containers run. */
+  @ParameterizedTest
+  @ValueSource(strings = {"True", "False"})
+  void podsOfAFailedMachineAreRemovedAfterKubernetesHasGivenUp(String conditionStatus) {
+    pods =
+        Stream.of("stretchlog-broker-101", "stretchlog-controller-1001")
+            .map(name ->
+                NodePod.convertPod(
+                        new PodBuilder()
+                            .withNewMetadata()
+                            .withName(name)
+                            .withUid("uid")
+                            .endMetadata()
+                            .withNewSpec()
+                            .withNodeName("failed")
+                            .endSpec()
+                            .withNewStatus()
+                            .withPhase("Running")
+                            .addNewCondition()
+                            .withType("DisruptionTarget")
+                            .withStatus(conditionStatus)
+                            .endCondition()
+                            .endStatus()
+                            .build())
+                    .orElseThrow())
+            .toList();
+
+    assertThat(planner.planActions("a", pods, Map.of(), null, 0))
+        .containsExactly(new DeleteStoppedPod(pods.getLast()));
+    assertThat(planActions(Map.of()))
+        .containsExactly(
+            new RequestPermit(new PermitRequest(101, false, false, PermitReasons.DISRUPTION)));
+  }
+
+  private static PermitInfo createWipePermit(State state) {
+    return new PermitInfo(
+        7,
+        101,
+        "a",
+        1,
+        state,
+        true,
+        false,
+        0,
+        PermitReasons.DISK_REPLACEMENT,
+        0,
+        false,
+        false,
+        List.of());
   }
 
   private List<StopPlanner.Action> planActions(
