@@ -3,6 +3,8 @@ package io.stretchlog.kafka.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.kafka.group.TestMember.Protocol;
+import io.stretchlog.replication.health.RegionStatus;
+import io.stretchlog.transport.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
@@ -44,8 +46,9 @@ class EvictionTest {
         .getLoop()
         .execute(() -> substitute.groups().getHealth().watchBrokers(List.of(1, 2, 3)));
     TestMember.start(cluster, protocol, 0, GROUP_ID).topics = List.of("other");
-    TestMember.start(cluster, protocol, 5, GROUP_ID);
+    TestMember member = TestMember.start(cluster, protocol, 2, GROUP_ID);
     cluster.scheduler.runForMillis(10_000);
+    assertThat(member.partitions).isNotEmpty();
 
     cluster.powerOff(2);
     cluster.scheduler.runForMillis(10_000);
@@ -57,12 +60,18 @@ class EvictionTest {
   @EnumSource(names = {"CLASSIC", "CONSUMER"})
   void membersOfADegradedRegionTakeOverFromAnUnreachableOne(Protocol protocol) {
     List<TestMember> members = cluster.startMembers(protocol, GROUP_ID, 1, 2);
-    setRoundTripMillis("b", 400);
-    cluster.awaitBalance(members.subList(1, 2), 10_000);
+    SimulatedNode degraded = cluster.getBroker(1).node();
+    for (int startMillis = 0; startMillis < 60_000; startMillis += 700) {
+      cluster.scheduler.scheduleMillis(startMillis, degraded::pause);
+      cluster.scheduler.scheduleMillis(startMillis + 300, degraded::resume);
+    }
+    cluster.awaitBalance(members.subList(1, 2), 30_000);
 
     cluster.network.isolateRegion("c");
 
     cluster.awaitBalance(members.subList(0, 1), 10_000);
+    assertThat(cluster.getBroker(0).groups().getHealth().getRegionStatus("b"))
+        .isEqualTo(RegionStatus.DEGRADED);
   }
 
   @ParameterizedTest
