@@ -99,8 +99,7 @@ public final class KafkaService {
                 security,
                 backend.otherGateways(),
                 client -> config.findClientRegion(client).orElse(region)),
-            config.getClusterId(),
-            nodeId);
+            config.getClusterId());
 
     ClientFailover failover = new ClientFailover(loop, view, backend.health());
     produceHandler =

@@ -8,6 +8,9 @@ public interface SessionListener {
   /** A session started. The peer may see its own up event slightly earlier or later. */
   default void onSessionUp(NodeInfo peer) {}
 
+  /** The peer has sent nothing for the heartbeat timeout. {@link #onSessionDown} follows. */
+  default void onHeartbeatTimeout(NodeInfo peer) {}
+
   /** The session ended. Any suffix of the messages sent on each channel may have been lost. */
   default void onSessionDown(NodeInfo peer) {}
 

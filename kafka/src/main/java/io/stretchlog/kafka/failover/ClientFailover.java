@@ -33,18 +33,25 @@ public final class ClientFailover {
 
   private final ClusterView view;
   private final FailedBrokers failedBrokers;
+  private final BootstrapConnections bootstrapConnections;
+  private final WrongNodeConnections wrongNodeConnections;
   private final ProducerRebootstrap rebootstrap;
   private final MetadataRefreshTrigger refreshTrigger;
 
   public ClientFailover(EventLoop loop, ClusterView view, HealthView health) {
     this.view = view;
     failedBrokers = new FailedBrokers(loop, view, health);
+    bootstrapConnections = new BootstrapConnections(loop);
+    wrongNodeConnections = new WrongNodeConnections(view);
     rebootstrap = new ProducerRebootstrap(loop, failedBrokers, view.getSelf().id());
-    refreshTrigger = new MetadataRefreshTrigger(loop, failedBrokers);
+    refreshTrigger = new MetadataRefreshTrigger(loop, failedBrokers, rebootstrap);
   }
 
-  /** Call it after Fetch has been registered. */
+  /** Call it after ApiVersions and Fetch have been registered. */
   public void decorateHandlers(ApiRegistry registry) {
+    registry.decorateHandler(
+        ApiKeys.API_VERSIONS,
+        handler -> request -> rebootstrap.handleApiVersions(request, handler));
     registry.decorateHandler(
         ApiKeys.FETCH, handler -> request -> refreshTrigger.handleFetch(request, handler));
     registry.decorateAllHandlers(handler -> request -> handleRequest(request, handler));
@@ -60,7 +67,8 @@ public final class ClientFailover {
       request.completeWithoutResponse();
     } else {
       handler.handle(request);
-      rebootstrap.observeRequest(request);
+      bootstrapConnections.observeRequest(request);
+      wrongNodeConnections.observeRequest(request);
     }
   }
 

@@ -7,7 +7,9 @@ import io.stretchlog.transport.EventLoop;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.Node;
 import org.slf4j.Logger;
@@ -26,6 +28,10 @@ final class FailedBrokers {
   private final Map<Integer, Long> failureNanosByNodeId = new TreeMap<>();
   private List<Integer> gatewayIds = List.of();
   private long lastFailureNanos;
+  private long lastSilenceNanos;
+
+  /** The former gateways that have not been silent since. */
+  private final Set<Integer> formerGatewayIds = new TreeSet<>();
 
   FailedBrokers(EventLoop loop, ClusterView view, HealthView health) {
     this.loop = loop;
@@ -38,24 +44,38 @@ final class FailedBrokers {
     List<Integer> previousIds = gatewayIds;
     gatewayIds = view.getAdvertisedBrokers(view.getSelf().rack()).stream().map(Node::id).toList();
     gatewayIds.forEach(failureNanosByNodeId::remove);
-    for (int nodeId : previousIds) {
+    formerGatewayIds.addAll(previousIds);
+    gatewayIds.forEach(formerGatewayIds::remove);
+    formerGatewayIds.remove(view.getSelf().id());
+    for (int nodeId : List.copyOf(formerGatewayIds)) {
       NodeStatus status = health.getStatus(nodeId);
-      // A draining broker redirects its clients, and one that has exited has disconnected them.
-      if (!gatewayIds.contains(nodeId)
-          && nodeId != view.getSelf().id()
+      if (status.reason() == NodeStatus.Reason.UNRESPONSIVE) {
+        // Also if it had begun to drain, or had lost its session before that verdict.
+        formerGatewayIds.remove(nodeId);
+        lastSilenceNanos = loop.nanoTime();
+        recordFailure(nodeId, status);
+      } else if (previousIds.contains(nodeId)
           && status.isImpaired()
           && status.reason() != NodeStatus.Reason.NO_SESSION) {
-        LOG.info(
-            "Moving the clients of broker {}, because {}",
-            nodeId,
-            status.reason().getDescription());
-        lastFailureNanos = loop.nanoTime();
-        Long failureNanos = lastFailureNanos;
-        failureNanosByNodeId.put(nodeId, failureNanos);
-        loop.scheduleNanos(
-            RETENTION_NANOS, () -> failureNanosByNodeId.remove(nodeId, failureNanos));
+        // A draining broker redirects its clients, and one that has exited has disconnected them.
+        recordFailure(nodeId, status);
       }
     }
+  }
+
+  private void recordFailure(int nodeId, NodeStatus status) {
+    Long failureNanos = loop.nanoTime();
+    if (failureNanosByNodeId.put(nodeId, failureNanos) == null) {
+      LOG.info(
+          "Moving the clients of broker {}, because {}", nodeId, status.reason().getDescription());
+      lastFailureNanos = failureNanos;
+    }
+    loop.scheduleNanos(RETENTION_NANOS, () -> failureNanosByNodeId.remove(nodeId, failureNanos));
+  }
+
+  /** Returns a value that changes whenever a broker goes silent. */
+  long getLastSilenceNanos() {
+    return lastSilenceNanos;
   }
 
   boolean isEmpty() {

@@ -69,6 +69,7 @@ public final class MetadataRefreshTrigger {
     final Map<BatchKey, Long> withheldOffsets = new HashMap<>();
 
     long failureNanos;
+    long silenceNanos;
     int remainingRefusalCount;
     long nextRefusalNanos;
     @Nullable RefusedBatch refusedBatch;
@@ -76,8 +77,11 @@ public final class MetadataRefreshTrigger {
 
   private final EventLoop loop;
   private final FailedBrokers failedBrokers;
+  private final ProducerRebootstrap rebootstrap;
 
-  MetadataRefreshTrigger(EventLoop loop, FailedBrokers failedBrokers) {
+  MetadataRefreshTrigger(
+      EventLoop loop, FailedBrokers failedBrokers, ProducerRebootstrap rebootstrap) {
+    this.rebootstrap = rebootstrap;
     this.loop = loop;
     this.failedBrokers = failedBrokers;
   }
@@ -207,6 +211,13 @@ public final class MetadataRefreshTrigger {
             // A refresh does not end their wait, and some fail or stall after a refusal.
             case OTHER -> 0;
           };
+    }
+    if (state.silenceNanos != failedBrokers.getLastSilenceNanos()) {
+      state.silenceNanos = failedBrokers.getLastSilenceNanos();
+      // The refresh for a degraded broker has not started the rebootstrap that a silent one needs.
+      if (rebootstrap.isDue(connection)) {
+        state.remainingRefusalCount = 1;
+      }
     }
     return state;
   }

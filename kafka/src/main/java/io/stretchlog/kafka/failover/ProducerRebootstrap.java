@@ -1,75 +1,83 @@
 package io.stretchlog.kafka.failover;
 
-import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.kafka.api.RequestHandler;
 import io.stretchlog.transport.EventLoop;
-import java.net.InetAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
-import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
  * Makes a Java producer of release 4.4 or later abandon its requests to a silent broker. It does so
  * only when it rebootstraps, which closes its connections to all listed brokers and continues with
- * any bootstrap address. That must not be the failed broker's, so there are three steps:
+ * any bootstrap address. That must not be the silent broker's, so it takes four Metadata responses:
  *
  * <ol>
- *   <li>Metadata lists only this broker, under the id of the first bootstrap address. The client
- *       opens that connection, and will prefer it because it is ready.
- *   <li>Metadata on it lists the silent brokers, and this one under a wrong id as every leader.
- *   <li>The client checks that id with ApiVersions, and gets REBOOTSTRAP_REQUIRED.
+ *   <li>The first lists only this broker, under a new temporary id.
+ *   <li>The second, on that connection, lists it under the id of the first bootstrap address. The
+ *       client opens that connection, and prefers it after the rebootstrap because it is ready.
+ *   <li>The third, on the bootstrap connection, lists the silent brokers and the temporary id.
+ *   <li>The fourth, on the temporary connection, is REBOOTSTRAP_REQUIRED.
  * </ol>
  *
- * <p>Its connections to responding brokers must stay open: if one that it closes has a response in
- * the same poll, the client loses track of its batches until they expire. See
- * journal/silent-brokers.md.
+ * <p>The client acts on that error after all other responses of its poll, so a silent broker may
+ * resume at any time. Its other connections stay open. See
+ * journal/k14-rebootstrap-drops-batches.md.
  */
 final class ProducerRebootstrap {
+  static final long STEP_TIMEOUT_MILLIS = 10_000;
+
+  /**
+   * The bootstrap connection outlasts the steps that another broker starts for the same failure. If
+   * it closed during their second one, the client would pick any bootstrap address.
+   */
+  private static final long RELEASE_DELAY_MILLIS = 2_000;
+
   private static final int FIRST_BOOTSTRAP_NODE_ID = -1;
-  private static final int WRONG_NODE_ID = Integer.MAX_VALUE;
-  private static final int FIRST_NODE_CHECK_VERSION = 5;
-  private static final long STEP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long BOOTSTRAP_LIFETIME_MILLIS = 2_000;
+  private static final int TEMPORARY_ID_COUNT = 1 << 24;
+  private static final int MIN_TEMPORARY_ID =
+      MisroutedMetadataRecovery.PROBE_ID - TEMPORARY_ID_COUNT;
 
-  /** A client numbers all its requests in one sequence, and can open two bootstrap connections. */
-  private static final int MAX_BOOTSTRAP_CORRELATION_ID = 5;
+  /** A producer after the second step. */
+  private record PendingProducer(int temporaryId, int correlationId) {}
 
-  private static final Set<ApiKeys> BOOTSTRAP_APIS =
-      Set.of(ApiKeys.METADATA, ApiKeys.INIT_PRODUCER_ID);
-
-  /** A producer after the first step. Others of its host may match, which costs them the second. */
-  private record PendingClient(InetAddress address, String clientId, int correlationId) {
-    boolean precedesRequest(KafkaRequest request) {
-      return address.equals(request.getClientAddress())
-          && clientId.equals(request.getHeader().clientId())
-          && correlationId - request.getHeader().correlationId() < 0;
-    }
+  private enum Role {
+    OTHER,
+    /** The client has opened the connection for this broker's id. */
+    GATEWAY,
+    TEMPORARY,
+    BOOTSTRAP
   }
 
   private static final class State implements Connection.Attachment {
-    boolean checksNodeId;
-    boolean isBootstrapOnly;
-    boolean isProducer;
-    boolean isAfterSecondStep;
+    Role role = Role.OTHER;
+    int expectedNodeId;
+
+    /** Whether a temporary or bootstrap connection has had its first step. */
+    boolean hasCompletedStep;
+
     long handledFailureNanos;
   }
 
   private final EventLoop loop;
   private final FailedBrokers failedBrokers;
   private final int nodeId;
-  private final List<PendingClient> pendingClients = new ArrayList<>();
+  private final MisroutedMetadataRecovery recovery;
+  private final Map<ClientKey, List<PendingProducer>> pendingProducers = new HashMap<>();
 
   ProducerRebootstrap(EventLoop loop, FailedBrokers failedBrokers, int nodeId) {
     this.loop = loop;
     this.failedBrokers = failedBrokers;
     this.nodeId = nodeId;
+    this.recovery = new MisroutedMetadataRecovery(loop);
   }
 
   private static State getState(Connection connection) {
@@ -81,81 +89,126 @@ final class ProducerRebootstrap {
     getState(connection).handledFailureNanos = 0;
   }
 
-  /** Call it for every request, after its handler has started. */
-  void observeRequest(KafkaRequest request) {
-    Connection connection = request.getConnection();
+  /** Returns whether the next Metadata request of {@code connection} starts the steps. */
+  boolean isDue(Connection connection) {
     State state = getState(connection);
-    if (request.getBody() instanceof ApiVersionsRequest body
-        && request.getVersion() >= FIRST_NODE_CHECK_VERSION
-        && ClientSoftware.isJavaClient(connection)) {
-      state.checksNodeId = body.data().clusterId() != null;
-      state.isBootstrapOnly = !state.checksNodeId;
-      if (state.isBootstrapOnly
-          && request.getHeader().correlationId() <= MAX_BOOTSTRAP_CORRELATION_ID) {
-        limitLifetime(connection);
-      }
-    } else if (state.isBootstrapOnly) {
-      state.isBootstrapOnly = BOOTSTRAP_APIS.contains(request.getHeader().apiKey());
-    }
-    state.isProducer |= request.getHeader().apiKey() == ApiKeys.PRODUCE;
+    return state.role == Role.GATEWAY
+        && BootstrapConnections.hasProduced(connection)
+        && failedBrokers.hasFailedSince(connection.getOpenNanos())
+        && state.handledFailureNanos != failedBrokers.getLastFailureNanos()
+        && !failedBrokers.listSilentNodeIds().isEmpty();
   }
 
-  /** A rebootstrap after the failure of this broker would reuse an open bootstrap connection. */
-  private void limitLifetime(Connection connection) {
-    loop.scheduleMillis(
-        BOOTSTRAP_LIFETIME_MILLIS,
-        () -> {
-          if (getState(connection).isBootstrapOnly) {
-            connection.closeWhenIdle();
-          }
-        });
+  void handleApiVersions(KafkaRequest request, RequestHandler handler) {
+    ApiVersionsRequestData body = ((ApiVersionsRequest) request.getBody()).data();
+    Connection connection = request.getConnection();
+    State state = getState(connection);
+    if (body.clusterId() == null) {
+      // The ApiVersions request that precedes SASL has version 0, and never has a cluster id.
+      if (request.getVersion() >= BootstrapConnections.FIRST_NODE_CHECK_VERSION
+          && state.role == Role.OTHER
+          && !findPendingProducers(request).isEmpty()) {
+        state.role = Role.BOOTSTRAP;
+        BootstrapConnections.setReserved(connection, true);
+        scheduleRelease(connection, STEP_TIMEOUT_MILLIS);
+      }
+    } else if (body.nodeId() == MisroutedMetadataRecovery.PROBE_ID) {
+      recovery.handleProbe(request);
+      return;
+    } else if (body.nodeId() == nodeId) {
+      state.role = Role.GATEWAY;
+    } else if (body.nodeId() >= MIN_TEMPORARY_ID && state.role == Role.OTHER) {
+      state.role = Role.TEMPORARY;
+      state.expectedNodeId = body.nodeId();
+      loop.scheduleMillis(STEP_TIMEOUT_MILLIS, connection::closeWhenIdle);
+    }
+    handler.handle(request);
+  }
+
+  private void scheduleRelease(Connection connection, long delayMillis) {
+    loop.scheduleMillis(delayMillis, () -> BootstrapConnections.setReserved(connection, false));
   }
 
   void rewriteMetadata(KafkaRequest request, MetadataResponseData response) {
     Connection connection = request.getConnection();
     State state = getState(connection);
-    if (state.isBootstrapOnly && state.isAfterSecondStep) {
-      limitLifetime(connection);
-    }
-    if (failedBrokers.isEmpty() || response.brokers().find(nodeId) == null) {
+    if (state.role == Role.TEMPORARY && state.hasCompletedStep) {
+      response.setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code()).topics().clear();
+    } else if (state.role == Role.BOOTSTRAP && state.hasCompletedStep) {
+      scheduleRelease(connection, RELEASE_DELAY_MILLIS);
+    } else if (failedBrokers.isEmpty() || response.brokers().find(nodeId) == null) {
       return;
-    }
-    if (state.checksNodeId
-        && state.isProducer
-        && !failedBrokers.listSilentNodeIds().isEmpty()
-        && state.handledFailureNanos != failedBrokers.getLastFailureNanos()
-        && failedBrokers.hasFailedSince(connection.getOpenNanos())) {
+    } else if (isDue(connection)) {
       state.handledFailureNanos = failedBrokers.getLastFailureNanos();
-      var client =
-          new PendingClient(
-              request.getClientAddress(),
-              request.getHeader().clientId(),
-              request.getHeader().correlationId());
-      pendingClients.add(client);
-      loop.scheduleNanos(STEP_TIMEOUT_NANOS, () -> pendingClients.remove(client));
+      int temporaryId = MIN_TEMPORARY_ID + loop.getRandom().nextInt(TEMPORARY_ID_COUNT);
+      replaceBrokers(response, List.of(temporaryId), MetadataResponse.NO_LEADER_ID);
+    } else if (state.role == Role.TEMPORARY) {
+      state.hasCompletedStep = true;
+      addPendingProducer(request, state.expectedNodeId);
       replaceBrokers(response, List.of(FIRST_BOOTSTRAP_NODE_ID), MetadataResponse.NO_LEADER_ID);
-    } else if (state.isBootstrapOnly
-        && !state.isAfterSecondStep
-        && pendingClients.stream().anyMatch(client -> client.precedesRequest(request))) {
-      state.isAfterSecondStep = true;
-      List<Integer> nodeIds = new ArrayList<>(failedBrokers.listSilentNodeIds());
-      nodeIds.add(WRONG_NODE_ID);
-      replaceBrokers(response, nodeIds, WRONG_NODE_ID);
+    } else if (state.role == Role.BOOTSTRAP && !state.hasCompletedStep) {
+      listSilentBrokers(request, response);
     }
   }
 
-  /** Lists this broker's address once for each of {@code nodeIds}. */
+  private void listSilentBrokers(KafkaRequest request, MetadataResponseData response) {
+    List<PendingProducer> producers = findPendingProducers(request);
+    if (producers.isEmpty()) {
+      return;
+    }
+    getState(request.getConnection()).hasCompletedStep = true;
+    List<Integer> nodeIds = new ArrayList<>(failedBrokers.listSilentNodeIds());
+    // The client prefers its own temporary id, because only that connection is ready.
+    producers.forEach(producer -> nodeIds.add(producer.temporaryId()));
+    nodeIds.add(MisroutedMetadataRecovery.PROBE_ID);
+    recovery.recordListing(request);
+    replaceBrokers(response, nodeIds, MisroutedMetadataRecovery.PROBE_ID);
+  }
+
+  private void addPendingProducer(KafkaRequest request, int temporaryId) {
+    ClientKey client = ClientKey.of(request);
+    var producer = new PendingProducer(temporaryId, request.getHeader().correlationId());
+    List<PendingProducer> producers =
+        pendingProducers.computeIfAbsent(client, _ -> new ArrayList<>());
+    producers.add(producer);
+    loop.scheduleMillis(
+        STEP_TIMEOUT_MILLIS,
+        () -> {
+          producers.remove(producer);
+          if (producers.isEmpty()) {
+            pendingProducers.remove(client);
+          }
+        });
+  }
+
+  /** Returns the producers that may have sent {@code request} after their second step. */
+  private List<PendingProducer> findPendingProducers(KafkaRequest request) {
+    return pendingProducers.getOrDefault(ClientKey.of(request), List.of()).stream()
+        .filter(producer -> producer.correlationId() - request.getHeader().correlationId() < 0)
+        .toList();
+  }
+
+  /**
+   * Lists this broker's address once for each of {@code nodeIds}. The partitions' error makes the
+   * client ask again.
+   */
   private void replaceBrokers(MetadataResponseData response, List<Integer> nodeIds, int leaderId) {
     MetadataResponseBroker self = response.brokers().find(nodeId);
     response.brokers().clear();
-    nodeIds.forEach(id -> response.brokers().add(self.duplicate().setNodeId(id)));
+    nodeIds.stream()
+        .distinct()
+        .forEach(id -> response.brokers().add(self.duplicate().setNodeId(id)));
     // The partitions are shared with other responses.
     response
         .topics()
         .forEach(topic ->
             topic.setPartitions(
                 topic.partitions().stream()
-                    .map(partition -> partition.duplicate().setLeaderId(leaderId))
+                    .map(partition ->
+                        partition
+                            .duplicate()
+                            .setLeaderId(leaderId)
+                            .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code()))
                     .toList()));
   }
 }

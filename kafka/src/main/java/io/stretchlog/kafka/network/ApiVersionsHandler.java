@@ -11,8 +11,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 
 /** Advertises the registered APIs. */
-record ApiVersionsHandler(ApiRegistry registry, String clusterId, int nodeId)
-    implements RequestHandler {
+record ApiVersionsHandler(ApiRegistry registry, String clusterId) implements RequestHandler {
 
   @Override
   public void handle(KafkaRequest request) {
@@ -22,8 +21,8 @@ record ApiVersionsHandler(ApiRegistry registry, String clusterId, int nodeId)
       return;
     }
     String expectedClusterId = body.data().clusterId();
-    if (expectedClusterId != null
-        && (!expectedClusterId.equals(clusterId) || body.data().nodeId() != nodeId)) {
+    // Another node id is accepted: see WrongNodeConnections.
+    if (expectedClusterId != null && !expectedClusterId.equals(clusterId)) {
       request.respondWithError(Errors.REBOOTSTRAP_REQUIRED);
       return;
     }

@@ -311,6 +311,19 @@ final class ClientConnection implements Connection {
         error -> close("authentication failed"));
   }
 
+  void closeIfRevoked() {
+    if (!authentication.isRevoked()) {
+      return;
+    }
+    ApiKeys api = activeRequests.isEmpty() ? null : activeRequests.element().getHeader().apiKey();
+    if (api == ApiKeys.PRODUCE || api == ApiKeys.ALTER_USER_SCRAM_CREDENTIALS) {
+      // The write takes effect anyway, so its client learns the outcome.
+      closeWhenIdle();
+    } else {
+      close("the credential of " + getPrincipal() + " was changed or deleted");
+    }
+  }
+
   private boolean canRespond() {
     return channel.isWritable() || isOutputShutDown;
   }

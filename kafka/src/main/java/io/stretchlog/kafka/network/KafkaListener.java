@@ -69,7 +69,7 @@ public final class KafkaListener {
   private int rejectionCountSinceSweep;
 
   /** Also registers ApiVersions and the SASL APIs in the context's registry. */
-  public KafkaListener(ListenerContext context, String clusterId, int nodeId) {
+  public KafkaListener(ListenerContext context, String clusterId) {
     this.context = context;
     ListenerLimits limits = context.limits();
     this.produceWindow =
@@ -84,9 +84,7 @@ public final class KafkaListener {
         Math.min(limits.idleTimeoutMillis(), limits.stallTimeoutMillis()) / 8;
     ApiRegistry registry = context.registry();
     registry.register(
-        ApiKeys.API_VERSIONS,
-        Ordering.DEFERRED,
-        new ApiVersionsHandler(registry, clusterId, nodeId));
+        ApiKeys.API_VERSIONS, Ordering.DEFERRED, new ApiVersionsHandler(registry, clusterId));
     registry.register(ApiKeys.SASL_HANDSHAKE, SaslHandlers::handleHandshake);
     registry.register(ApiKeys.SASL_AUTHENTICATE, SaslHandlers::handleAuthenticate);
     context.security().addCredentialRemovalListener(this::closeRevokedConnections);
@@ -99,11 +97,7 @@ public final class KafkaListener {
   }
 
   private void closeRevokedConnections() {
-    for (ClientConnection connection : connections) {
-      if (connection.getAuthentication().isRevoked()) {
-        connection.close("the credential of " + connection.getPrincipal() + " was deleted");
-      }
-    }
+    List.copyOf(connections).forEach(ClientConnection::closeIfRevoked);
   }
 
   /**

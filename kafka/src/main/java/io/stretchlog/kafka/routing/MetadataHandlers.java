@@ -3,11 +3,14 @@ package io.stretchlog.kafka.routing;
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.ApiRegistry.Ordering;
 import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.kafka.api.KeyedResults;
 import io.stretchlog.kafka.security.AuthorizedOperations;
 import io.stretchlog.metadata.Topic;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.apache.kafka.clients.admin.EndpointType;
@@ -89,18 +92,24 @@ public final class MetadataHandlers {
                   .setPort(broker.port())
                   .setRack(broker.rack()));
     }
+    List<MetadataResponseTopic> topics = new ArrayList<>();
     if (body.isAllTopics()) {
       for (TopicRoute route : view.listTopics()) {
         if (canDescribe(request, route.getName())) {
-          response.topics().add(describeTopic(request, route));
+          topics.add(describeTopic(request, route));
         }
       }
     } else {
       // Without duplicates, which would multiply the response's size.
-      for (MetadataRequestTopic topic : new LinkedHashSet<>(body.data().topics())) {
-        response.topics().add(describeRequestedTopic(request, topic));
+      Set<String> keys = new HashSet<>();
+      for (MetadataRequestTopic topic : body.data().topics()) {
+        if (keys.add(usesTopicId(request, topic) ? "/" + topic.topicId() : topic.name())) {
+          topics.add(describeRequestedTopic(request, topic));
+        }
       }
     }
+    KeyedResults.fillTable(
+        response.topics(), topics, MetadataResponseTopic::name, MetadataResponseTopic::setName);
     if (body.data().includeClusterAuthorizedOperations()) {
       response.setClusterAuthorizedOperations(AuthorizedOperations.encodeForCluster(request));
     }
@@ -108,9 +117,13 @@ public final class MetadataHandlers {
     request.respond(response);
   }
 
+  private static boolean usesTopicId(KafkaRequest request, MetadataRequestTopic topic) {
+    return request.getVersion() >= 12 && !topic.topicId().equals(Uuid.ZERO_UUID);
+  }
+
   private MetadataResponseTopic describeRequestedTopic(
       KafkaRequest request, MetadataRequestTopic topic) {
-    if (request.getVersion() >= 12 && !topic.topicId().equals(Uuid.ZERO_UUID)) {
+    if (usesTopicId(request, topic)) {
       TopicRoute route = view.findTopic(topic.topicId());
       if (route != null && canDescribe(request, route.getName())) {
         return describeTopic(request, route);
@@ -206,6 +219,7 @@ public final class MetadataHandlers {
     }
     int remainingCount = Math.clamp(body.responsePartitionLimit(), 1, MAX_DESCRIBED_PARTITIONS);
     DescribeTopicPartitionsResponseData response = new DescribeTopicPartitionsResponseData();
+    List<DescribeTopicPartitionsResponseTopic> topics = new ArrayList<>();
     for (String name : names.tailSet(cursor.topicName(), true)) {
       int firstIndex = name.equals(cursor.topicName()) ? cursor.partitionIndex() : 0;
       if (remainingCount == 0) {
@@ -219,7 +233,7 @@ public final class MetadataHandlers {
               .setName(name)
               .setErrorCode(error.code())
               .setTopicAuthorizedOperations(AuthorizedOperations.encodeForTopic(request, name));
-      response.topics().add(topic);
+      topics.add(topic);
       if (route == null || error != Errors.NONE) {
         continue;
       }
@@ -235,6 +249,11 @@ public final class MetadataHandlers {
         break;
       }
     }
+    KeyedResults.fillTable(
+        response.topics(),
+        topics,
+        DescribeTopicPartitionsResponseTopic::name,
+        DescribeTopicPartitionsResponseTopic::setName);
     request.respond(response);
   }
 

@@ -394,7 +394,10 @@ public final class NodeHealth implements HealthView {
 
   private Condition judgePeer(PeerMonitor peer, long nowNanos) {
     if (!peer.isConnected()) {
-      boolean wasSilent = getStatus(peer.nodeId).reason() == Reason.UNRESPONSIVE;
+      boolean wasSilent =
+          getStatus(peer.nodeId).reason() == Reason.UNRESPONSIVE
+              || (peers.isLocal(peer)
+                  && peers.findVerdict(peer.nodeId, peer.region).reason() == Reason.UNRESPONSIVE);
       return Condition.of(State.UNREACHABLE, wasSilent ? Reason.UNRESPONSIVE : Reason.NO_SESSION);
     }
     Condition condition =
@@ -462,6 +465,15 @@ public final class NodeHealth implements HealthView {
       monitor.isActive = activePeerIds.contains(peer.nodeId());
       peers.updateReferences();
       onStatusChanged(peer);
+    }
+
+    @Override
+    public void onHeartbeatTimeout(NodeInfo peer) {
+      PeerMonitor monitor = peers.getOrCreate(peer);
+      monitor.awaitsHeartbeat =
+          peers.isLocal(monitor)
+              && monitor.hasFlag(PeerFlags.SERVING_CLIENTS)
+              && getStatus(peer.nodeId()).reason() != Reason.UNRESPONSIVE;
     }
 
     @Override

@@ -47,6 +47,12 @@ final class PeerMonitor {
   /** Whether the peer has stopped as planned, and has not served clients since. */
   boolean hasDrained;
 
+  /**
+   * Whether the session with a broker of this region has timed out before a probe could show its
+   * silence. The missing heartbeat then counts as an unanswered probe.
+   */
+  boolean awaitsHeartbeat;
+
   private boolean isConnected;
   private boolean isRelayed;
   private long incarnation;
@@ -87,6 +93,7 @@ final class PeerMonitor {
       previousDisconnectionNanos = NEVER;
     }
     isConnected = true;
+    awaitsHeartbeat = false;
     connectionNanos = nowNanos;
     lastHeardNanos = nowNanos;
   }
@@ -136,6 +143,7 @@ final class PeerMonitor {
   void checkResponsiveness(PeerMonitor reference, long nowNanos) {
     if (hasStalled(timeouts.unresponsiveNanos(), reference, nowNanos)) {
       suspicion.trigger(Reason.UNRESPONSIVE, nowNanos);
+      awaitsHeartbeat = false;
     }
   }
 
@@ -293,7 +301,9 @@ final class PeerMonitor {
   }
 
   private long getPendingLagNanos(long nowNanos) {
-    return probes.getPendingLagNanos(getPathNanos(), nowNanos);
+    return awaitsHeartbeat
+        ? nowNanos - lastHeardNanos
+        : probes.getPendingLagNanos(getPathNanos(), nowNanos);
   }
 
   private boolean hasStalled(long minLagNanos, PeerMonitor reference, long nowNanos) {

@@ -6,6 +6,8 @@ import io.stretchlog.metadata.Node;
 import io.stretchlog.replication.health.NodeStatus.Reason;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.FeatureLevel;
+import io.stretchlog.transport.PeerInterest;
+import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SimulatedNetwork;
 import io.stretchlog.transport.SimulatedNode;
 import io.stretchlog.transport.SimulatedScheduler;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Idle brokers on real sessions over the simulated network. */
 class NodeHealthTest {
@@ -128,8 +131,41 @@ class NodeHealthTest {
     assertThat(views.get(11).getRegionStatus("a")).isEqualTo(RegionStatus.HEALTHY);
   }
 
-  @Test
-  void aBrokerWithoutANetworkSuspectsNoOther() {
+  private void useFastSessionsInRegionA() {
+    for (int nodeId : List.of(1, 2, 3)) {
+      for (int peerId : List.of(1, 2, 3)) {
+        if (peerId != nodeId) {
+          nodes
+              .get(nodeId)
+              .getTransport()
+              .setInterest(Service.CLIENT_ROUTING, peerId, PeerInterest.FAST);
+        }
+      }
+    }
+    scheduler.runForMillis(2_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, UNRESPONSIVE", "false, NO_SESSION"})
+  void silenceDiffersFromAnExitAlthoughAFastSessionEndsFirst(boolean isSilent, Reason expected) {
+    useFastSessionsInRegionA();
+    if (isSilent) {
+      nodes.get(2).powerOff();
+    } else {
+      nodes.get(2).kill();
+    }
+    scheduler.runForMillis(1_500);
+    assertThat(List.of(getReason(1, 2), getReason(3, 2))).containsOnly(expected);
+    scheduler.runForMillis(10_000);
+    assertThat(List.of(getReason(1, 2), getReason(3, 2))).containsOnly(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBrokerWithoutANetworkSuspectsNoOther(boolean usesFastSessions) {
+    if (usesFastSessions) {
+      useFastSessionsInRegionA();
+    }
     network.isolateNode(1);
     for (int step = 0; step < 100; step++) {
       scheduler.runForMillis(50);

@@ -262,6 +262,7 @@ final class ControlSession implements Link.Listener {
 
   private void checkTimeout() {
     if (!closed && getSilenceNanos() >= toNanos(getTimeoutMillis())) {
+      state.hasTimedOut = true;
       plane.endSession(state, "no heartbeat for " + getTimeoutMillis() + " ms");
     }
   }

@@ -133,6 +133,9 @@ final class DataPlane {
       endedSessionCount++;
       LOG.info(
           "Node {} lost its session with {}: {}", context.nodeId(), state.peer.address(), reason);
+      if (state.hasTimedOut) {
+        listeners.forEach(listener -> listener.onHeartbeatTimeout(state.peer));
+      }
       listeners.forEach(listener -> listener.onSessionDown(state.peer));
     }
   }

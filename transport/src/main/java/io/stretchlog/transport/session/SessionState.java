@@ -32,6 +32,7 @@ final class SessionState {
   volatile RoundTripTime roundTripTime = RoundTripTime.UNKNOWN;
 
   volatile boolean relayed;
+  volatile boolean hasTimedOut;
   volatile long peerClockMillis = ClusterClock.UNKNOWN;
 
   SessionState(long id, NodeInfo peer, @Nullable Route dialedRoute, boolean relayed) {

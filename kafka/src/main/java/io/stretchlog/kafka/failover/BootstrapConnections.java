@@ -1,0 +1,120 @@
+package io.stretchlog.kafka.failover;
+
+import io.stretchlog.kafka.api.ClientSoftware;
+import io.stretchlog.kafka.api.Connection;
+import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.transport.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+
+/**
+ * Closes the bootstrap connections of Java clients of release 4.4 or later. The client keeps them
+ * open and finds them by id, so if this broker went silent, {@link ProducerRebootstrap} would lead
+ * the client back to it. See journal/k13-open-bootstrap-connection.md.
+ */
+final class BootstrapConnections {
+  static final int FIRST_NODE_CHECK_VERSION = 5;
+
+  private static final long LIFETIME_MILLIS = 1_000;
+  private static final long PRODUCER_RETENTION_MILLIS = 30_000;
+  private static final String DEFAULT_PRODUCER_ID_PREFIX = "producer-";
+
+  /** A client numbers all its requests in one sequence, and can open two bootstrap connections. */
+  private static final int MAX_FIRST_ATTEMPT_CORRELATION_ID = 5;
+
+  private static final class State implements Connection.Attachment {
+    boolean isBootstrapOnly;
+    boolean hasProduced;
+    boolean isReserved;
+
+    /**
+     * A consumer works only inside {@code poll}. If each of its connections were closed before its
+     * first Metadata request, one that polls rarely would never start.
+     */
+    boolean mayBeSlowConsumer;
+
+    @Override
+    public void onClose() {
+      isBootstrapOnly = false;
+    }
+  }
+
+  private final EventLoop loop;
+
+  /** Counts the connections whose first Produce request is recent. */
+  private final Map<ClientKey, Integer> newConnectionCountsByProducer = new HashMap<>();
+
+  BootstrapConnections(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  private static State getState(Connection connection) {
+    return connection.getAttachment(State.class, State::new);
+  }
+
+  static boolean hasProduced(Connection connection) {
+    return getState(connection).hasProduced;
+  }
+
+  /** Keeps {@code connection} open while {@code isReserved}. */
+  static void setReserved(Connection connection, boolean isReserved) {
+    getState(connection).isReserved = isReserved;
+  }
+
+  /** Call it for every request, after its handler has started. */
+  void observeRequest(KafkaRequest request) {
+    Connection connection = request.getConnection();
+    if (!ClientSoftware.isJavaClient(connection)) {
+      return;
+    }
+    State state = getState(connection);
+    ApiKeys api = request.getHeader().apiKey();
+    if (request.getBody() instanceof ApiVersionsRequest body) {
+      if (!state.isBootstrapOnly
+          && request.getVersion() >= FIRST_NODE_CHECK_VERSION
+          && body.data().clusterId() == null) {
+        state.isBootstrapOnly = true;
+        state.mayBeSlowConsumer =
+            request.getHeader().correlationId() > MAX_FIRST_ATTEMPT_CORRELATION_ID
+                && !request.getHeader().clientId().startsWith(DEFAULT_PRODUCER_ID_PREFIX);
+        scheduleClose(connection, ClientKey.of(request));
+      }
+    } else if (api == ApiKeys.METADATA || api == ApiKeys.INIT_PRODUCER_ID) {
+      state.mayBeSlowConsumer = false;
+    } else {
+      state.isBootstrapOnly = false;
+      if (api == ApiKeys.PRODUCE && !state.hasProduced) {
+        state.hasProduced = true;
+        recordProducer(ClientKey.of(request));
+      }
+    }
+  }
+
+  private void recordProducer(ClientKey client) {
+    newConnectionCountsByProducer.merge(client, 1, Integer::sum);
+    loop.scheduleMillis(
+        PRODUCER_RETENTION_MILLIS,
+        () ->
+            newConnectionCountsByProducer.computeIfPresent(
+                client, (_, count) -> count == 1 ? null : count - 1));
+  }
+
+  private void scheduleClose(Connection connection, ClientKey client) {
+    State state = getState(connection);
+    loop.scheduleMillis(
+        LIFETIME_MILLIS,
+        () -> {
+          if (!state.isBootstrapOnly) {
+            return;
+          }
+          if (state.isReserved
+              || (state.mayBeSlowConsumer && !newConnectionCountsByProducer.containsKey(client))) {
+            scheduleClose(connection, client);
+          } else {
+            connection.closeWhenIdle();
+          }
+        });
+  }
+}

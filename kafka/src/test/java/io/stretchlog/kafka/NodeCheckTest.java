@@ -1,0 +1,93 @@
+package io.stretchlog.kafka;
+
+import static io.stretchlog.kafka.RawClient.createBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.metadata.NewTopic;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Connections for which a Java client expects another broker than this one, or any broker. */
+class NodeCheckTest {
+  @AutoClose private final TestBroker broker = new TestBroker();
+  @AutoClose private final RawClient client = broker.connect();
+  private String clusterId;
+
+  @BeforeEach
+  void createTopic() throws Exception {
+    broker.createTopic(new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21)), Map.of()));
+    try (RawClient observer = broker.connect()) {
+      clusterId = requestMetadata(observer).clusterId();
+    }
+  }
+
+  private static MetadataResponseData requestMetadata(RawClient connection) {
+    return connection.exchange(new MetadataRequestData().setTopics(null), 13);
+  }
+
+  private static Errors checkNode(RawClient connection, @Nullable String clusterId, int nodeId) {
+    ApiVersionsResponseData response =
+        connection.exchange(
+            new ApiVersionsRequestData()
+                .setClientSoftwareName("apache-kafka-java")
+                .setClientSoftwareVersion("4.4.0")
+                .setClusterId(clusterId)
+                .setNodeId(nodeId),
+            5);
+    return Errors.forCode(response.errorCode());
+  }
+
+  /** Opens a bootstrap connection with a correlation id as after a slow TLS handshake. */
+  private void bootstrapLate() {
+    for (int i = 0; i < 10; i++) {
+      client.identifyAsJavaClient();
+    }
+    assertThat(checkNode(client, null, -1)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void connectionForAnotherBrokerIsServedUntilThatBrokerIsAGateway() throws Exception {
+    assertThat(checkNode(client, clusterId, 2)).isEqualTo(Errors.NONE);
+    requestMetadata(client);
+    assertThat(client.produceBatch("t", 0, createBatch(1)).baseOffset()).isZero();
+
+    broker.runOnLoop(() -> broker.health.setServing(2));
+
+    assertThat(requestMetadata(client).brokers()).hasSize(2);
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @Test
+  void connectionForAnotherClusterIsRefused() {
+    assertThat(checkNode(client, "other", 1)).isEqualTo(Errors.REBOOTSTRAP_REQUIRED);
+  }
+
+  @Test
+  void unusedBootstrapConnectionOfAProducerIsClosedWhateverItsCorrelationId() throws Exception {
+    bootstrapLate();
+    try (RawClient producer = broker.connect()) {
+      checkNode(producer, clusterId, 1);
+      producer.produceBatch("t", 0, createBatch(1));
+
+      assertThat(client.isClosedByBroker()).isTrue();
+    }
+  }
+
+  @Test
+  void consumerThatPollsRarelyGetsItsMetadataBeforeTheClose() throws Exception {
+    bootstrapLate();
+    Thread.sleep(2_500);
+
+    assertThat(requestMetadata(client).brokers()).hasSize(1);
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+}

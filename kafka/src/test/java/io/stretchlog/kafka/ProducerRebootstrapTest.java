@@ -1,0 +1,239 @@
+package io.stretchlog.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.metadata.NewTopic;
+import io.stretchlog.metadata.Topic;
+import io.stretchlog.replication.health.NodeStatus.Reason;
+import java.lang.reflect.Field;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Broker 1 has partition 0, and moves real Java producers away from broker 2, which has partition
+ * 1. No request of theirs times out.
+ */
+class ProducerRebootstrapTest {
+  private static final Duration MAX_WAIT = Duration.ofSeconds(30);
+
+  /** Longer than the delay between a failure and the first refusal. */
+  private static final Duration TRIGGER_DELAY = Duration.ofMillis(750);
+
+  @AutoClose private final TestBroker healthy = new TestBroker();
+  @AutoClose private final TestBroker failing = new TestBroker(2, config -> config);
+  private final Topic topic =
+      healthy.createTopic(
+          new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21), List.of(11, 2, 21)), Map.of()));
+  private final List<KafkaProducer<String, String>> producers = new ArrayList<>();
+
+  @BeforeEach
+  void joinBrokers() {
+    failing.runOnLoop(() -> {
+      failing.controller.applyChange(delta -> {
+        delta.putTopic(topic);
+        topic
+            .groupIds()
+            .forEach(id -> delta.putPartition(healthy.controller.getImage().getPartition(id)));
+      });
+      failing.controller.putBroker(
+          1, "a", healthy.address.getHostString(), healthy.address.getPort());
+      failing.health.setServing(2);
+    });
+    healthy.runOnLoop(() -> {
+      healthy.health.setServing(2);
+      healthy.controller.putBroker(
+          2, "a", failing.address.getHostString(), failing.address.getPort());
+    });
+  }
+
+  @AfterEach
+  void closeProducers() {
+    producers.forEach(producer -> producer.close(Duration.ZERO));
+  }
+
+  /** Returns a producer that has written one record to each partition. */
+  private KafkaProducer<String, String> startProducer(Map<String, Object> overrides) {
+    Map<String, Object> settings =
+        new HashMap<>(Map.of("request.timeout.ms", 600_000, "client.id", "shared"));
+    settings.putAll(overrides);
+    var producer = healthy.createProducer(settings);
+    producers.add(producer);
+    assertAcknowledged(List.of(sendRecord(producer, 0), sendRecord(producer, 1)));
+    return producer;
+  }
+
+  private static Future<?> sendRecord(KafkaProducer<String, String> producer, int partitionIndex) {
+    return producer.send(new ProducerRecord<>("t", partitionIndex, null, "value"));
+  }
+
+  /** Returns when {@code broker} has the record in a request of its own, which it never answers. */
+  private Future<?> sendHeldRecord(KafkaProducer<String, String> producer, TestBroker broker) {
+    broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
+    int heldCount = broker.callOnLoop(broker.partitions.heldAppends::size);
+    Future<?> send = sendRecord(producer, broker.equals(healthy) ? 0 : 1);
+    broker.waitUntil(() -> broker.partitions.heldAppends.size() > heldCount);
+    return send;
+  }
+
+  private static void commitOldestAppend(TestBroker broker) {
+    broker.runOnLoop(() -> {
+      if (!broker.partitions.heldAppends.isEmpty()) {
+        broker.partitions.commitAppend(broker.partitions.heldAppends.removeFirst());
+      }
+    });
+  }
+
+  private void reportFailure(Reason reason) throws InterruptedException {
+    healthy.runOnLoop(() -> healthy.health.setDegraded(reason, 2));
+    Thread.sleep(TRIGGER_DELAY);
+  }
+
+  private static void assertAcknowledged(List<? extends Future<?>> sends) {
+    sends.forEach(send -> assertThat(send).succeedsWithin(MAX_WAIT));
+  }
+
+  private long getEndOffset(int partitionIndex) {
+    return healthy.callOnLoop(
+        () -> healthy.partitions.getEndOffset(topic.getGroupId(partitionIndex)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void abandonsItsRequestAndRepeatsNoOther(boolean isIdempotent) throws Exception {
+    var producer = startProducer(Map.of("enable.idempotence", isIdempotent));
+    Future<?> heldSend = sendHeldRecord(producer, failing);
+    reportFailure(Reason.UNRESPONSIVE);
+
+    assertAcknowledged(List.of(sendRecord(producer, 0), heldSend));
+
+    assertThat(List.of(getEndOffset(0), getEndOffset(1))).containsExactly(2L, 1L);
+  }
+
+  @Test
+  void withoutIdempotenceWaitsForADegradedBrokerUntilItIsSilent() throws Exception {
+    var producer = startProducer(Map.of("enable.idempotence", false));
+    Future<?> heldSend = sendHeldRecord(producer, failing);
+    reportFailure(Reason.LATE_RESPONSES);
+    assertAcknowledged(List.of(sendRecord(producer, 0)));
+    Thread.sleep(500);
+    assertThat(getEndOffset(1)).isZero();
+
+    reportFailure(Reason.UNRESPONSIVE);
+
+    assertAcknowledged(List.of(sendRecord(producer, 0), heldSend));
+  }
+
+  @Test
+  void losesNoBatchIfTheAbandonedBrokerRespondsInEveryPoll() throws Exception {
+    var producer =
+        startProducer(
+            Map.of(
+                "enable.idempotence", false,
+                "linger.ms", 0,
+                "max.in.flight.requests.per.connection", 100));
+    List<Future<?>> sends = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      sends.add(sendHeldRecord(producer, failing));
+    }
+    reportFailure(Reason.UNRESPONSIVE);
+    runBeforeEachPoll(
+        producer,
+        () -> {
+          commitOldestAppend(failing);
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+        });
+
+    sends.add(sendRecord(producer, 0));
+
+    assertAcknowledged(sends);
+    assertThat(getEndOffset(1)).isPositive();
+  }
+
+  /** The connection becomes idle after the first step, so the fourth picks it in half the cases. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 600})
+  void recoversFromAMetadataRequestOnAnIdleConnectionToTheSilentBroker(int retryBackoffMillis)
+      throws Exception {
+    List<Future<?>> heldSends = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      startProducer(Map.of("retry.backoff.ms", retryBackoffMillis));
+    }
+    producers.forEach(producer -> heldSends.add(sendHeldRecord(producer, failing)));
+    reportFailure(Reason.UNRESPONSIVE);
+    failing.runOnLoop(
+        () -> failing.service.getRegistry().decorateHandler(ApiKeys.METADATA, _ -> _ -> {}));
+    List<Future<?>> sends = new ArrayList<>();
+    for (var producer : producers) {
+      Future<?> send = sendRecord(producer, 0);
+      sends.add(send);
+      while (!send.isDone() && producer.partitionsFor("t").getFirst().leader() != null) {
+        Thread.sleep(1);
+      }
+      commitOldestAppend(failing);
+    }
+
+    assertAcknowledged(heldSends);
+    assertAcknowledged(sends);
+  }
+
+  @Test
+  void abandonsABrokerThatGoesSilentAfterItHasLeftTheGateways() throws Exception {
+    var producer = startProducer(Map.of());
+    Future<?> heldSend = sendHeldRecord(producer, failing);
+    reportFailure(Reason.NO_SESSION);
+    reportFailure(Reason.UNRESPONSIVE);
+
+    assertAcknowledged(List.of(sendRecord(producer, 0), heldSend));
+  }
+
+  /** Also makes broker 2's response the last of its poll; the selector's order is arbitrary. */
+  private static void runBeforeEachPoll(KafkaProducer<?, ?> producer, Runnable task)
+      throws ReflectiveOperationException {
+    Object owner = producer;
+    for (String name : List.of("sender", "client", "selector")) {
+      owner = findField(owner, name).get(owner);
+    }
+    @SuppressWarnings("serial")
+    var receives =
+        new LinkedHashMap<String, NetworkReceive>() {
+          @Override
+          public void clear() {
+            super.clear();
+            task.run();
+          }
+
+          @Override
+          public Collection<NetworkReceive> values() {
+            return super.values().stream()
+                .sorted(Comparator.comparing(receive -> receive.source().equals("2")))
+                .toList();
+          }
+        };
+    findField(owner, "completedReceives").set(owner, receives);
+  }
+
+  private static Field findField(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
+  }
+}
