@@ -291,7 +291,7 @@ class ProduceTest {
   private List<Errors> completeBatches(PartitionError... results) {
     broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
     for (int index = 0; index < results.length; index++) {
-      client.sendBatch("t", 0, createBatch(1));
+      client.sendBatch("t", 0, createIdempotentBatch(0, index));
     }
     broker.waitUntil(() -> broker.partitions.heldAppends.size() == results.length);
     List<Errors> errors = new ArrayList<>();

@@ -57,6 +57,14 @@ public final class ClientSoftware implements Connection.Attachment {
     return library != Library.OTHER;
   }
 
+  /**
+   * Returns whether the client may give a failed batch's sequence to other records, as KafkaJS and
+   * Platformatic's client do.
+   */
+  public boolean mayReuseSequences() {
+    return library == Library.OTHER;
+  }
+
   /** Returns whether NOT_LEADER_OR_FOLLOWER is known to cause a Metadata request at once. */
   public boolean refreshesMetadataOnError() {
     return library != Library.OTHER;

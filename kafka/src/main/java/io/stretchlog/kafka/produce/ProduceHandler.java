@@ -6,6 +6,7 @@ import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.failover.MetadataRefreshTrigger;
+import io.stretchlog.kafka.produce.FailedSequences.Attempt;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.kafka.security.ByteRateQuota;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -129,6 +131,12 @@ public final class ProduceHandler {
             .setProducerId(producerIdSource.nextLong() & Long.MAX_VALUE));
   }
 
+  private static byte[] getBytes(PartitionProduceData partition) {
+    return partition.records() instanceof MemoryRecords records
+        ? records.buffer().array()
+        : new byte[0];
+  }
+
   private static Errors convertError(PartitionError error) {
     return switch (error) {
       case NONE -> Errors.NONE;
@@ -150,7 +158,6 @@ public final class ProduceHandler {
     private final ProduceRequest body;
     private final long startNanos = loop.nanoTime();
     private final ProducerHandover handover;
-    private final SequenceErrorFilter sequenceErrors;
     private final FailedSequences failedSequences;
     private final long requestIndex;
     private final ProduceResponseData response = new ProduceResponseData();
@@ -172,11 +179,9 @@ public final class ProduceHandler {
       Connection connection = request.getConnection();
       this.handover =
           connection.getAttachment(ProducerHandover.class, () -> new ProducerHandover(loop));
-      this.sequenceErrors =
-          connection.getAttachment(
-              SequenceErrorFilter.class, () -> new SequenceErrorFilter(connection));
       this.failedSequences =
-          connection.getAttachment(FailedSequences.class, () -> new FailedSequences(connection));
+          connection.getAttachment(
+              FailedSequences.class, () -> new FailedSequences(loop, connection));
       this.requestIndex = handover.startRequest();
     }
 
@@ -203,12 +208,14 @@ public final class ProduceHandler {
               new PartitionProduceResponse().setIndex(partition.index());
           results.add(result);
           Errors error = checkRequest(route, name, partition);
+          Attempt attempt =
+              failedSequences.startAttempt(topicKey, partition.index(), getBytes(partition));
           if (route != null && (error == Errors.NONE || error == Errors.NOT_LEADER_OR_FOLLOWER)) {
-            submitBatch(route, topicKey, partition, result, error == Errors.NONE);
+            submitBatch(route, attempt, partition, result, error == Errors.NONE);
           } else {
             failBatch(result, error);
             if (name == null || Topic.isLegalName(name)) {
-              recordFailedSequence(topicKey, partition);
+              attempt.recordRefusal(error.exception() instanceof RetriableException);
             }
           }
         }
@@ -228,15 +235,9 @@ public final class ProduceHandler {
       return view.checkAccess(request, AclOperation.WRITE, route, name, partition.index());
     }
 
-    private void recordFailedSequence(Object topicKey, PartitionProduceData partition) {
-      if (partition.records() instanceof MemoryRecords records) {
-        failedSequences.recordFailure(topicKey, partition.index(), records.buffer().array());
-      }
-    }
-
     private void submitBatch(
         TopicRoute route,
-        Object topicKey,
+        Attempt attempt,
         PartitionProduceData partition,
         PartitionProduceResponse result,
         boolean isGateway) {
@@ -246,7 +247,7 @@ public final class ProduceHandler {
         bytes =
             validator.validateBatch(partition.records(), request.getVersion(), route, nowMillis);
       } catch (ApiException e) {
-        recordFailedSequence(topicKey, partition);
+        attempt.recordRefusal(e instanceof RetriableException);
         result.setErrorMessage(e.getMessage()).setRecordErrors(validator.getRecordErrors());
         failBatch(result, Errors.forException(e));
         return;
@@ -269,7 +270,7 @@ public final class ProduceHandler {
               && (shouldRedirectBatch(groupId, isRedirectDue)
                   || refreshTrigger.shouldRefuseBatch(
                       request.getConnection(), route, partition.index(), bytes));
-      Batch batch = new Batch(groupId, bytes, topicKey, route.usesLogAppendTime(), result);
+      Batch batch = new Batch(groupId, bytes, attempt, route.usesLogAppendTime(), result);
       Long withheldOffset =
           isRetriedOutOfOrder
               ? refreshTrigger.removeWithheldOffset(request.getConnection(), groupId, bytes)
@@ -281,8 +282,7 @@ public final class ProduceHandler {
       } else {
         // After its refresh, the client retries at the gateway.
         batch.mayWithholdOffset = isRetriedOutOfOrder && isGateway;
-        BatchHeader.setResumable(
-            bytes, failedSequences.isResumable(topicKey, result.index(), bytes));
+        BatchHeader.setResumable(bytes, attempt.isResumable());
         appendBatch(groupId, bytes, batch);
       }
     }
@@ -366,7 +366,7 @@ public final class ProduceHandler {
     private final class Batch implements AppendCallback {
       private final long groupId;
       private final byte[] bytes;
-      private final Object topicKey;
+      private final Attempt attempt;
       private final boolean usesLogAppendTime;
       private final PartitionProduceResponse result;
       private boolean mayWithholdOffset;
@@ -374,24 +374,34 @@ public final class ProduceHandler {
       Batch(
           long groupId,
           byte[] bytes,
-          Object topicKey,
+          Attempt attempt,
           boolean usesLogAppendTime,
           PartitionProduceResponse result) {
         this.groupId = groupId;
         this.bytes = bytes;
-        this.topicKey = topicKey;
+        this.attempt = attempt;
         this.usesLogAppendTime = usesLogAppendTime;
         this.result = result;
       }
 
       @Override
-      public void onComplete(PartitionError appendError, long baseOffset) {
-        PartitionError error = sequenceErrors.filterError(groupId, appendError);
+      public void onComplete(PartitionError error, long baseOffset) {
+        if (error == PartitionError.NONE
+            && BatchHeader.isIdempotent(bytes)
+            && ClientSoftware.of(request.getConnection()).mayReuseSequences()) {
+          partitions.verifyBatch(
+              groupId, baseOffset, bytes, verdict -> handleResult(verdict, baseOffset));
+        } else {
+          handleResult(error, baseOffset);
+        }
+      }
+
+      private void handleResult(PartitionError appendError, long baseOffset) {
+        PartitionError error = attempt.recordResult(appendError, view.getImage().getFeatureLevel());
         if (error == PartitionError.OUT_OF_ORDER_SEQUENCE) {
           refreshTrigger.recordSequenceGap(request.getConnection());
         }
         if (error != PartitionError.NONE) {
-          failedSequences.recordFailure(topicKey, result.index(), bytes);
           failBatch(result, convertError(error));
           finishBatch();
         } else if (mayWithholdOffset
@@ -406,7 +416,6 @@ public final class ProduceHandler {
 
       private void acknowledge(long baseOffset) {
         result.setBaseOffset(baseOffset);
-        failedSequences.recordSuccess(topicKey, result.index(), bytes);
         acknowledgedBatchCount++;
         acknowledgedRecordCount +=
             ByteBuffer.wrap(bytes).getInt(DefaultRecordBatch.RECORDS_COUNT_OFFSET);
