@@ -33,6 +33,7 @@ import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.replication.health.HealthView;
 import io.stretchlog.replication.partition.Partitions;
 import io.stretchlog.transport.EventLoop;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -66,6 +67,7 @@ public final class KafkaService {
   private final ProduceHandler produceHandler;
   private final FetchHandler fetchHandler;
   private final TopicAutoCreator autoCreator;
+  private List<Node> gateways = List.of();
 
   public KafkaService(ClusterConfig config, int nodeId, Backend backend, ClientSecurity security) {
     String region = config.getRegionOf(nodeId);
@@ -101,9 +103,16 @@ public final class KafkaService {
                 client -> config.findClientRegion(client).orElse(region)),
             config.getClusterId());
 
+    view.addListener(this::checkGateways);
     ClientFailover failover = new ClientFailover(loop, view, backend.health());
     produceHandler =
-        new ProduceHandler(loop, view, backend.partitions(), failover.getRefreshTrigger(), tuning);
+        new ProduceHandler(
+            loop,
+            view,
+            backend.partitions(),
+            backend.controller(),
+            failover.getRefreshTrigger(),
+            tuning);
     produceHandler.registerHandlers(registry);
     fetchHandler = new FetchHandler(loop, view, backend.partitions(), responseBudget, tuning);
     fetchHandler.registerHandlers(registry);
@@ -125,6 +134,14 @@ public final class KafkaService {
     aliases.decorateHandlers(registry);
     MetadataBarrier.decorateHandlers(registry, controller);
     failover.decorateHandlers(registry);
+  }
+
+  private void checkGateways() {
+    List<Node> previousGateways = gateways;
+    gateways = view.getAdvertisedBrokers(view.getSelf().rack());
+    if (!gateways.equals(previousGateways)) {
+      listener.resetWriteOrderBarriers();
+    }
   }
 
   public ApiRegistry getRegistry() {

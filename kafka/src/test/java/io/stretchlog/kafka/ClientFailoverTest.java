@@ -20,9 +20,12 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -217,6 +220,21 @@ class ClientFailoverTest {
     Thread.sleep(150);
     try (RawClient newClient = broker.connect()) {
       assertThat(newClient.produceBatch("t", 0, createBatch(1)).baseOffset()).isOne();
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void resumedBrokerDiscardsTheRequestOfAConnectionThatItAcceptsLate() throws Exception {
+    try (RawClient queued =
+        broker.callOnLoop(() -> {
+          RawClient connection = broker.connect();
+          connection.sendBatch("t", 0, createBatch(1));
+          broker.health.lastAbsenceNanos = System.nanoTime();
+          Utils.sleep(300);
+          return connection;
+        })) {
+      assertThat(queued.isClosedByBroker()).isTrue();
     }
   }
 

@@ -5,14 +5,22 @@ import io.stretchlog.replication.health.NodeStatus;
 import io.stretchlog.replication.health.NodeStatus.Reason;
 import io.stretchlog.replication.health.NodeStatus.State;
 import io.stretchlog.replication.health.RegionStatus;
+import io.stretchlog.replication.proto.BrokerReport;
 import io.stretchlog.transport.PeerFlags;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** The health that a test sets, as broker 1 sees it. No other broker is serving at first. */
 final class FakeHealth implements HealthView {
   private final List<Runnable> listeners = new ArrayList<>();
+  private final Map<Integer, BrokerReport> brokerReports = new HashMap<>();
+  private Supplier<BrokerReport> reporter;
   private Set<Integer> servingNodeIds = Set.of();
   private Set<Integer> degradedNodeIds = Set.of();
   private Reason degradationReason = Reason.NONE;
@@ -68,6 +76,28 @@ final class FakeHealth implements HealthView {
   @Override
   public long getLastAbsenceNanos() {
     return lastAbsenceNanos;
+  }
+
+  @Override
+  public void setBrokerReporter(Supplier<BrokerReport> newReporter) {
+    reporter = newReporter;
+  }
+
+  /** Makes {@code nodeId} report a variant of what broker 1 reports now. */
+  void setBrokerReport(int nodeId, UnaryOperator<BrokerReport.Builder> customizer) {
+    brokerReports.put(1, reporter.get());
+    brokerReports.put(nodeId, customizer.apply(reporter.get().toBuilder()).build());
+    listeners.forEach(Runnable::run);
+  }
+
+  @Override
+  public BrokerReport findBrokerReport(int nodeId) {
+    return brokerReports.get(nodeId);
+  }
+
+  @Override
+  public Collection<BrokerReport> listBrokerReports() {
+    return brokerReports.values();
   }
 
   @Override

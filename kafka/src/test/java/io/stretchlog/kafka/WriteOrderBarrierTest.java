@@ -65,6 +65,19 @@ class WriteOrderBarrierTest {
   }
 
   @Test
+  void aPartitionThatReturnsToAConnectionCausesAnotherQuery() {
+    client.produceBatch("t", 0, createBatch(1));
+    broker.runOnLoop(() -> {
+      broker.health.setServing(2);
+      broker.health.setServing();
+    });
+    client.produceBatch("t", 0, createBatch(1));
+    client.produceBatch("t", 0, createBatch(1));
+
+    assertThat(broker.callOnLoop(gateways.queries::size)).isEqualTo(2);
+  }
+
+  @Test
   void aWriteIsPendingUntilItIsStored() {
     EarlierWriteQuery query = startWrite();
     broker.waitUntil(() -> !broker.partitions.heldAppends.isEmpty());

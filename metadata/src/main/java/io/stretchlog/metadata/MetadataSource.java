@@ -14,4 +14,9 @@ public interface MetadataSource {
   default @Nullable ReplicaSyncState getReplicaSyncState() {
     return null;
   }
+
+  /** Returns whether a controller has answered the last fetch. Changes call no listener. */
+  default boolean reachesController() {
+    return getReplicaSyncState() != null;
+  }
 }

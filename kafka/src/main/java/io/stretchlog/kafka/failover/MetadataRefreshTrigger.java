@@ -41,19 +41,6 @@ public final class MetadataRefreshTrigger {
    */
   private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** The range in which the clients retry a refused batch, by default. */
-  private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-  private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  private record RefusedBatch(long groupId, long baseTimestamp, long refusalNanos) {
-    /** A retry starts with the same record, even if the client has rebuilt the batch. */
-    boolean isOvertakenBy(byte[] batch, long nowNanos) {
-      return nowNanos - refusalNanos < MIN_RETRY_NANOS
-          || BatchHeader.getBaseTimestamp(batch) != baseTimestamp;
-    }
-  }
-
   /** The CRC covers only the records, because LogAppendTime changes the header of each attempt. */
   private record BatchKey(long groupId, long baseTimestamp, long recordsCrc) {
     static BatchKey of(long groupId, byte[] batch) {
@@ -72,7 +59,6 @@ public final class MetadataRefreshTrigger {
     long silenceNanos;
     int remainingRefusalCount;
     long nextRefusalNanos;
-    @Nullable RefusedBatch refusedBatch;
   }
 
   private final EventLoop loop;
@@ -90,35 +76,16 @@ public final class MetadataRefreshTrigger {
   public boolean shouldRefuseBatch(
       Connection connection, TopicRoute route, int partitionIndex, byte[] batch) {
     State state = getState(connection);
-    long groupId = route.getGroupId(partitionIndex);
-    RefusedBatch refused = state.refusedBatch;
-    if (refused != null && refused.groupId() == groupId) {
-      if (refused.isOvertakenBy(batch, loop.nanoTime())) {
-        if (loop.nanoTime() - refused.refusalNanos() >= MAX_RETRY_NANOS) {
-          // The refusal is delayed, or the client has dropped the batch. On its next connection, it
-          // starts with its oldest one.
-          connection.closeWhenIdle();
-        }
-        return true;
-      }
-      state.refusedBatch = null;
-      return false;
-    }
     if (failedBrokers.isEmpty()) {
       return false;
     }
     if (failedBrokers.getNodeIds().contains(route.getLocalReplicaNodeId(partitionIndex))) {
       recordRefresh(connection);
     }
-    boolean isIdempotent = BatchHeader.isIdempotent(batch);
-    if (refused != null || !isRefusalDue(state, isIdempotent ? 0 : HANDOVER_NANOS)) {
+    if (!isRefusalDue(state, BatchHeader.isIdempotent(batch) ? 0 : HANDOVER_NANOS)) {
       return false;
     }
     countRefusal(state);
-    if (!isIdempotent) {
-      state.refusedBatch =
-          new RefusedBatch(groupId, BatchHeader.getBaseTimestamp(batch), loop.nanoTime());
-    }
     return true;
   }
 

@@ -11,6 +11,7 @@ import io.stretchlog.kafka.api.RequestHandler;
 import io.stretchlog.kafka.network.proto.EarlierWriteQuery;
 import io.stretchlog.kafka.security.Authentication;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.netty.NettyChannels;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -86,7 +87,9 @@ final class ClientConnection implements Connection {
     this.channel = channel;
     this.clientAddress = ((InetSocketAddress) channel.remoteAddress()).getAddress();
     this.clientRegion = context.regionLocator().apply(clientAddress);
-    this.openNanos = loop.nanoTime();
+    this.openNanos =
+        loop.nanoTime()
+            - TimeUnit.MILLISECONDS.toNanos(NettyChannels.getAcceptDelayMillis(channel));
     this.authentication = context.security().startAuthentication(loop);
     this.produceFlow = listener.getProduceWindow().createFlow(this::advance);
     this.unsentBytes = new UnsentBytes(loop, context.responseBudget());
@@ -250,6 +253,12 @@ final class ClientConnection implements Connection {
       }
     }
     return writeOrderBarrier == null || writeOrderBarrier.tryAdmitRequest(produce);
+  }
+
+  void resetWriteOrderBarrier() {
+    if (writeOrderBarrier != null) {
+      writeOrderBarrier.forgetPartitions();
+    }
   }
 
   /** Returns whether a request that matches {@code query} is unanswered, or may be unread. */

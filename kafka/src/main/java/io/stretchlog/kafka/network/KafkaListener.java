@@ -96,6 +96,11 @@ public final class KafkaListener {
         .anyMatch(connection -> connection.hasPendingWrite(query));
   }
 
+  /** Call it when the region's gateways have changed, which can return partitions to this one. */
+  public void resetWriteOrderBarriers() {
+    connections.forEach(ClientConnection::resetWriteOrderBarrier);
+  }
+
   private void closeRevokedConnections() {
     List.copyOf(connections).forEach(ClientConnection::closeIfRevoked);
   }

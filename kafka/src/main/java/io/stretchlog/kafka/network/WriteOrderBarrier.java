@@ -75,6 +75,11 @@ final class WriteOrderBarrier {
     return false;
   }
 
+  /** Makes the next request for each partition wait again, because it may have been elsewhere. */
+  void forgetPartitions() {
+    seenPartitionKeys.clear();
+  }
+
   static boolean precedesQuery(RequestHeader header, EarlierWriteQuery query) {
     return header.correlationId() - query.getCorrelationId() < 0;
   }

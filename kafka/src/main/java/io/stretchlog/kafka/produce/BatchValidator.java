@@ -3,6 +3,7 @@ package io.stretchlog.kafka.produce;
 import io.stretchlog.kafka.routing.TopicRoute;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -99,6 +100,27 @@ final class BatchValidator {
     } catch (IOException | RuntimeException | SnappyError e) {
       throw new InvalidRecordException("The batch cannot be decoded: " + e.getMessage(), e);
     }
+  }
+
+  /** Returns a hash of each record's timestamp, key, value and headers, for a validated batch. */
+  long[] computeFingerprints(byte[] bytes) {
+    var batch =
+        (DefaultRecordBatch)
+            MemoryRecords.readableRecords(ByteBuffer.wrap(bytes)).batchIterator().next();
+    int recordCount = (int) (batch.lastOffset() - batch.baseOffset()) + 1;
+    long[] fingerprints = new long[recordCount];
+    try (InputStream records = batch.recordInputStream(buffers)) {
+      scanner.startStream(records);
+      for (int index = 0; index < recordCount; index++) {
+        scanner.readRecordSize();
+        long checksum = scanner.readRecordChecksum();
+        long timestamp = batch.baseTimestamp() + scanner.getTimestampDelta();
+        fingerprints[index] = (timestamp << Integer.SIZE) ^ checksum;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return fingerprints;
   }
 
   private static DefaultRecordBatch checkHeader(MemoryRecords records, short version) {

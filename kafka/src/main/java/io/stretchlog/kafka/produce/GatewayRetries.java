@@ -3,6 +3,7 @@ package io.stretchlog.kafka.produce;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.routing.ClusterView;
+import io.stretchlog.metadata.ControllerClient;
 import io.stretchlog.replication.partition.AppendCallback;
 import io.stretchlog.replication.partition.PartitionError;
 import io.stretchlog.replication.partition.Partitions;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.requests.ProduceRequest;
 
@@ -29,6 +31,9 @@ final class GatewayRetries implements Connection.Attachment {
   /** How long an unhealthy gateway keeps a client waiting in order to spare it a duplicate. */
   private static final long OUTCOME_TIMEOUT_MILLIS = 10_000;
 
+  private static final long REFRESH_TIMEOUT_MILLIS = 1_000;
+  private static final long REFRESH_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final CompletableFuture<Long> NOT_STORED =
       CompletableFuture.completedFuture(Partitions.UNKNOWN);
 
@@ -40,17 +45,44 @@ final class GatewayRetries implements Connection.Attachment {
   private long batchCount;
   private boolean isRetryScheduled;
   private boolean isClosing;
+  private boolean awaitsMetadata;
+  private long nextRefreshNanos;
 
   GatewayRetries(EventLoop loop, ClusterView view, Partitions partitions, Connection connection) {
     this.loop = loop;
     this.view = view;
     this.partitions = partitions;
     this.connection = connection;
+    nextRefreshNanos = connection.getOpenNanos();
   }
 
   /** Like {@link Partitions#append}. After a retriable error, the connection is closed. */
   void appendBatch(KafkaRequest request, long groupId, byte[] bytes, AppendCallback callback) {
     partitions.append(groupId, bytes, new Batch(request, groupId, bytes, callback));
+  }
+
+  /**
+   * Runs {@code task} once this broker has the controller's metadata, and starts no other request
+   * until then. It runs at once if a recent refresh has left {@code isStillUnknown} true.
+   */
+  void startAfterRefresh(
+      ControllerClient controller, BooleanSupplier isStillUnknown, Runnable task) {
+    if (loop.nanoTime() - nextRefreshNanos < 0) {
+      task.run();
+      return;
+    }
+    awaitsMetadata = true;
+    connection.setSuspended(true);
+    controller.refreshMetadata(
+        REFRESH_TIMEOUT_MILLIS,
+        _ -> {
+          if (isStillUnknown.getAsBoolean()) {
+            nextRefreshNanos = loop.nanoTime() + REFRESH_BACKOFF_NANOS;
+          }
+          task.run();
+          awaitsMetadata = false;
+          connection.setSuspended(!failedBatchesByIndex.isEmpty());
+        });
   }
 
   private void scheduleRetry() {
@@ -78,7 +110,7 @@ final class GatewayRetries implements Connection.Attachment {
       }
     }
     if (failedBatchesByIndex.isEmpty()) {
-      connection.setSuspended(false);
+      connection.setSuspended(awaitsMetadata);
     } else {
       scheduleRetry();
     }

@@ -11,6 +11,7 @@ import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.kafka.security.ByteRateQuota;
 import io.stretchlog.kafka.security.QuotaType;
+import io.stretchlog.metadata.ControllerClient;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
@@ -23,7 +24,9 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import org.agrona.collections.MutableInteger;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -61,11 +64,13 @@ public final class ProduceHandler {
   private final EventLoop loop;
   private final ClusterView view;
   private final Partitions partitions;
+  private final ControllerClient controller;
   private final MetadataRefreshTrigger refreshTrigger;
   private final ByteRateQuota quota;
   private final BatchValidator validator;
   private final ProducerRedirector redirector;
   private final SecureRandom producerIdSource = new SecureRandom();
+  private final MutableInteger refusedRecordCount = new MutableInteger();
   private long requestCount;
   private long acknowledgedBatchCount;
   private long acknowledgedRecordCount;
@@ -78,11 +83,13 @@ public final class ProduceHandler {
       EventLoop loop,
       ClusterView view,
       Partitions partitions,
+      ControllerClient controller,
       MetadataRefreshTrigger refreshTrigger,
       Tuning tuning) {
     this.loop = loop;
     this.view = view;
     this.partitions = partitions;
+    this.controller = controller;
     this.refreshTrigger = refreshTrigger;
     this.quota = new ByteRateQuota(loop, view::getImage, QuotaType.PRODUCER_BYTE_RATE, tuning);
     this.validator = new BatchValidator(tuning.get(Settings.KAFKA_MAX_DECOMPRESSED_BYTES));
@@ -91,9 +98,46 @@ public final class ProduceHandler {
   }
 
   public void registerHandlers(ApiRegistry registry) {
-    registry.register(
-        ApiKeys.PRODUCE, Ordering.PIPELINED, request -> new Operation(request).start());
+    registry.register(ApiKeys.PRODUCE, Ordering.PIPELINED, this::handleProduce);
     registry.register(ApiKeys.INIT_PRODUCER_ID, Ordering.DEFERRED, this::handleInitProducerId);
+  }
+
+  private void handleProduce(KafkaRequest request) {
+    Connection connection = request.getConnection();
+    if (!ClientSoftware.of(connection).pipelinesBatches() || !hasUnknownPartition(request)) {
+      new Operation(request).start();
+      return;
+    }
+    // Another broker may have named this gateway before the partition has reached its metadata.
+    // After a refusal, the batch's successors would be stored first.
+    getRetries(connection)
+        .startAfterRefresh(
+            controller,
+            () -> hasUnknownPartition(request),
+            () -> request.continueWith(_ -> new Operation(request).start()));
+  }
+
+  private boolean hasUnknownPartition(KafkaRequest request) {
+    for (TopicProduceData topic : ((ProduceRequest) request.getBody()).data().topicData()) {
+      TopicRoute route = findRoute(request, topic);
+      for (PartitionProduceData partition : topic.partitionData()) {
+        if (route == null || route.getGroupId(partition.index()) == TopicRoute.NO_GROUP) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private @Nullable TopicRoute findRoute(KafkaRequest request, TopicProduceData topic) {
+    return request.getVersion() >= FIRST_TOPIC_ID_VERSION
+        ? view.findTopic(topic.topicId())
+        : view.findTopic(topic.name());
+  }
+
+  private GatewayRetries getRetries(Connection connection) {
+    return connection.getAttachment(
+        GatewayRetries.class, () -> new GatewayRetries(loop, view, partitions, connection));
   }
 
   public void setLatencyObserver(LongConsumer observer) {
@@ -193,7 +237,7 @@ public final class ProduceHandler {
       boolean usesTopicIds = request.getVersion() >= FIRST_TOPIC_ID_VERSION;
       for (TopicProduceData topic : body.data().topicData()) {
         String name = usesTopicIds ? null : topic.name();
-        TopicRoute route = name == null ? view.findTopic(topic.topicId()) : view.findTopic(name);
+        TopicRoute route = findRoute(request, topic);
         Object topicKey = name == null ? topic.topicId() : name;
         List<PartitionProduceResponse> results = new ArrayList<>(topic.partitionData().size());
         response
@@ -267,9 +311,7 @@ public final class ProduceHandler {
       boolean isRefused =
           body.acks() != 0
               && !isRetriedOutOfOrder
-              && (shouldRedirectBatch(groupId, isRedirectDue)
-                  || refreshTrigger.shouldRefuseBatch(
-                      request.getConnection(), route, partition.index(), bytes));
+              && shouldRefuseBatch(route, partition.index(), bytes, isRedirectDue);
       Batch batch = new Batch(groupId, bytes, attempt, route.usesLogAppendTime(), result);
       Long withheldOffset =
           isRetriedOutOfOrder
@@ -277,6 +319,12 @@ public final class ProduceHandler {
               : null;
       if (isRefused) {
         batch.onComplete(PartitionError.UNKNOWN_PARTITION, Partitions.UNKNOWN);
+      } else if (view.mayHaveDeletedQuorum(groupId)) {
+        // The records would be deleted once a controller returns.
+        batch.onComplete(PartitionError.UNAVAILABLE, Partitions.UNKNOWN);
+        if (needsRetryOrder) {
+          request.getConnection().closeWhenIdle();
+        }
       } else if (withheldOffset != null) {
         batch.onComplete(PartitionError.NONE, withheldOffset);
       } else {
@@ -287,32 +335,31 @@ public final class ProduceHandler {
       }
     }
 
-    private boolean shouldRedirectBatch(long groupId, boolean isRedirectDue) {
-      if (!needsRetryOrder) {
-        return isRedirectDue;
-      }
+    private boolean shouldRefuseBatch(
+        TopicRoute route, int partitionIndex, byte[] bytes, boolean isRedirectDue) {
       Connection connection = request.getConnection();
-      RedirectedPartitions redirected =
-          connection.getAttachment(RedirectedPartitions.class, RedirectedPartitions::new);
+      BooleanSupplier needsRefresh =
+          () -> refreshTrigger.shouldRefuseBatch(connection, route, partitionIndex, bytes);
+      if (!needsRetryOrder) {
+        return isRedirectDue || needsRefresh.getAsBoolean();
+      }
+      RefusalFence fence =
+          connection.getAttachment(
+              RefusalFence.class,
+              () -> new RefusalFence(loop, connection, validator, refusedRecordCount));
+      long groupId = route.getGroupId(partitionIndex);
       if (isRedirectDue) {
-        redirected.recordRefusal(groupId, startNanos);
-      } else if (redirected.hasRecentRefusal(groupId, startNanos)) {
-        // On its next connection, the client starts with its oldest batch.
-        connection.closeWhenIdle();
+        fence.recordRedirection(request, groupId);
         return true;
       }
-      return isRedirectDue;
+      return !fence.tryAdmitBatch(request, groupId, bytes, needsRefresh);
     }
 
     private void appendBatch(long groupId, byte[] bytes, AppendCallback callback) {
-      Connection connection = request.getConnection();
       if (!needsRetryOrder) {
         partitions.append(groupId, bytes, callback);
       } else {
-        connection
-            .getAttachment(
-                GatewayRetries.class, () -> new GatewayRetries(loop, view, partitions, connection))
-            .appendBatch(request, groupId, bytes, callback);
+        getRetries(request.getConnection()).appendBatch(request, groupId, bytes, callback);
       }
     }
 

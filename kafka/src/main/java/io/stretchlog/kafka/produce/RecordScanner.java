@@ -2,6 +2,7 @@ package io.stretchlog.kafka.produce;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.zip.CRC32C;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class RecordScanner {
   private long timestampDelta;
   private int offsetDelta;
   private boolean hasKey;
+  private @Nullable CRC32C checksum;
 
   /** Starts on the uncompressed records in {@code batch}. */
   void startArray(byte[] batch) {
@@ -86,6 +88,18 @@ final class RecordScanner {
     }
   }
 
+  /** Like {@link #readRecordBody}, and returns the CRC of the key, value and headers. */
+  long readRecordChecksum() throws IOException {
+    CRC32C crc = new CRC32C();
+    checksum = crc;
+    try {
+      readRecordBody();
+    } finally {
+      checksum = null;
+    }
+    return crc.getValue();
+  }
+
   long getTimestampDelta() {
     return timestampDelta;
   }
@@ -111,8 +125,14 @@ final class RecordScanner {
     for (int remaining = length; remaining > 0; ) {
       requireRemaining();
       int count = Math.min(remaining, limit - position);
+      if (checksum != null) {
+        checksum.update(window, position, count);
+      }
       position += count;
       remaining -= count;
+    }
+    if (checksum != null) {
+      checksum.update(length);
     }
     return length >= 0;
   }

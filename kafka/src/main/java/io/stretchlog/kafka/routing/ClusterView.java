@@ -12,6 +12,7 @@ import io.stretchlog.metadata.Topic;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.health.HealthView;
 import io.stretchlog.replication.health.RoutingPolicy;
+import io.stretchlog.replication.proto.BrokerReport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * every controller down. Confined to the node's event loop.
  */
 public final class ClusterView implements RoutingView {
-  /** After a pause, the connections that the kernel has queued are accepted within this time. */
+  /** Covers the error of a connection's age, which only Linux reports for its time in the queue. */
   private static final long ACCEPT_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Node self;
@@ -43,6 +44,7 @@ public final class ClusterView implements RoutingView {
   private final Set<String> clientRegions;
   private final MetadataSource metadata;
   private final HealthView health;
+  private final MetadataFreshness freshness;
   private final List<Runnable> listeners = new ArrayList<>();
 
   // Caches, filled on demand with existing topics and regions only.
@@ -65,6 +67,7 @@ public final class ClusterView implements RoutingView {
     this.clientRegions = clientRegions;
     this.metadata = metadata;
     this.health = health;
+    freshness = new MetadataFreshness(self, metadata, health);
     watchBrokers();
     metadata.addListener((_, _, delta) -> onImageChanged(delta));
     health.addListener(this::invalidate);
@@ -202,7 +205,8 @@ public final class ClusterView implements RoutingView {
       nodeIds.add(self.id());
     }
     nodeIds.sort(null);
-    return RoutingPolicy.selectGatewayCandidates(nodeIds, health::getStatus);
+    return freshness.selectFreshest(
+        RoutingPolicy.selectGatewayCandidates(nodeIds, health::getStatus));
   }
 
   private Node describeBroker(int nodeId) {
@@ -210,7 +214,28 @@ public final class ClusterView implements RoutingView {
       return self;
     }
     var broker = getImage().getNode(nodeId);
-    return new Node(nodeId, broker.clientHost(), broker.clientPort(), broker.region());
+    // Only a controller leader updates the address in the metadata.
+    BrokerReport report = health.findBrokerReport(nodeId);
+    return report == null
+        ? new Node(nodeId, broker.clientHost(), broker.clientPort(), broker.region())
+        : new Node(nodeId, report.getClientHost(), report.getClientPort(), broker.region());
+  }
+
+  /**
+   * Returns whether {@code groupId} may belong to a deleted topic and yet commit a write, because
+   * this broker and a quorum of the group's replicas have missed a deletion.
+   */
+  public boolean mayHaveDeletedQuorum(long groupId) {
+    return freshness.hasMissedDeletion(self.id())
+        && getImage().getPartition(groupId).getMembers().stream()
+                .filter(member -> freshness.hasMissedDeletion(member.nodeId()))
+                .count()
+            > Partition.REPLICA_COUNT / 2;
+  }
+
+  /** Returns whether a topic may exist although this broker's metadata lacks it. */
+  boolean mayLackTopics() {
+    return freshness.isStale();
   }
 
   /**
@@ -244,7 +269,8 @@ public final class ClusterView implements RoutingView {
   public boolean shouldRedirect(String clientRegion) {
     return (isDraining
             || health.getStatus(self.id()).isImpaired()
-            || !clientRegion.equals(localRegion))
+            || !clientRegion.equals(localRegion)
+            || freshness.isStale())
         && !getGatewayIds(clientRegion).contains(self.id());
   }
 

@@ -160,16 +160,17 @@ public final class MetadataHandlers {
     return topic;
   }
 
-  private static Errors checkTopic(KafkaRequest request, String name, @Nullable TopicRoute route) {
+  private Errors checkTopic(KafkaRequest request, String name, @Nullable TopicRoute route) {
     if (!canDescribe(request, name)) {
       return Errors.TOPIC_AUTHORIZATION_FAILED;
     }
     if (route != null) {
       return Errors.NONE;
     }
-    return Topic.isLegalName(name)
-        ? Errors.UNKNOWN_TOPIC_OR_PARTITION
-        : Errors.INVALID_TOPIC_EXCEPTION;
+    if (!Topic.isLegalName(name)) {
+      return Errors.INVALID_TOPIC_EXCEPTION;
+    }
+    return view.mayLackTopics() ? Errors.LEADER_NOT_AVAILABLE : Errors.UNKNOWN_TOPIC_OR_PARTITION;
   }
 
   private static boolean canDescribe(KafkaRequest request, String topicName) {

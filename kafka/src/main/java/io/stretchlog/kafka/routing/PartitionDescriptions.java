@@ -1,6 +1,7 @@
 package io.stretchlog.kafka.routing;
 
 import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.raft.ReplicaId;
@@ -56,11 +57,25 @@ final class PartitionDescriptions {
         .setReplicaNodes(replicas)
         .setIsrNodes(
             replicas.stream()
-                .filter(id ->
-                    !offlineReplicas.contains(id)
-                        && (syncState == null || !syncState.isLagging(id, groupId)))
+                .filter(id -> !offlineReplicas.contains(id) && !isLagging(partition, id))
                 .toList())
         .setOfflineReplicas(offlineReplicas);
+  }
+
+  /** During a swap, the region's voter may be the move's source or its target. */
+  private boolean isLagging(Partition partition, int nodeId) {
+    ReplicaSyncState state = syncState;
+    if (state == null) {
+      return false;
+    }
+    Move move = partition.move();
+    if (move != null && move.phase() != Move.Phase.COPYING && move.source().nodeId() == nodeId) {
+      int targetId = move.target().nodeId();
+      if (!state.isOnline(targetId) || state.isLagging(targetId, partition.groupId())) {
+        return true;
+      }
+    }
+    return state.isLagging(nodeId, partition.groupId());
   }
 
   /** Without a controller, only this broker's own sessions are known. */

@@ -1,6 +1,10 @@
 package io.stretchlog.replication.health;
 
+import io.stretchlog.replication.proto.BrokerReport;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What a node knows of the cluster's health without asking a controller. Used on its loop. */
 public interface HealthView {
@@ -27,6 +31,15 @@ public interface HealthView {
    * correct even in the first task after a pause.
    */
   long getLastAbsenceNanos();
+
+  /** Makes this node's heartbeats carry the result of {@code reporter}, which each tick calls. */
+  void setBrokerReporter(Supplier<BrokerReport> reporter);
+
+  /** Returns the report of this broker or of a connected one, or null. Changes call listeners. */
+  @Nullable BrokerReport findBrokerReport(int nodeId);
+
+  /** Returns all results of {@link #findBrokerReport}. */
+  Collection<BrokerReport> listBrokerReports();
 
   /** Keeps sessions with {@code nodeIds} from now on, replacing the previous set. */
   void watchBrokers(List<Integer> nodeIds);

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.replication.health.NodeStatus.Reason;
 import io.stretchlog.replication.health.NodeStatus.State;
+import io.stretchlog.replication.proto.BrokerReport;
 import io.stretchlog.replication.proto.HealthProbe;
 import io.stretchlog.replication.proto.HealthReport;
 import io.stretchlog.transport.Channel;
@@ -16,14 +17,18 @@ import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SessionListener;
 import io.stretchlog.transport.Transport;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +53,8 @@ public final class NodeHealth implements HealthView {
   private final Int2ObjectHashMap<NodeStatus> statuses = new Int2ObjectHashMap<>();
   private final Set<Integer> startedBrokerIds = new HashSet<>();
   private final List<Runnable> listeners = new ArrayList<>();
+  private final Map<Integer, BrokerReport> brokerReports = new HashMap<>();
+  private @Nullable Supplier<BrokerReport> brokerReporter;
   private Set<Integer> activePeerIds = Set.of();
   private List<Integer> watchedNodeIds = List.of();
 
@@ -146,6 +153,28 @@ public final class NodeHealth implements HealthView {
   public long getLastAbsenceNanos() {
     long nowNanos = loop.nanoTime();
     return nowNanos - lastTickNanos > timeouts.unresponsiveNanos() ? nowNanos : lastAbsenceNanos;
+  }
+
+  @Override
+  public void setBrokerReporter(Supplier<BrokerReport> reporter) {
+    brokerReporter = reporter;
+    setBrokerReport(self.nodeId(), reporter.get());
+  }
+
+  @Override
+  public @Nullable BrokerReport findBrokerReport(int nodeId) {
+    return brokerReports.get(nodeId);
+  }
+
+  @Override
+  public Collection<BrokerReport> listBrokerReports() {
+    return brokerReports.values();
+  }
+
+  private void setBrokerReport(int nodeId, @Nullable BrokerReport report) {
+    BrokerReport previous =
+        report == null ? brokerReports.remove(nodeId) : brokerReports.put(nodeId, report);
+    hasUnreportedChange |= brokerReporter != null && !Objects.equals(previous, report);
   }
 
   @Override
@@ -295,6 +324,9 @@ public final class NodeHealth implements HealthView {
     if (transport.getFeatureLevel() >= FeatureLevel.LEVEL_1) {
       sendProbes(nowNanos);
     }
+    if (brokerReporter != null) {
+      setBrokerReport(self.nodeId(), brokerReporter.get());
+    }
     updateStatuses();
   }
 
@@ -338,6 +370,10 @@ public final class NodeHealth implements HealthView {
   private void updateStatuses() {
     long nowNanos = readClock();
     HealthReport.Builder report = HealthReport.newBuilder();
+    BrokerReport brokerReport = findBrokerReport(self.nodeId());
+    if (brokerReport != null) {
+      report.setBroker(brokerReport);
+    }
     peers.collectSuspicions(report, nowNanos);
     int flags = declaredFlags | local.getFlags() | (isIsolated(nowNanos) ? PeerFlags.ISOLATED : 0);
     Condition condition =
@@ -479,6 +515,7 @@ public final class NodeHealth implements HealthView {
     @Override
     public void onSessionDown(NodeInfo peer) {
       peers.getOrCreate(peer).onDisconnected(readClock());
+      setBrokerReport(peer.nodeId(), null);
       peers.updateReferences();
       updateStatuses();
     }
@@ -492,6 +529,8 @@ public final class NodeHealth implements HealthView {
       } catch (InvalidProtocolBufferException e) {
         transport.endSession(peer.nodeId(), "malformed health report: " + e.getMessage());
       }
+      setBrokerReport(
+          peer.nodeId(), monitor.report.hasBroker() ? monitor.report.getBroker() : null);
       updateStatuses();
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.metadata.Node;
 import io.stretchlog.replication.health.NodeStatus.Reason;
+import io.stretchlog.replication.proto.BrokerReport;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.PeerInterest;
@@ -242,6 +243,17 @@ class NodeHealthTest {
     scheduler.runForMillis(10_000);
     assertThat(getReason(1, 1)).isEqualTo(Reason.NONE);
     assertThat(views.get(2).getStatus(1).acceptsClients()).isTrue();
+  }
+
+  @Test
+  void aBrokersReportReachesItsPeersWhileItHasASession() {
+    BrokerReport report = BrokerReport.newBuilder().setClientHost("moved").build();
+    views.get(2).setBrokerReporter(() -> report);
+    scheduler.runForMillis(500);
+    assertThat(views.get(1).findBrokerReport(2)).isEqualTo(report);
+    nodes.get(2).kill();
+    scheduler.runForMillis(500);
+    assertThat(views.get(1).listBrokerReports()).isEmpty();
   }
 
   private Reason getReason(int observerNodeId, int nodeId) {

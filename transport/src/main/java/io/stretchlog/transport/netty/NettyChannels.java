@@ -1,5 +1,6 @@
 package io.stretchlog.transport.netty;
 
+import io.netty.channel.Channel;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -37,6 +38,15 @@ public final class NettyChannels {
 
   public static Class<? extends SocketChannel> getSocketChannelClass() {
     return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+  }
+
+  /**
+   * Returns how long a connection on which nothing has been sent has waited to be accepted, or 0 if
+   * the platform does not tell.
+   */
+  public static long getAcceptDelayMillis(Channel channel) {
+    // The kernel starts this counter at the handshake.
+    return channel instanceof EpollSocketChannel socket ? socket.tcpInfo().lastDataSent() : 0;
   }
 
   /** Returns the message of the innermost cause, which names the problem best. */
