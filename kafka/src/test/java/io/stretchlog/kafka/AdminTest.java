@@ -297,10 +297,30 @@ class AdminTest {
     assertThat(describeSetting("retention.ms").value()).isEqualTo("1000");
   }
 
+  @Test
+  void aListOperationDoesNotUndoAConcurrentChange() throws Exception {
+    broker.createTopic("t", 1);
+    Map<String, String> appended = Map.of("cleanup.policy", "compact,delete");
+    broker.runOnLoop(() ->
+        broker.controller.concurrentChange =
+            () ->
+                broker.controller.alterTopicConfig(
+                    "t", appended, List.of(), Map.of(), false, false, _ -> {}));
+    var subtraction =
+        new AlterConfigOp(
+            new ConfigEntry("cleanup.policy", "delete"), AlterConfigOp.OpType.SUBTRACT);
+    admin
+        .incrementalAlterConfigs(
+            Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "t"), List.of(subtraction)))
+        .all()
+        .get();
+    assertThat(describeSetting("cleanup.policy").value()).isEqualTo("compact");
+  }
+
   private void setOnController(String name, String value) {
     broker.runOnLoop(() ->
         broker.controller.alterTopicConfig(
-            "t", Map.of(name, value), List.of(), false, false, _ -> {}));
+            "t", Map.of(name, value), List.of(), Map.of(), false, false, _ -> {}));
   }
 
   @Test

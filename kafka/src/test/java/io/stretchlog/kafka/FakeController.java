@@ -43,6 +43,10 @@ final class FakeController implements MetadataSource, ControllerClient {
   boolean isBrokerBehind;
 
   boolean failsRefresh;
+
+  /** Runs once, just before the next change of settings arrives. */
+  Runnable concurrentChange = () -> {};
+
   ReplicaSyncState syncState;
 
   FakeController() {
@@ -177,10 +181,18 @@ final class FakeController implements MetadataSource, ControllerClient {
       String name,
       Map<String, String> updates,
       List<String> removals,
+      Map<String, String> expectedValues,
       boolean replaceAll,
       boolean validateOnly,
       Consumer<ControllerResult> callback) {
+    Runnable change = concurrentChange;
+    concurrentChange = () -> {};
+    change.run();
     Topic topic = image.findTopic(name);
+    if (!topic.config().hasValues(expectedValues)) {
+      callback.accept(new ControllerResult(ControllerError.CONFLICT, "a setting has changed"));
+      return;
+    }
     Map<String, String> settings =
         new TreeMap<>(replaceAll ? Map.of() : topic.config().overrides());
     removals.forEach(settings::remove);

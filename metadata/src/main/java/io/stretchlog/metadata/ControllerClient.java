@@ -38,12 +38,15 @@ public interface ControllerClient {
   /**
    * Sets {@code updates} and resets {@code removals} to their defaults.
    *
+   * @param expectedValues settings from which {@code updates} were computed; if one has another
+   *     value by now, the result is {@link ControllerError#CONFLICT}
    * @param replaceAll whether to reset every setting that is not in {@code updates}
    */
   void alterTopicConfig(
       String topic,
       Map<String, String> updates,
       List<String> removals,
+      Map<String, String> expectedValues,
       boolean replaceAll,
       boolean validateOnly,
       Consumer<ControllerResult> callback);

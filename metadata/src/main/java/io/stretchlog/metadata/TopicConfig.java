@@ -62,6 +62,15 @@ public record TopicConfig(Map<String, String> overrides) {
     return overrides.getOrDefault(key.getSettingName(), key.getDefaultValue());
   }
 
+  /** Returns whether each setting that {@code values} names has that value. */
+  public boolean hasValues(Map<String, String> values) {
+    return values.entrySet().stream()
+        .allMatch(entry -> {
+          TopicConfigKey key = TopicConfigKey.findByName(entry.getKey());
+          return key != null && getString(key).equals(entry.getValue());
+        });
+  }
+
   public long getLong(TopicConfigKey key) {
     return Long.parseLong(getString(key));
   }

@@ -228,7 +228,13 @@ class MetadataTest {
                 2,
                 (client, callback) ->
                     client.alterTopicConfig(
-                        "orders", Map.of("retention.ms", "5"), List.of(), false, false, callback)))
+                        "orders",
+                        Map.of("retention.ms", "5"),
+                        List.of(),
+                        Map.of(),
+                        false,
+                        false,
+                        callback)))
         .isEqualTo(ControllerError.NONE);
     assertThat(
             cluster.callController(

@@ -6,6 +6,8 @@ import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.kafka.security.AuthorizedOperations;
 import io.stretchlog.metadata.ControllerClient;
+import io.stretchlog.metadata.ControllerError;
+import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Topic;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.common.acl.AclOperation;
@@ -174,7 +177,7 @@ public final class ConfigHandlers {
                 .configs()
                 .forEach(config -> putSetting(updates, config.name(), config.value()));
             controller.alterTopicConfig(
-                topic.name(), updates, List.of(), true, body.validateOnly(), callback);
+                topic.name(), updates, List.of(), Map.of(), true, body.validateOnly(), callback);
           },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
@@ -199,32 +202,68 @@ public final class ConfigHandlers {
         continue;
       }
       assembler.addControllerCall(
-          callback -> {
-            Topic topic =
-                requireTopic(
-                    request,
-                    AclOperation.ALTER_CONFIGS,
-                    resource.resourceType(),
-                    resource.resourceName());
-            Map<String, String> updates = new TreeMap<>();
-            List<String> removals = new ArrayList<>();
-            for (var config : resource.configs()) {
-              AlterConfigOp.OpType operation = AlterConfigOp.OpType.forId(config.configOperation());
-              if (operation == AlterConfigOp.OpType.DELETE) {
-                removals.add(config.name());
-              } else {
-                putSetting(
-                    updates,
-                    config.name(),
-                    computeValue(topic, config.name(), operation, config.value()));
-              }
-            }
-            controller.alterTopicConfig(
-                topic.name(), updates, removals, false, body.validateOnly(), callback);
-          },
+          callback -> alterIncrementally(request, resource, callback),
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
     assembler.startParts();
+  }
+
+  private void alterIncrementally(
+      KafkaRequest request,
+      IncrementalAlterConfigsRequestData.AlterConfigsResource resource,
+      Consumer<ControllerResult> callback) {
+    Topic topic =
+        requireTopic(
+            request, AclOperation.ALTER_CONFIGS, resource.resourceType(), resource.resourceName());
+    Map<String, String> updates = new TreeMap<>();
+    List<String> removals = new ArrayList<>();
+    Map<String, String> expectedValues = new TreeMap<>();
+    for (var config : resource.configs()) {
+      AlterConfigOp.OpType operation = AlterConfigOp.OpType.forId(config.configOperation());
+      if (operation == AlterConfigOp.OpType.DELETE) {
+        removals.add(config.name());
+        continue;
+      }
+      putSetting(
+          updates, config.name(), computeValue(topic, config.name(), operation, config.value()));
+      if (operation != AlterConfigOp.OpType.SET) {
+        expectedValues.put(config.name(), topic.config().getString(TopicConfigKey.CLEANUP_POLICY));
+      }
+    }
+    controller.alterTopicConfig(
+        topic.name(),
+        updates,
+        removals,
+        expectedValues,
+        false,
+        ((IncrementalAlterConfigsRequest) request.getBody()).data().validateOnly(),
+        result -> {
+          // Each conflict means that another change has succeeded.
+          if (result.error() == ControllerError.CONFLICT
+              && !expectedValues.isEmpty()
+              && request.isConnected()) {
+            repeatAfterRefresh(() -> alterIncrementally(request, resource, callback), callback);
+          } else {
+            callback.accept(result);
+          }
+        });
+  }
+
+  private void repeatAfterRefresh(Runnable call, Consumer<ControllerResult> onFailure) {
+    controller.refreshMetadata(
+        MetadataBarrier.TIMEOUT_MILLIS,
+        result -> {
+          if (!result.isSuccess()) {
+            onFailure.accept(result);
+            return;
+          }
+          try {
+            call.run();
+          } catch (ApiException e) {
+            onFailure.accept(
+                new ControllerResult(ControllerError.CONFLICT, String.valueOf(e.getMessage())));
+          }
+        });
   }
 
   private static @Nullable String computeValue(

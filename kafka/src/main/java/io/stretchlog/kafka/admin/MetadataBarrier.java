@@ -33,7 +33,7 @@ public final class MetadataBarrier {
           ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS,
           ApiKeys.ALTER_USER_SCRAM_CREDENTIALS);
 
-  private static final long TIMEOUT_MILLIS = 10_000;
+  static final long TIMEOUT_MILLIS = 10_000;
 
   /**
    * Applications describe their topics when they start, which must work without controllers. After

@@ -94,6 +94,7 @@ final class RemoteControllerClient implements ControllerClient {
       String topic,
       Map<String, String> updates,
       List<String> removals,
+      Map<String, String> expectedValues,
       boolean replaceAll,
       boolean validateOnly,
       Consumer<ControllerResult> callback) {
@@ -105,6 +106,7 @@ final class RemoteControllerClient implements ControllerClient {
                     .setTopic(topic)
                     .putAllUpdates(new TreeMap<>(updates))
                     .addAllRemovals(removals)
+                    .putAllExpectedValues(new TreeMap<>(expectedValues))
                     .setReplaceAll(replaceAll)),
         callback);
   }
