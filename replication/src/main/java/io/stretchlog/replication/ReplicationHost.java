@@ -119,9 +119,7 @@ public final class ReplicationHost implements Groups {
             role,
             () -> DiskSample.readFrom(storage),
             options.leaderReturnDelayMillis());
-    links =
-        new PeerLinks(
-            loop, transport, history, options.diskCheckTimeoutMillis(), health, wal, events);
+    links = new PeerLinks(loop, transport, history, options, health, wal, events);
     context =
         new HostContext(
             localNode.nodeId(),
@@ -146,7 +144,15 @@ public final class ReplicationHost implements Groups {
 
     long stallNanos = TimeUnit.MILLISECONDS.toNanos(options.walStallMillis());
     transport.addHealthCheck("not shutting down", () -> !isStopped);
-    transport.addHealthCheck("WAL", () -> wal.getRunningWriteNanos() < stallNanos);
+    transport.addHealthCheck(
+        "WAL",
+        () -> {
+          boolean isStalled = wal.getRunningWriteNanos() >= stallNanos;
+          // A broker without space needs its sessions, to learn of the deletions that free some.
+          boolean isOutOfSpace = isStalled && role == Node.Role.BROKER && storage.isWalBlocked();
+          links.setOutOfSpace(isOutOfSpace);
+          return !isStalled || isOutOfSpace;
+        });
     links.start();
     wal.flush();
     loop.scheduleAligned(TICK_MILLIS, this::runTick);
@@ -166,6 +172,11 @@ public final class ReplicationHost implements Groups {
   @Override
   public CongestionMonitor getCongestionMonitor() {
     return links.getCongestionMonitor();
+  }
+
+  /** Returns the size of the messages that wait for their peers' links. */
+  public long getQueuedMessageBytes() {
+    return links.getQueuedBytes();
   }
 
   /** Returns the size of this node's unanswered proposals. */

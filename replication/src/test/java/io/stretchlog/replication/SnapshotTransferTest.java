@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.storage.StorageConfig;
 import io.stretchlog.transport.FeatureLevel;
+import io.stretchlog.transport.Release;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 3 returns behind the log of leader 1, which takes 500 commands of 1 KB per second. */
 class SnapshotTransferTest {
@@ -67,14 +69,22 @@ class SnapshotTransferTest {
   }
 
   @Test
-  void snapshotAboveTheMessageLimitWaitsForLevel1AndSurvivesARestart() {
+  void snapshotAboveTheMessageLimitWaitsForANodeOfTheFirstRelease() {
     cluster.network.setFeatureLevel(FeatureLevel.INITIAL);
+    cluster.network.setRelease(Release.FIRST);
     runOutage(0, 65 * MIB);
     runLoadForMillis(10_000);
-    assertThat(getHost(1).getStatus(1).commitIndex()).isGreaterThan(proposalCount - 50);
 
-    List.of(1, 2, 3)
-        .forEach(id -> cluster.getNode(id).transport().raiseFeatureLevel(FeatureLevel.LEVEL_1));
+    assertThat(getHost(1).getStats().chunkedSnapshotCount).isZero();
+    assertThat(getHost(1).getStatus(1).commitIndex()).isGreaterThan(proposalCount - 50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.INITIAL, FeatureLevel.LEVEL_1})
+  void snapshotAboveTheMessageLimitReachesAnUpgradedNodeAndSurvivesARestart(int featureLevel) {
+    cluster.network.setFeatureLevel(featureLevel);
+    runOutage(0, 65 * MIB);
+
     runLoadUntil(() -> isInSync(1), 10_000);
     cluster.powerOff(3);
     cluster.start(3);

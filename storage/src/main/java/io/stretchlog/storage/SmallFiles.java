@@ -2,7 +2,8 @@ package io.stretchlog.storage;
 
 import io.stretchlog.storage.disk.AtomicFiles;
 import io.stretchlog.storage.disk.Disk;
-import io.stretchlog.storage.disk.IoContext;
+import io.stretchlog.storage.disk.SerialQueue;
+import io.stretchlog.storage.wal.SpaceReserve;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,31 +15,48 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A {@link SmallFileStore} with one running and one waiting write per name. Loop-owned. */
+/**
+ * A {@link SmallFileStore} with one running and one waiting write per name. It has its own queue
+ * and the space reserve, so that it still works on a full disk. Loop-owned.
+ */
 final class SmallFiles implements SmallFileStore {
   private static final Logger LOG = LoggerFactory.getLogger(SmallFiles.class);
 
   private static final String SUFFIX = ".state";
 
-  private final IoContext io;
+  private final Disk disk;
+  private final SerialQueue queue;
+  private final SpaceReserve reserve;
   private final Set<String> runningPaths = new HashSet<>();
   private final Map<String, Write> waitingWrites = new HashMap<>();
+  private boolean isRefilling;
 
   private record Write(byte[] value, List<Runnable> callbacks) {}
 
-  SmallFiles(IoContext io) {
-    this.io = io;
+  SmallFiles(Disk disk, SerialQueue queue, SpaceReserve reserve) {
+    this.disk = disk;
+    this.queue = queue;
+    this.reserve = reserve;
+  }
+
+  /** Retries after a full disk, and refills the reserve. */
+  void runMaintenance() {
+    queue.retry();
+    if (!isRefilling && !reserve.isComplete()) {
+      isRefilling = true;
+      queue.execute(reserve::refill, () -> isRefilling = false);
+    }
   }
 
   @Override
   public byte @Nullable [] read(String name) throws IOException {
     String path = toPath(name);
-    if (!io.disk().exists(path)) {
+    if (!disk.exists(path)) {
       return null;
     }
-    byte[] value = AtomicFiles.readFirstIntact(io.disk(), path);
+    byte[] value = AtomicFiles.readFirstIntact(disk, path);
     if (value == null) {
-      LOG.error("Ignoring {} in {}: it fails its checksum", path, io.disk());
+      LOG.error("Ignoring {} in {}: it fails its checksum", path, disk);
     }
     return value;
   }
@@ -70,14 +88,16 @@ final class SmallFiles implements SmallFileStore {
       return;
     }
     runningPaths.add(path);
-    io.background()
-        .execute(
-            () -> AtomicFiles.replace(io.disk(), path, List.of(write.value()).iterator()),
-            () -> {
-              runningPaths.remove(path);
-              startWrite(path);
-              write.callbacks().forEach(Runnable::run);
-            });
+    queue.execute(
+        () ->
+            reserve.runWrite(
+                write.value().length,
+                () -> AtomicFiles.replace(disk, path, List.of(write.value()).iterator())),
+        () -> {
+          runningPaths.remove(path);
+          startWrite(path);
+          write.callbacks().forEach(Runnable::run);
+        });
   }
 
   static String toPath(String name) {

@@ -9,6 +9,7 @@ import io.stretchlog.storage.disk.SerialQueue;
 import io.stretchlog.storage.segment.Segments;
 import io.stretchlog.storage.wal.Checkpointer;
 import io.stretchlog.storage.wal.SharedWal;
+import io.stretchlog.storage.wal.SpaceReserve;
 import io.stretchlog.storage.wal.WalRecovery;
 import java.io.Closeable;
 import java.io.IOException;
@@ -92,7 +93,8 @@ public final class Storage {
       disk.delete(path);
       disk.syncDirectory("");
     }
-    walRecovery.startBoot();
+    SpaceReserve reserve = new SpaceReserve(disk, config.walFileBytes() / 2);
+    walRecovery.startBoot(reserve);
     recovery = walRecovery.toRecovery();
 
     IoScheduler scheduler = new IoScheduler(loop, this::handleFailure);
@@ -110,7 +112,11 @@ public final class Storage {
             io, config, checkpointFile, this::getFormatVersion, walRecovery.getBootStamp());
     wal = new SharedWal(io, walQueue, config, nanoClock, walRecovery, checkpointFile, segments);
     segments.setStoragePressure(wal::getPressure);
-    smallFiles = new SmallFiles(io);
+    smallFiles =
+        new SmallFiles(
+            disk,
+            new SerialQueue(scheduler, executors.background(), this::handleFullDisk),
+            reserve);
     // A replayed WAL is checkpointed at once, which frees its entries from memory.
     boolean hasReplayed = wal.getCheckpointer().getRetainedBytes() > 0;
     nextCheckpointNanos = nanoClock.getAsLong() + (hasReplayed ? 0 : MAX_CHECKPOINT_INTERVAL_NANOS);
@@ -175,6 +181,11 @@ public final class Storage {
     return wal;
   }
 
+  /** Returns whether the running WAL write waits for free space. */
+  public boolean isWalBlocked() {
+    return walQueue.isBlocked();
+  }
+
   /** Calls {@code observer} on the loop with the duration of each WAL write, in nanoseconds. */
   public void setWalWriteObserver(LongConsumer observer) {
     wal.setWriteObserver(observer);
@@ -191,6 +202,7 @@ public final class Storage {
   /** Call about once a second: measures free space, retries after a full disk, checkpoints. */
   public void runMaintenance() {
     io.freeSpace().measure();
+    smallFiles.runMaintenance();
     walQueue.retry();
     segments.runMaintenance();
     long nowNanos = nanoClock.getAsLong();

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stretchlog.raft.Entry;
+import io.stretchlog.storage.disk.Disk;
+import io.stretchlog.storage.disk.DiskFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -244,6 +246,51 @@ class WalTest {
 
     assertThat(node.open().groups().get(1L).term()).isEqualTo(4);
     assertThat(node.wal.isFull()).isTrue();
+  }
+
+  @Test
+  void restartsRepeatedlyWhileAnotherFileTakesAllFreedSpace() throws IOException {
+    for (int restartCount = 0; restartCount < 5; restartCount++) {
+      node.disk.setFreeBytes(0);
+      node.awaitCompletion(node.storage::close);
+      node.open();
+    }
+    assertThat(node.failures).isEmpty();
+  }
+
+  @Test
+  void smallFileIsReplacedRepeatedlyWhileSegmentWritesWaitForSpace() throws IOException {
+    SmallFileStore files = node.storage.getSmallFiles();
+    node.disk.setFreeBytes(0);
+    node.openLog(1).append(0, TestBatches.create(1, 1, 100_000, 0));
+    node.openLog(1).syncBatches();
+    for (byte value = 0; value < 50; value++) {
+      byte[] content = {value};
+      node.awaitCompletion(onDurable -> files.write("value", content, onDurable));
+      assertThat(files.read("value")).isEqualTo(content);
+      node.disk.setFreeBytes(0);
+    }
+    assertThat(node.wal.isFull()).isTrue();
+  }
+
+  @Test
+  void refusesACheckpointThatWasRestoredBesideTheWalOfALaterBoot() throws IOException {
+    node.awaitCompletion(node.storage::close);
+    long backupBytes;
+    try (DiskFile checkpoint = node.disk.open("checkpoint", Disk.Mode.READ)) {
+      backupBytes = checkpoint.getSize();
+    }
+    DiskIdentity identity = DataDirectory.readIdentity(node.disk);
+    node.open();
+    node.wal.saveHardState(1, 4, null);
+    node.flush();
+    node.awaitCompletion(node.storage::close);
+    try (DiskFile checkpoint = node.disk.open("checkpoint", Disk.Mode.WRITE)) {
+      checkpoint.truncate(backupBytes);
+    }
+
+    assertThatThrownBy(node::open).hasMessageContaining("empty the directory and restore it again");
+    assertThat(DataDirectory.readIdentity(node.disk)).isEqualTo(identity);
   }
 
   @Test

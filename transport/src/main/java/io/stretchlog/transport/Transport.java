@@ -133,6 +133,9 @@ public interface Transport {
    */
   long getPeerClockMillis(int nodeId);
 
+  /** Returns the highest feature level that the release of a connected peer supports. */
+  int getPeerMaxFeatureLevel(int nodeId);
+
   /**
    * Returns whether the node's last answer was that it has a session with another running process
    * that has this node's id. A session is never displaced by such a process.

@@ -1,5 +1,6 @@
 package io.stretchlog.replication.link;
 
+import io.stretchlog.replication.ReplicationOptions;
 import io.stretchlog.replication.congestion.BacklogShaper;
 import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.replication.health.NodeHealth;
@@ -19,6 +20,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -62,13 +65,14 @@ public final class PeerLinks implements SessionListener {
   private static final int OTHER_REGION_COUNT = 2;
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
-  /** Queued payloads are shared with the log, so this bounds staleness more than memory. */
+  /** Bounds the staleness of one peer's messages, whatever the heap. */
   private static final long MAX_OUTBOX_BYTES = 512L << 20;
 
   private static final class Link {
     final NodeInfo peer;
     final ArrayDeque<PeerMessage> outbox = new ArrayDeque<>();
     long outboxBytes;
+    long raftBytes;
     boolean isListed;
     boolean isHelloSent;
     boolean isHelloChecked;
@@ -89,6 +93,13 @@ public final class PeerLinks implements SessionListener {
   private final Transport transport;
   private final DiskHistory history;
   private final long diskCheckTimeoutMillis;
+
+  /** See {@link #isBacklogged}. The log drops these entries after seconds, but the queue cannot. */
+  private final long raftBudgetBytes;
+
+  /** Of all outboxes, with forwarded proposals. Beyond it the largest one's session ends. */
+  private final long maxTotalBytes;
+
   private final Listener listener;
   private final CongestionMonitor congestion;
   private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>();
@@ -103,6 +114,9 @@ public final class PeerLinks implements SessionListener {
   /** A node that this disk has never met has named a boot that the disk lacks. */
   private boolean isDisputed;
 
+  private long totalBytes;
+  private long totalRaftBytes;
+  private boolean isOutOfSpace;
   private boolean hasHadRemoteSession;
   private boolean isDiskTrusted;
   private boolean isStopped;
@@ -111,7 +125,7 @@ public final class PeerLinks implements SessionListener {
       EventLoop loop,
       Transport transport,
       DiskHistory history,
-      long diskCheckTimeoutMillis,
+      ReplicationOptions options,
       NodeHealth health,
       WriteAheadLog wal,
       Listener listener) {
@@ -126,7 +140,9 @@ public final class PeerLinks implements SessionListener {
     this.loop = loop;
     this.transport = transport;
     this.history = history;
-    this.diskCheckTimeoutMillis = diskCheckTimeoutMillis;
+    diskCheckTimeoutMillis = options.diskCheckTimeoutMillis();
+    raftBudgetBytes = options.maxPendingProposalBytes() / 4;
+    maxTotalBytes = options.maxPendingProposalBytes() + 2 * raftBudgetBytes;
     this.listener = listener;
   }
 
@@ -139,6 +155,10 @@ public final class PeerLinks implements SessionListener {
 
   public CongestionMonitor getCongestionMonitor() {
     return congestion;
+  }
+
+  public long getQueuedBytes() {
+    return totalBytes;
   }
 
   private long findMaxRoundTripNanos() {
@@ -202,13 +222,56 @@ public final class PeerLinks implements SessionListener {
   }
 
   private void enqueueMessage(Link link, PeerMessage message) {
-    link.outbox.add(message);
-    link.outboxBytes += message.getMaxSize();
-    if (link.outboxBytes > MAX_OUTBOX_BYTES) {
+    Link largest =
+        totalBytes > maxTotalBytes
+            ? Collections.max(links.values(), Comparator.comparingLong(each -> each.outboxBytes))
+            : link;
+    if (totalBytes > maxTotalBytes || link.outboxBytes > MAX_OUTBOX_BYTES) {
       transport.endSession(
-          link.peer.nodeId(), link.outboxBytes + " bytes of replication messages are queued");
+          largest.peer.nodeId(), largest.outboxBytes + " bytes of replication messages are queued");
     }
+    link.outbox.add(message);
+    countQueuedBytes(link, message, 1);
     scheduleFlush(link);
+  }
+
+  private void countQueuedBytes(Link link, PeerMessage message, int sign) {
+    long byteCount = (long) sign * message.getMaxSize();
+    link.outboxBytes += byteCount;
+    totalBytes += byteCount;
+    if (message instanceof PeerMessage.Raft) {
+      link.raftBytes += byteCount;
+      totalRaftBytes += byteCount;
+    }
+  }
+
+  /**
+   * Returns whether the queued Raft messages of all peers exceed their budget, and this peer has
+   * more than its share. Its link is then saturated, and each group must send it as little as
+   * possible: the groups' own windows do not bound their sum.
+   */
+  public boolean isBacklogged(int nodeId) {
+    Link link = totalRaftBytes > raftBudgetBytes ? links.get(nodeId) : null;
+    return link != null && link.raftBytes >= totalRaftBytes / links.size();
+  }
+
+  /** While the WAL waits for space, no peer is connected, but the transport keeps its sessions. */
+  public void setOutOfSpace(boolean newValue) {
+    if (isOutOfSpace != newValue) {
+      isOutOfSpace = newValue;
+      if (newValue) {
+        disconnectPeers("the disk has no space for the WAL");
+      }
+      advanceHandshakes();
+    }
+  }
+
+  private void disconnectPeers(String reason) {
+    for (Link link : links.values()) {
+      if (link.isReadySent) {
+        transport.endSession(link.peer.nodeId(), reason);
+      }
+    }
   }
 
   /** Returns a batch of one message for another channel. It is valid until the next call. */
@@ -224,7 +287,7 @@ public final class PeerLinks implements SessionListener {
         long remainingBytes = link.outboxBytes - MAX_BATCH_BYTES;
         while (!link.outbox.isEmpty() && link.outboxBytes > remainingBytes) {
           PeerMessage message = link.outbox.remove();
-          link.outboxBytes -= message.getMaxSize();
+          countQueuedBytes(link, message, -1);
           messages.add(message);
         }
         sendBatch(link, PeerBatch.newBuilder(), messages);
@@ -267,7 +330,11 @@ public final class PeerLinks implements SessionListener {
         link.isRefusalDue = false;
         sendBatch(link, PeerBatch.newBuilder().setIsRefused(true), List.of());
       }
-      if (isDiskTrusted && !isAwaitingConfirmation() && link.isHelloChecked && !link.isReadySent) {
+      if (isDiskTrusted
+          && !isAwaitingConfirmation()
+          && !isOutOfSpace
+          && link.isHelloChecked
+          && !link.isReadySent) {
         link.isReadySent = true;
         sendBatch(link, PeerBatch.newBuilder().setIsReady(true), List.of());
         notifyIfConnected(link);
@@ -293,6 +360,8 @@ public final class PeerLinks implements SessionListener {
       return;
     }
     link.outbox.clear();
+    totalBytes -= link.outboxBytes;
+    totalRaftBytes -= link.raftBytes;
     if (link.isConnected() && !isStopped) {
       reportConnectivity(peer.nodeId());
       listener.onPeerDisconnected(peer.nodeId());
@@ -375,10 +444,8 @@ public final class PeerLinks implements SessionListener {
         isAwaitingConfirmation()
             ? "This node leaves its groups until both other regions confirm or contradict its disk"
             : "It is refused, because both other regions confirm this disk");
-    for (Link link : links.values()) {
-      if (link.isReadySent && isAwaitingConfirmation()) {
-        transport.endSession(link.peer.nodeId(), "this node's disk may have been rolled back");
-      }
+    if (isAwaitingConfirmation()) {
+      disconnectPeers("this node's disk may have been rolled back");
     }
   }
 

@@ -517,7 +517,9 @@ public final class Replica implements RaftHost {
 
   @Override
   public long getMaxInFlightBytes(ReplicaId member) {
-    return snapshotSender.getCatchUpWindowBytes(member);
+    return context.links().isBacklogged(member.nodeId())
+        ? 0
+        : snapshotSender.getCatchUpWindowBytes(member);
   }
 
   @Override

@@ -74,13 +74,14 @@ final class SnapshotSender {
         transfer.pinEntries(snapshot);
         transfer.onDelivered();
       }
-    } else if (canChunk) {
+    } else if (canChunk
+        || context.transport().getPeerMaxFeatureLevel(member.nodeId()) >= FeatureLevel.LEVEL_1) {
       context.transport().sendInChunks(member.nodeId(), Service.REPLICATION, addTransfer(member));
     } else if (!hasLoggedSizeLimit) {
       hasLoggedSizeLimit = true;
       LOG.error(
-          "The snapshot of group {} has {} bytes, above the limit of {} at feature level 0; node {}"
-              + " cannot catch up before `stretchlog upgrade finalize`",
+          "The snapshot of group {} has {} bytes, above the limit of {} of release 0.1.0; node {}"
+              + " cannot catch up before it is upgraded",
           groupId,
           state.getLastSerializedBytes(),
           MAX_UNCHUNKED_BYTES,

@@ -17,6 +17,7 @@ import io.stretchlog.storage.proto.WalFrame;
 import io.stretchlog.storage.proto.WalRecord;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -51,6 +52,10 @@ public final class WalRecovery {
     replayStart = loadCheckpoint();
     endPosition = replayStart.position();
     SortedMap<Long, String> pathsByStamp = files.load(replayStart.stamp());
+    // A backup is of a node that has run, so a count of 0 is a checkpoint that has lost its end.
+    if (damage == null && bootCount > 0) {
+      requireNoLaterBoot(pathsByStamp);
+    }
     for (Map.Entry<Long, String> file : pathsByStamp.entrySet()) {
       bootCount = Math.max(bootCount, file.getKey() >> BOOT_COUNT_SHIFT);
       // After damage, later records could mark stale entries as committed.
@@ -64,6 +69,16 @@ public final class WalRecovery {
       reportDamage("the last write in " + pathWithDamagedTail + " fails its checksum");
     }
     finishGroups();
+  }
+
+  /** A boot is recorded before its first WAL write, so such files are not of this checkpoint. */
+  private void requireNoLaterBoot(SortedMap<Long, String> pathsByStamp) throws IOException {
+    Collection<String> paths = pathsByStamp.tailMap((bootCount + 1) << BOOT_COUNT_SHIFT).values();
+    if (!paths.isEmpty()) {
+      throw new IOException(
+          "Data directory %s has the files %s, which are newer than its checkpoint file. If a backup was restored over existing files, empty the directory and restore it again. Otherwise move its content away to rejoin with an empty disk"
+              .formatted(disk, paths));
+    }
   }
 
   /** Returns whether storage has ever been opened on {@code disk}. */
@@ -165,24 +180,25 @@ public final class WalRecovery {
    * Durably starts a new boot. After damage this also erases its traces, so the caller must have
    * replaced the disk id before.
    */
-  public void startBoot() throws IOException {
+  public void startBoot(SpaceReserve reserve) throws IOException {
     bootCount++;
     if (damage == null) {
-      commitBootCount();
+      commitBootCount(reserve);
     } else {
       replaceCheckpoint();
       files.deleteAll();
     }
+    reserve.refill();
     if (files.getFreeCount() == 0) {
       files.preallocate();
     }
   }
 
-  /** A node must start on a full disk, to serve reads; the free WAL files are its reserve. */
-  private void commitBootCount() throws IOException {
+  /** A node must start on a full disk, to serve reads. The free WAL files are its last resort. */
+  private void commitBootCount(SpaceReserve reserve) throws IOException {
     List<Mutation> mutations = List.of(encodeBootCount(bootCount));
     try {
-      checkpointFile.commit(mutations);
+      reserve.runWrite(Disk.BLOCK_BYTES, () -> checkpointFile.commit(mutations));
     } catch (DiskFullException full) {
       files.release(0, 0);
       checkpointFile.commit(mutations);

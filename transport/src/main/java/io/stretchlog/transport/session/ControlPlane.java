@@ -31,9 +31,6 @@ final class ControlPlane {
   private final Map<Integer, PeerControl> peers = new TreeMap<>();
   private final RegionSilenceDetector regionSilence;
 
-  /** By node id, the highest feature level of the peer's last accepted hello. */
-  private final Map<Integer, Integer> peerFeatureLevels = new TreeMap<>();
-
   private int enforcedFeatureLevel;
   private @Nullable String unavailableReason = STOPPED;
   private @Nullable Timer tickTimer;
@@ -180,7 +177,7 @@ final class ControlPlane {
     if (unavailableReason != null) {
       throw new IOException("node " + context.nodeId() + " is unavailable: " + unavailableReason);
     }
-    peerFeatureLevels.put(peerId, hello.getMaxFeatureLevel());
+    context.directory().setMaxFeatureLevel(peerId, hello.getMaxFeatureLevel());
     return PeerFrames.toNodeInfo(hello);
   }
 
@@ -192,7 +189,7 @@ final class ControlPlane {
     }
     enforcedFeatureLevel = featureLevel;
     peers.forEach((nodeId, peer) -> {
-      if (peerFeatureLevels.getOrDefault(nodeId, featureLevel) < featureLevel) {
+      if (context.directory().getMaxFeatureLevel(nodeId, featureLevel) < featureLevel) {
         peer.disconnect(describeRequiredRelease(nodeId, featureLevel));
       }
     });

@@ -8,11 +8,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
-/** The known addresses of other nodes, and which of them refuse this process. Thread-safe. */
+/** The addresses of other nodes, and what their handshakes have shown. Thread-safe. */
 final class PeerDirectory {
   private record Entry(PeerAddress address, boolean declared) {}
 
   private final Map<Integer, Entry> entries = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Integer> maxFeatureLevels = new ConcurrentHashMap<>();
   private final Set<Integer> refusingNodeIds = ConcurrentHashMap.newKeySet();
 
   /** Records a declared address, and returns whether it is new or different. */
@@ -27,6 +28,15 @@ final class PeerDirectory {
         address.nodeId(),
         new Entry(address, false),
         (previous, learned) -> previous.declared() ? previous : learned);
+  }
+
+  void setMaxFeatureLevel(int nodeId, int level) {
+    maxFeatureLevels.put(nodeId, level);
+  }
+
+  /** Returns the highest feature level of the node's last accepted hello. */
+  int getMaxFeatureLevel(int nodeId, int defaultLevel) {
+    return maxFeatureLevels.getOrDefault(nodeId, defaultLevel);
   }
 
   void setRefusingAsDuplicate(int nodeId, boolean isRefusing) {

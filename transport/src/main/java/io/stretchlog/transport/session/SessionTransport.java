@@ -271,6 +271,11 @@ public final class SessionTransport implements Transport {
   }
 
   @Override
+  public int getPeerMaxFeatureLevel(int nodeId) {
+    return context.directory().getMaxFeatureLevel(nodeId, getFeatureLevel());
+  }
+
+  @Override
   public boolean isRefusedAsDuplicate(int nodeId) {
     return context.directory().isRefusingAsDuplicate(nodeId);
   }
