@@ -50,6 +50,7 @@ final class MetadataSubscription implements MetadataSource {
   private Wire.DeltaList storedDeltas = Wire.DeltaList.getDefaultInstance();
 
   private @Nullable ReplicaSyncState syncState;
+  private boolean reachesController;
   private boolean isClosed;
 
   /** Loads the stored copy; blocks. */
@@ -91,6 +92,11 @@ final class MetadataSubscription implements MetadataSource {
     return syncState;
   }
 
+  @Override
+  public boolean reachesController() {
+    return reachesController;
+  }
+
   void start() {
     fetchDeltas();
   }
@@ -111,7 +117,8 @@ final class MetadataSubscription implements MetadataSource {
               response.hasReplicaSyncState()
                   ? ReplicaSyncState.decodeState(response.getReplicaSyncState())
                   : null;
-          if (MetadataCodec.decodeResult(response).isSuccess()) {
+          reachesController = MetadataCodec.decodeResult(response).isSuccess();
+          if (reachesController) {
             handleDeltas(response.getDeltas());
           } else {
             LOGGER.error("This broker keeps its stored metadata: {}", response.getMessage());
@@ -120,6 +127,7 @@ final class MetadataSubscription implements MetadataSource {
         },
         failure -> {
           syncState = null;
+          reachesController = false;
           loop.scheduleMillis(RETRY_DELAY_MILLIS, this::fetchDeltas);
         });
   }
