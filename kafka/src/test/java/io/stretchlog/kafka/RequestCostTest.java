@@ -161,6 +161,19 @@ class RequestCostTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"METADATA, 12", "DESCRIBE_TOPIC_PARTITIONS, 0"})
+  void descriptionOfCollidingNamesIsAnswered(ApiKeys api, int version) throws Exception {
+    Schema schema = api.messageType.requestSchemas()[version];
+    Struct request =
+        createStruct(schema, List.of("topics", "name"), RequestCostTest::createCollidingName);
+    try (var broker = new TestBroker();
+        var client = broker.connect()) {
+      sendStruct(client, api, version, request);
+      assertThat(receiveStruct(client, api, version).getArray("topics")).hasSize(KEY_COUNT);
+    }
+  }
+
   @Test
   void collidingPartitionsOfListOffsetsCloseOnlyTheirConnection() throws Exception {
     var request = new ListOffsetsRequestData();
