@@ -1,0 +1,41 @@
+"""The webhook's token must not be in its URL, which a failed call prints. --control looks for another value."""
+
+import base64
+import os
+import re
+import subprocess
+from pathlib import Path
+
+from lib.acceptance import require
+from lib.scenario import run_main
+
+
+def run_case(is_control: bool) -> tuple[bool, str]:
+    helm = os.path.join(os.environ.get("KUBERNETES_TOOLS", ""), "helm")
+    manifests = subprocess.check_output(
+        [
+            helm,
+            "template",
+            "stretchlog",
+            "deploy/helm/stretchlog",
+            "--set",
+            "region=east",
+            "--set-file",
+            "clusterConfig=/dev/stdin",
+        ],
+        input=Path("docs/examples/cluster.yaml").read_text() + "identity: {cluster_id: test}\n",
+        text=True,
+    )
+    secret = next(
+        text
+        for text in manifests.split("\n---")
+        if "kind: Secret" in text and "webhook-token" in text
+    )
+    token = base64.b64decode(re.findall(r"token: \"?([\w+/=]+)", secret)[0]).decode()
+    paths = re.findall(r"path: (.*)", manifests.split("kind: ValidatingWebhookConfiguration")[1])
+    require(paths, "the webhook has no path")
+    is_exposed = any((token[::-1] if is_control else token) in path for path in paths)
+    return not is_exposed, f"the webhook's path contains its token: {is_exposed}"
+
+
+run_main(run_case)
