@@ -280,7 +280,16 @@ final class MembershipOperations {
     runtime.getRebalanceWatches().notifyGroupChanged(request.groupId());
     for (MemberResponse member : response.members()) {
       if (member.errorCode() == Errors.NONE.code()) {
-        runtime.getMemberRegions().recordDeparture(request.groupId(), member.memberId());
+        // An administrator removes a static member by its instance id alone.
+        String memberId =
+            member.memberId().isEmpty() && member.groupInstanceId() != null
+                ? runtime
+                    .getStoredMembers()
+                    .findStaticMemberId(request.groupId(), member.groupInstanceId())
+                : member.memberId();
+        if (memberId != null) {
+          runtime.getMemberRegions().recordDeparture(request.groupId(), memberId);
+        }
       }
     }
     runtime.respondAfterCommit(

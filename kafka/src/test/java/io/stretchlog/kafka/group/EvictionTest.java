@@ -7,6 +7,7 @@ import io.stretchlog.replication.health.RegionStatus;
 import io.stretchlog.transport.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,6 +170,20 @@ class EvictionTest {
             cluster.scheduler.runUntil(
                 () -> members.getFirst().partitions.size() == GroupCluster.PARTITION_COUNT, 50_000))
         .isGreaterThan(42_000);
+  }
+
+  @Test
+  void successorDoesNotWaitForAStaticMemberThatWasRemovedByItsInstanceId() {
+    List<TestMember> members = cluster.startMembers(Protocol.CLASSIC_STATIC, GROUP_ID, 1, 2);
+    members.getLast().stop();
+    var removed =
+        new LeaveGroupRequestData.MemberIdentity().setGroupInstanceId(members.getLast().instanceId);
+    cluster
+        .connect(1)
+        .call(new LeaveGroupRequestData().setGroupId(GROUP_ID).setMembers(List.of(removed)), 4);
+    cluster.kill(0);
+
+    cluster.awaitBalance(members.subList(0, 1), 10_000);
   }
 
   private void setRoundTripMillis(String region, int millis) {
