@@ -74,8 +74,8 @@ public final class ReplicationHost implements Groups {
   private final LeaderBalancer balancer;
   private final LeaderReplacer replacer;
 
-  /** If the data directory is a copy: the replicas opened from it that have not caught up. */
-  private final List<Replica> copiedReplicas = new ArrayList<>();
+  /** If the data directory is a copy: the groups opened from it that have not caught up. */
+  private final Set<Long> copiedGroupIds = new TreeSet<>();
 
   private boolean isOpeningCopiedReplicas;
   private long tickCount;
@@ -199,7 +199,9 @@ public final class ReplicationHost implements Groups {
       throw new IllegalArgumentException(
           "group " + groupId + " is already open, or " + self + " is not on " + localNode);
     }
-    boolean isCopied = isOpeningCopiedReplicas;
+    if (isOpeningCopiedReplicas) {
+      copiedGroupIds.add(groupId);
+    }
     Replica replica =
         new Replica(
             groupId,
@@ -208,13 +210,12 @@ public final class ReplicationHost implements Groups {
             preferredLeaderNodeId,
             stateMachine,
             unopenedGroups.remove(groupId),
-            nodeId -> isCopied && locator.getReplicaNodeIds(groupId).contains(nodeId),
+            nodeId ->
+                copiedGroupIds.contains(groupId)
+                    && locator.getReplicaNodeIds(groupId).contains(nodeId),
             context,
             forwarder);
     replicas.put(groupId, replica);
-    if (isCopied) {
-      copiedReplicas.add(replica);
-    }
     TreeSet<Integer> peerNodeIds = new TreeSet<>(locator.getReplicaNodeIds(groupId));
     replica.getRaft().getConfiguration().listMembers().forEach(m -> peerNodeIds.add(m.nodeId()));
     peerNodeIds.forEach(replica.getMessenger()::sendReset);
@@ -243,6 +244,7 @@ public final class ReplicationHost implements Groups {
   @Override
   public void deleteGroup(long groupId) {
     Replica replica = replicas.remove(groupId);
+    copiedGroupIds.remove(groupId);
     if (replica != null) {
       replica.close();
       for (ReplicaId member : replica.getRaft().getConfiguration().listMembers()) {
@@ -368,6 +370,8 @@ public final class ReplicationHost implements Groups {
     }
     String refusal = replica.modifyRaft().forceConfiguration(voters);
     if (refusal == null) {
+      // The operator has accepted the loss of whatever the other voters hold.
+      copiedGroupIds.remove(groupId);
       context.stoppedReplicas().remove(groupId);
     }
     return refusal;
@@ -485,8 +489,8 @@ public final class ReplicationHost implements Groups {
   }
 
   private void confirmCopyIfVerified() {
-    copiedReplicas.removeIf(replica -> replica.isClosed() || replica.hasAppliedLeaderLog());
-    if (storage.isUnverifiedCopy() && !isOpeningCopiedReplicas && copiedReplicas.isEmpty()) {
+    copiedGroupIds.removeIf(this::hasCaughtUp);
+    if (storage.isUnverifiedCopy() && !isOpeningCopiedReplicas && copiedGroupIds.isEmpty()) {
       storage.confirmCopy();
     }
   }

@@ -75,6 +75,22 @@ class RollbackTest {
     list.assertAcknowledgedWithin(list.runLoad(100, 2, 3), 200);
   }
 
+  @Test
+  void copiedSurvivorOfASingleCopyRecoveryDoesNotWaitForTheLostRegion() {
+    list.proposeAndWait(2, 1);
+    List.of(1, 2, 3).forEach(cluster::kill);
+    cluster.copiedNodeIds.add(2);
+    cluster.start(2);
+    ReplicaId replacement = cluster.getNode(4).getReplicaId();
+    list.getHost(4).openGroup(1, replacement, List.of(), 2, new ListStateMachine());
+    List<ReplicaId> voters =
+        List.of(replacement, cluster.getNode(2).getReplicaId(), new ReplicaId(3, 1, "c", 1));
+
+    assertThat(list.getHost(2).forceVoters(1, voters)).isNull();
+
+    assertThat(cluster.awaitLeader(1).nodeId()).isEqualTo(2);
+  }
+
   /** A volume snapshot votes while its witness is down, so the witness's log has diverged. */
   @ParameterizedTest
   @ValueSource(ints = {1, 100})

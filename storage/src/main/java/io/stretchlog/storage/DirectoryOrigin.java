@@ -52,8 +52,10 @@ public final class DirectoryOrigin {
     }
     LOG.warn(
         "Data directory {} is a copy. Each of its replicas takes part in its group only once it has"
-            + " compared its log with both other voters",
-        disk);
+            + " compared its log with both other voters. If one of them is lost, and the original"
+            + " has not run since it was copied, stop this node and delete the file '{}' in it",
+        disk,
+        RECORD_PATH);
     return true;
   }
 
