@@ -8,4 +8,4 @@ Script `log-append-time-pinned` (K9), found by an independent model tester of re
 - **Wrong guess:** restoring the skews unconditionally. They are relative to the local clock, so a clock that is set while the broker is down would get two votes. They count only if the first region that reports still has its stored skew.
 - **Rejected:** stamping the earlier clock, which expires fresh records.
 - **Test:** `LogAppendTimeTest.restartBesideOneWrongRegionStampsOnlyWithTheStoredVoteOfTheThird`.
-- **Cost:** with one region down, a clock that is over 5 s wrong, and no usable stored vote, the restarted broker refuses batches that need a LogAppendTime until the clock is set or the region returns. Before the upgrade from 0.1.0 is finalized nothing is refused, and nothing is pinned either.
+- **Cost:** with one region down, a clock that is over 5 s wrong, and no usable stored vote, the restarted broker refuses batches that need a LogAppendTime until the clock is set or the region returns. Beside 0.1.0 nothing is refused, and nothing is pinned either.

@@ -7,4 +7,4 @@ Script `slow-clock-expires-fresh-records`, found by an independent model tester.
 - **Fix:** the votes stay. `PartitionHost.append` refuses a batch with a LogAppendTime while no other region is connected, and replaces a stamp that is over 5 s from the agreed time. The second part is needed because the gateway retries the refused bytes.
 - **Tests:** `LogAppendTimeTest.batchThatAnIsolatedBrokerStampedByItsWrongClockGetsTheAgreedTime`, `ClusterClockTest.isolatedNodeKeepsTheVotesOfTheOtherRegions`.
 - **Cost:** an isolated broker fails such a batch at once instead of holding it for 2 s.
-- **Remains:** before the upgrade from 0.1.0 is finalized, a broker that starts in isolation stamps with its own clock.
+- **Remains:** while the other regions run 0.1.0, which reports no clock, a broker stamps with its own.

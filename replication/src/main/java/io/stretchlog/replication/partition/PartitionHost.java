@@ -187,10 +187,9 @@ public final class PartitionHost implements Partitions {
           "batch of " + batch.length + " bytes for group " + groupId + " has an invalid header");
     }
     byte[] command = batch;
-    // At the initial level, peers may report no clock.
-    if (BatchHeader.hasLogAppendTime(batch) && transport.getFeatureLevel() > FeatureLevel.INITIAL) {
+    if (BatchHeader.hasLogAppendTime(batch)) {
       // An early stamp would expire early, and a late one would pin the partition's time.
-      if (!clock.isTimeAgreed()) {
+      if (!clock.isTimeAgreed() && !hasPeerWithoutClock()) {
         client.keepSessions(locator.getReplicaNodeIds(groupId));
         callback.onComplete(PartitionError.UNAVAILABLE, UNKNOWN);
         return;
@@ -199,6 +198,17 @@ public final class PartitionHost implements Partitions {
     }
     featureLevels.proposeIfNeeded(groupId, replicas.get(groupId));
     groups.propose(groupId, command, new ProposalAdapter(callback));
+  }
+
+  /**
+   * Beside 0.1.0, which reports no clock, waiting for an agreed time would stop all such writes.
+   */
+  private boolean hasPeerWithoutClock() {
+    return transport.getFeatureLevel() == FeatureLevel.INITIAL
+        && transport.getPeers().stream()
+            .anyMatch(peer ->
+                !NodeOrder.isInLocalRegion(transport, peer.nodeId())
+                    && transport.getPeerClockMillis(peer.nodeId()) == ClusterClock.NOT_REPORTED);
   }
 
   /** A gateway retries a batch with the stamp of its first attempt. */

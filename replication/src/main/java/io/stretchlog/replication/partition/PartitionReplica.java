@@ -52,6 +52,8 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   private long leaderTerm = NO_TERM;
   private volatile boolean isDeleted;
 
+  private boolean isGapCheckScheduled;
+
   /** Whether the log may hold records that no tombstone mark has waited for. */
   private boolean hasInheritedLog = true;
 
@@ -95,11 +97,35 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     long baseOffset = state.getEndOffset();
     long result = state.applyBatch(command);
     if (result == baseOffset) {
-      log.append(baseOffset, state.orderAppendTime(command));
+      storeBatch(baseOffset, state.orderAppendTime(command));
       compaction.addDirtyBytes(command.length);
       listeners.notifyListeners(groupId);
     }
     return result;
+  }
+
+  /**
+   * Entries that are applied again hold uncompacted batches. Stored in place of a lost file, they
+   * could restore values whose tombstones the later files no longer have, so that range stays a
+   * gap.
+   */
+  private void storeBatch(long baseOffset, byte[] batch) {
+    boolean mayBeCompacted =
+        baseOffset < log.getEndOffset()
+            && (settings.isCompactEnabled() || state.getTombstoneMark().getOffset() > 0);
+    if (!mayBeCompacted || baseOffset < log.getStartOffset() || log.isCovered(baseOffset)) {
+      log.append(baseOffset, batch);
+    } else if (!isGapCheckScheduled) {
+      // One check for all entries of a replay.
+      isGapCheckScheduled = true;
+      updateGapFreeIndex();
+      services
+          .loop()
+          .execute(() -> {
+            isGapCheckScheduled = false;
+            handleNewGaps();
+          });
+    }
   }
 
   @Override

@@ -61,6 +61,20 @@ class BatchRecordsTest {
   }
 
   @Test
+  void filteringKeepsAHeaderNameThatIsNotUtf8() {
+    Header[] headers = {new RecordHeader("nam?", new byte[0])};
+    byte[] bytes =
+        createBatch(createRecord(1, "a", "1"), new SimpleRecord(2, new byte[1], null, headers));
+    // The name's last byte precedes the length of the header's value.
+    bytes[bytes.length - 2] = (byte) 0xfc;
+
+    StoredBatch filtered =
+        BatchRecords.filterRecords(new StoredBatch(0, bytes), (offset, _) -> offset == 1);
+
+    assertThat(filtered.bytes()).endsWith('n', 'a', 'm', 0xfc, 0);
+  }
+
+  @Test
   void comparisonIgnoresTimestampsCompressionAndRemovedRecords() {
     StoredBatch stored =
         new StoredBatch(7, createBatch(createRecord(1, "a", "1"), createRecord(2, "b", "")));

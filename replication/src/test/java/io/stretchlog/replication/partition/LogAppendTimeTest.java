@@ -12,6 +12,7 @@ import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LogAppendTimeTest {
@@ -61,8 +62,9 @@ class LogAppendTimeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {-30, 30})
-  void batchThatAnIsolatedBrokerStampedByItsWrongClockGetsTheAgreedTime(int errorDays) {
+  @CsvSource({"-30, 1", "30, 1", "-30, 0"})
+  void batchThatAnIsolatedBrokerStampedByItsWrongClockGetsTheAgreedTime(int errorDays, int level) {
+    fixture.cluster.network.setFeatureLevel(level);
     fixture.start().cluster.network.isolateRegion("c");
     fixture.cluster.kill(3);
     fixture.cluster.start(3);

@@ -3,6 +3,7 @@ package io.stretchlog.replication.partition;
 import static io.stretchlog.replication.partition.PartitionCluster.TIMEOUT_MILLIS;
 import static io.stretchlog.replication.partition.TestBatches.createBatch;
 import static io.stretchlog.replication.partition.TestBatches.createRecord;
+import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.raft.ReplicaId;
@@ -13,6 +14,8 @@ import io.stretchlog.replication.partition.TestBatches.DecodedRecord;
 import io.stretchlog.storage.PartitionLog;
 import io.stretchlog.storage.SimulatedDisk;
 import io.stretchlog.storage.StorageConfig;
+import java.io.IOException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -151,6 +154,31 @@ class ReplicaTrustTest {
     fixture.scheduler.runForMillis(SETTLE_MILLIS);
 
     assertThat(listKeys(3, 3)).containsExactly("other");
+  }
+
+  @Test
+  void replayDoesNotFillALostFileWithValuesWhoseTombstonesAreRemoved() throws IOException {
+    fixture.cluster.storageConfig = StorageConfig.DEFAULT;
+    fixture.settings = createCompactSettings();
+    fixture.start();
+    appendRecord(1, "deleted", "value");
+    for (int index = 0; index < 3; index++) {
+      appendRecord(1, "large" + index, "x".repeat(600_000));
+    }
+    appendRecord(1, "deleted", null);
+    appendRecord(1, "other", "value");
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    List<String> expected = List.of("large0", "large1", "large2", "other");
+    assertThat(listKeys(3, 6)).isEqualTo(expected);
+
+    fixture.cluster.kill(3);
+    SimulatedDisk disk = fixture.cluster.getDisk(3);
+    disk.delete(Collections.max(disk.getPaths("segments/"), comparingLong(disk::getSize)));
+    fixture.cluster.start(3);
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(listKeys(3, 6)).isEqualTo(expected);
+    fixture.assertReplicasEqual(1, 2, 3);
   }
 
   @ParameterizedTest
