@@ -8,4 +8,4 @@ Script `abandoned-copy-backfills`, found by an independent model tester of safet
 - **Same kind:** `Storage.checkpoint` did not wait for the deletion of a log, so the marker of a purge could be durable first. After a crash, the new replica would have kept the abandoned records.
 - **Tests:** `ReplicaTrustTest.abandonedCopyIsNoSourceOfBackfillOrGapReads` and `replacedCopiesAnswerNoForwardedRead`; `PartitionLogTest.checkpointCompletesOnlyAfterTheDeletionOfALog`.
 - **Cost:** one optional field in two requests. Both brokers must run 0.2.1.
-- **Remains:** until its metadata arrives, the old copy serves its own broker's consumers.
+- **Remains:** until it [reaches the survivor](abandoned-copies-elect-leader.md) or a controller, the old copy serves its own broker's consumers.

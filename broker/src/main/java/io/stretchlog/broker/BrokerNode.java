@@ -1,6 +1,7 @@
 package io.stretchlog.broker;
 
 import io.stretchlog.metadata.Node;
+import io.stretchlog.replication.GroupLocator;
 import io.stretchlog.replication.ReplicationHost;
 import io.stretchlog.replication.ReplicationOptions;
 import io.stretchlog.replication.agent.AgentConfig;
@@ -56,7 +57,7 @@ public final class BrokerNode {
             transport,
             Node.Role.BROKER,
             storage,
-            this::getReplicaNodeIds,
+            new MetadataLocator(),
             options,
             onFatalError);
     partitions =
@@ -151,5 +152,17 @@ public final class BrokerNode {
     counters.put("diskFreeBytes", storage.freeBytes());
     counters.put("walWrittenBytes", storage.walWrittenBytes());
     counters.put("crossRegionSentBytes", transport.crossRegionSentBytes());
+  }
+
+  private final class MetadataLocator implements GroupLocator {
+    @Override
+    public List<Integer> getReplicaNodeIds(long groupId) {
+      return agent.getReplicaNodeIds(groupId);
+    }
+
+    @Override
+    public boolean isAbandoned(long groupId, int nodeId, int generation) {
+      return agent.isAbandoned(groupId, nodeId, generation);
+    }
   }
 }

@@ -7,4 +7,9 @@ import java.util.List;
 public interface GroupLocator {
   /** Returns the nodes that host the group, preferred leader first; empty if it is unknown. */
   List<Integer> getReplicaNodeIds(long groupId);
+
+  /** Returns whether the node's replica of that generation was left out of a forced recovery. */
+  default boolean isAbandoned(long groupId, int nodeId, int generation) {
+    return false;
+  }
 }

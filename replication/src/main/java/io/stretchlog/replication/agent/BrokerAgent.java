@@ -199,6 +199,15 @@ public final class BrokerAgent {
             .orElse(0);
   }
 
+  /** See {@link GroupLocator#isAbandoned}. Only the survivor predates a recovery. */
+  public boolean isAbandoned(long groupId, int nodeId, int generation) {
+    Partition partition = metadata.getImage().findPartition(groupId);
+    return partition != null
+        && generation < partition.recoveryGeneration()
+        && partition.getMembers().stream()
+            .noneMatch(member -> member.nodeId() == nodeId && member.generation() == generation);
+  }
+
   /** Implements {@link GroupLocator}. */
   public List<Integer> getReplicaNodeIds(long groupId) {
     Partition partition = metadata.getImage().findPartition(groupId);
