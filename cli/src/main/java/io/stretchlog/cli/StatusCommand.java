@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 
 /** {@code stretchlog status}. */
@@ -62,6 +63,7 @@ final class StatusCommand extends AdminCommand {
                 region.leaderCount(),
                 status.isStale() ? "unknown" : region.canBeLost()));
     printImpairments(status);
+    printStoppedReplicas(status);
     if (!status.partitionsAtRisk().isEmpty()) {
       output.printLine("");
       output.printTable(
@@ -96,6 +98,22 @@ final class StatusCommand extends AdminCommand {
                   entry.getKey().region(),
                   entry.getValue().state(),
                   entry.getValue().description()));
+    }
+  }
+
+  private void printStoppedReplicas(ClusterStatus status) {
+    for (ClusterStatus.NodeStatus node :
+        Stream.concat(status.brokers().stream(), status.controllers().stream()).toList()) {
+      Long count = node.counters().get(ClusterStatus.NodeStatus.STOPPED_REPLICA_COUNT);
+      if (count != null) {
+        output.printLine("");
+        output.printLine(
+            "Node "
+                + node.id()
+                + " has stopped "
+                + count
+                + " replicas whose log conflicts with a peer's; see its log and docs/runbooks.md.");
+      }
     }
   }
 

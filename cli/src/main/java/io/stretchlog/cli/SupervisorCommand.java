@@ -8,6 +8,8 @@ import io.stretchlog.supervisor.Request;
 import io.stretchlog.supervisor.SupervisorClient;
 import io.stretchlog.supervisor.SupervisorState;
 import io.stretchlog.supervisor.Task;
+import io.stretchlog.transport.FeatureLevel;
+import io.stretchlog.transport.Release;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -128,10 +130,15 @@ final class SupervisorCommand {
       } catch (IOException e) {
         // This command also replaces a release whose controller does not start.
         output.printNotice("Cannot check the feature level: " + e.getMessage());
+        UpgradeCommand.checkRelease(
+            directory,
+            Release.getMinVersion(FeatureLevel.MAX_SUPPORTED),
+            "the cluster may have been finalized, and would then need");
         return;
       }
       if (status.isPresent()) {
-        UpgradeCommand.checkRelease(directory, status.get());
+        UpgradeCommand.checkRelease(
+            directory, status.get().minRelease(), "since 'upgrade finalize' the cluster needs");
       }
     }
   }

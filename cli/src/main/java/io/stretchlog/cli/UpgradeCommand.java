@@ -51,16 +51,16 @@ final class UpgradeCommand {
     return "Feature level " + status.featureLevel() + releases + advice;
   }
 
-  /** Refuses a release that cannot open the directories of the cluster's nodes. */
-  static void checkRelease(Path libDirectory, UpgradeStatus status) throws IOException {
+  /** Refuses a release before {@code minRelease}, which {@code reason} requires. */
+  static void checkRelease(Path libDirectory, String minRelease, String reason) throws IOException {
     try (DirectoryStream<Path> jars =
         Files.newDirectoryStream(libDirectory, JAR_PREFIX + "*.jar")) {
       for (Path jar : jars) {
         String version = jar.getFileName().toString().replace(JAR_PREFIX, "").replace(".jar", "");
-        if (Version.parse(version).compareTo(Version.parse(status.minRelease())) < 0) {
+        if (Version.parse(version).compareTo(Version.parse(minRelease)) < 0) {
           throw new CommandException(
-              "%s holds release %s, but since 'upgrade finalize' the cluster needs release %s or later"
-                  .formatted(libDirectory, version, status.minRelease()));
+              "%s holds release %s, but %s release %s or later"
+                  .formatted(libDirectory, version, reason, minRelease));
         }
       }
     }

@@ -4,6 +4,7 @@ import static io.stretchlog.cli.CommandResult.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.local.LocalCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -30,6 +31,10 @@ class PermitCommandsTest {
     cluster.awaitInSync(TIMEOUT);
 
     runOnCluster("local", "pause-node", 1001).assertSuccess();
+    Path oldLib = Files.createDirectory(parent.resolve("lib"));
+    Files.createFile(oldLib.resolve("stretchlog-cli-0.1.0.jar"));
+    runOnCluster("supervisor", "upgrade", "--region", "a", "--lib", oldLib, "--via", "a")
+        .assertFailure(1, "may have been finalized");
     runOnCluster("broker", "restart", 1001, "--timeout", "3m").assertSuccess();
 
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.controller.api.MoveInfo;
 import io.stretchlog.controller.api.RecoveryInfo;
+import io.stretchlog.controller.api.TopicInfo;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.Move;
@@ -16,6 +17,7 @@ import io.stretchlog.replication.GroupStatus;
 import io.stretchlog.storage.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -263,6 +265,31 @@ class MoveTest {
         .allSatisfy(broker -> assertThat(broker.replicaCount()).isBetween(10, 14))
         .allSatisfy(broker -> assertThat(broker.leaderCount()).isBetween(2, 6));
     assertThat(load.getUnacknowledgedCount()).isZero();
+  }
+
+  @Test
+  void addedBrokerIsFilledAlthoughTheBusiestBrokersReplicasCannotMove() {
+    cluster.tuning = cluster.tuning.with(Settings.CONTROLLER_REBALANCE_DELAY_MS, 4_000);
+    startCluster();
+    load.stop();
+    admin.call("POST", "/v1/rebalancing", new MoveInfo.Rebalancing(false));
+    admin.call(
+        "POST",
+        "/v1/topics",
+        new TopicInfo.CreateRequest("pinned", 40, Map.of("stretchlog.brokers.per.region", "1")));
+    int pinnedId = cluster.getPartition("pinned", 0).replicas().getFirst().nodeId();
+    admin.createTopic("payments", 20);
+    IntStream.range(0, 20)
+        .forEach(index -> admin.startMove("payments", index, pinnedId == 1 ? 4 : 1));
+    cluster.start(7);
+    cluster.scheduler.runForMillis(10_000);
+    admin.call("POST", "/v1/rebalancing", new MoveInfo.Rebalancing(true));
+    cluster.scheduler.runForMillis(60_000);
+    // The busiest broker has only about 5 replicas of other topics to give.
+    assertThat(admin.getStatus().brokers())
+        .filteredOn(broker -> broker.id() == 7)
+        .singleElement()
+        .satisfies(broker -> assertThat(broker.replicaCount()).isGreaterThan(9));
   }
 
   @Test

@@ -126,6 +126,19 @@ class PermitExitTest extends GateFixture {
   }
 
   @Test
+  void processThatHasNotSeenItsGrantDoesNotStopWithoutTheLastCheck() {
+    startCluster(1);
+    long permitId = admin.requestPermit(2);
+    cluster.scheduler.runUntil(() -> getState(permitId) == State.GRANTED, 30_000);
+    SimulatedCluster.CONTROLLER_IDS.forEach(cluster::powerOff);
+    cluster.powerOff(3);
+    assertThat(cluster.getProcess(2).getImage().findPermit(permitId).state())
+        .isEqualTo(State.DRAINING);
+    cluster.terminate(2, () -> {});
+    assertKeepsServing(2);
+  }
+
+  @Test
   void rollingRestartDoesNotSkipANodeWithAPermit() {
     startCluster(1);
     admin.requestPermit(1);

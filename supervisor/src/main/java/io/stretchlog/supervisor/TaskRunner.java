@@ -7,6 +7,7 @@ import io.stretchlog.controller.api.PermitInfo;
 import io.stretchlog.controller.api.PermitRequest;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit;
+import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.metadata.config.ConfigException;
 import io.stretchlog.metadata.config.NodeConfig;
 import io.stretchlog.supervisor.Task.Decommission;
@@ -15,6 +16,7 @@ import io.stretchlog.supervisor.process.FreePorts;
 import io.stretchlog.supervisor.process.StateFiles;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -298,10 +300,7 @@ final class TaskRunner {
       }
       StateFiles.deleteContent(node.dataDirectory());
     }
-    SupervisorState.Ports ports =
-        disruption.changesAddress()
-            ? SupervisorState.Ports.allocate(store.getConfig(), node.getBindHost())
-            : null;
+    SupervisorState.Ports ports = disruption.changesAddress() ? allocatePorts(node) : null;
     store.update(state -> {
       if (ports != null) {
         state.brokerPorts.put(node.id(), ports);
@@ -314,6 +313,18 @@ final class TaskRunner {
           current ->
               current.withPhase(disruption.removesNode() ? Phase.COMPLETED : Phase.RECOVERING));
     });
+  }
+
+  /** Whatever listens at a broker's {@code client_host}, such as a load balancer, does not move. */
+  private SupervisorState.Ports allocatePorts(NodeConfig node) throws IOException {
+    SupervisorState.Ports ports =
+        SupervisorState.Ports.allocate(store.getConfig(), node.getBindHost());
+    return node instanceof BrokerConfig broker && broker.clientHost() != null
+        ? new SupervisorState.Ports(
+            ports.peerPort(),
+            broker.clientPort(),
+            Objects.requireNonNullElse(broker.httpPort(), ports.httpPort()))
+        : ports;
   }
 
   private void checkRecovery(Task task, NodeConfig node) throws IOException {
@@ -337,7 +348,8 @@ final class TaskRunner {
   /** Returns nothing if the controller has forgotten the permit, which it does with final ones. */
   private Optional<PermitInfo> findPermit(Task task) throws IOException {
     try {
-      return Optional.of(controller.getPermit(task.permitId()));
+      return Optional.of(controller.getPermit(task.permitId()))
+          .filter(permit -> permit.nodeId() == task.disruption().nodeId());
     } catch (AdminException e) {
       if (e.getHttpStatus() == 404) {
         return Optional.empty();
@@ -364,7 +376,9 @@ final class TaskRunner {
       if (permit.isRestart()
           && isDue
           && store.findNode(permit.nodeId()).isPresent()
-          && store.getState().getTasks().stream()
+          && // Only open tasks count, because a restored cluster uses the ids of finished ones
+          // again.
+          store.getState().getOpenTasks().stream()
               .noneMatch(task -> task.permitId() == permit.permitId())) {
         store.update(state ->
             state.addTask(

@@ -8,6 +8,7 @@ import io.stretchlog.controller.api.AdminTokens;
 import io.stretchlog.controller.api.PermitRequest;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit;
+import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.metadata.config.ConfigFile;
 import io.stretchlog.metadata.config.NodeConfig;
 import io.stretchlog.supervisor.Task.Phase;
@@ -327,6 +328,34 @@ class SupervisorTest {
         Phase.RECOVERING);
     assertThat(dataFile).doesNotExist();
     assertThat(lostAndFound).exists();
+  }
+
+  @Test
+  void restartIsExecutedAlthoughAFinishedTaskHadItsPermitId() throws Exception {
+    controller.state = Permit.State.GRANTED;
+    controller.request = new PermitRequest(BROKER_ID, false, true, "operator");
+    ProcessHandle secondProcess = awaitProcessOtherThan(firstProcess);
+    controller.state = Permit.State.RELEASED;
+    waitUntil(() -> client.readState().getOpenTasks().isEmpty());
+    controller.state = Permit.State.GRANTED;
+    awaitProcessOtherThan(secondProcess);
+  }
+
+  @Test
+  void brokerBehindALoadBalancerKeepsItsClientPort() throws Exception {
+    Files.writeString(
+        configFile,
+        Files.readString(configFile)
+            .replace("client_port: 1", "client_port: 1, client_host: proxy.invalid"));
+    restartSupervisor();
+    BrokerConfig before = client.readRegion().brokers().getFirst();
+    controller.state = Permit.State.GRANTED;
+    awaitPhase(
+        client.send(new Request.Disrupt(new Disruption(BROKER_ID, true, false, false))),
+        Phase.RECOVERING);
+    BrokerConfig after = client.readRegion().brokers().getFirst();
+    assertThat(after.clientPort()).isEqualTo(before.clientPort());
+    assertThat(after.peerPort()).isNotEqualTo(before.peerPort());
   }
 
   @Test

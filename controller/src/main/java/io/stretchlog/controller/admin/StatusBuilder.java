@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -201,9 +202,18 @@ public final class StatusBuilder {
               report.getLedGroupIdsCount(),
               totals.outOfSyncCounts.getOrDefault(node.nodeId(), 0),
               (int) report.getCountersOrDefault(BrokerAgent.GAP_REPLICA_COUNT, 0),
-              report.getCountersMap());
+              collectCounters(report));
         })
         .toList();
+  }
+
+  private static Map<String, Long> collectCounters(Wire.NodeReport report) {
+    if (report.getStoppedGroupIdsCount() == 0) {
+      return report.getCountersMap();
+    }
+    Map<String, Long> counters = new TreeMap<>(report.getCountersMap());
+    counters.put(NodeStatus.STOPPED_REPLICA_COUNT, (long) report.getStoppedGroupIdsCount());
+    return counters;
   }
 
   private @Nullable Impairment describeImpairment(int nodeId) {

@@ -116,7 +116,10 @@ public record ClusterStatus(
       int leaderCount,
       int outOfSyncReplicaCount,
       int gapReplicaCount,
-      Map<String, Long> counters) {}
+      Map<String, Long> counters) {
+    /** Counts the replicas that have stopped because a peer contradicted their log; absent if 0. */
+    public static final String STOPPED_REPLICA_COUNT = "stoppedReplicaCount";
+  }
 
   /**
    * Why other nodes avoid a node: see docs/health.md.

@@ -1,5 +1,6 @@
 package io.stretchlog.controller.move;
 
+import io.stretchlog.controller.placement.TopicChanges;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Node;
@@ -46,6 +47,11 @@ final class BrokerLoads {
 
   int getReplicaCount(Node broker) {
     return replicaCounts.getOrDefault(broker.nodeId(), 0);
+  }
+
+  /** Returns whether a heap of {@code maxHeapBytes} holds one more replica than the broker has. */
+  boolean hasCapacity(Node broker, long maxHeapBytes) {
+    return getReplicaCount(broker) < maxHeapBytes / TopicChanges.HEAP_BYTES_PER_REPLICA;
   }
 
   double getWeight(Partition partition) {

@@ -171,12 +171,38 @@ public final class Rebalancer {
   }
 
   /**
-   * Returns a move from the most to the least loaded broker that narrows their difference, or null.
+   * Returns a move to the least loaded broker with capacity, or null. If the most loaded broker has
+   * nothing to give, it comes from the next one whose excess would start rebalancing by itself.
    */
-  private static @Nullable Partition chooseMove(
+  private @Nullable Partition chooseMove(
       MetadataImage image, BrokerLoads loads, List<Node> brokers, Set<Long> movingGroupIds) {
-    Node source = Collections.max(brokers, Comparator.comparingDouble(loads::getLoad));
-    Node target = Collections.min(brokers, Comparator.comparingDouble(loads::getLoad));
+    List<Node> sorted =
+        brokers.stream().sorted(Comparator.comparingDouble(loads::getLoad)).toList();
+    Node target =
+        sorted.stream()
+            .filter(broker -> loads.hasCapacity(broker, reports.getMaxHeapBytes(broker.nodeId())))
+            .findFirst()
+            .orElse(null);
+    if (target == null) {
+      return null;
+    }
+    Node busiest = Collections.max(brokers, Comparator.comparingDouble(loads::getLoad));
+    double minExcess =
+        START_IMBALANCE * brokers.stream().mapToDouble(loads::getLoad).average().orElseThrow();
+    Partition moving = chooseMoveBetween(image, loads, busiest, target, movingGroupIds);
+    for (Node source : sorted.reversed()) {
+      if (moving == null
+          && !source.equals(busiest)
+          && loads.getLoad(source) - loads.getLoad(target) > minExcess) {
+        moving = chooseMoveBetween(image, loads, source, target, movingGroupIds);
+      }
+    }
+    return moving;
+  }
+
+  /** Returns a move that narrows the difference between the two brokers' loads, or null. */
+  private static @Nullable Partition chooseMoveBetween(
+      MetadataImage image, BrokerLoads loads, Node source, Node target, Set<Long> movingGroupIds) {
     double maxWeight = (loads.getLoad(source) - loads.getLoad(target)) / 2;
     // This weight evens out counts and rates together. Moving the busiest replicas first would give
     // a new broker few replicas and up to twice the mean write rate.

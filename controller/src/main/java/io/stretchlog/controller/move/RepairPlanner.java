@@ -87,12 +87,18 @@ final class RepairPlanner {
                 image.getActiveBrokers(region).stream()
                     .filter(broker -> reports.canReceiveReplicas(broker.nodeId()))
                     .toList());
-    if (!targets.isEmpty()) {
-      if (loads == null) {
-        loads = new BrokerLoads(image, groupId -> 1);
-      }
-      Partition moving = MoveChanges.addMove(partition, loads.chooseTarget(partition, targets));
-      loads.recordMove(moving);
+    if (loads == null) {
+      loads = new BrokerLoads(image, groupId -> 1);
+    }
+    BrokerLoads current = loads;
+    List<Node> candidates =
+        targets.stream()
+            .filter(target -> current.hasCapacity(target, reports.getMaxHeapBytes(target.nodeId())))
+            .toList();
+    if (!candidates.isEmpty()) {
+      Partition moving =
+          MoveChanges.addMove(partition, current.chooseTarget(partition, candidates));
+      current.recordMove(moving);
       delta.putPartition(moving);
     }
   }

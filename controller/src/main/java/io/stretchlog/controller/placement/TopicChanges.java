@@ -33,7 +33,7 @@ public final class TopicChanges {
   private static final long MAX_TOPIC_CHARACTERS = 16 << 20;
 
   /** An idle replica takes about 4 KB. The rest is for its load, and for the broker's buffers. */
-  private static final long HEAP_BYTES_PER_REPLICA = 16 << 10;
+  public static final long HEAP_BYTES_PER_REPLICA = 16 << 10;
 
   private final Tuning tuning;
   private final IntToLongFunction maxHeapBytesByBroker;
@@ -118,6 +118,14 @@ public final class TopicChanges {
   public void alterConfig(
       MetadataImage image, MetadataDelta.Builder delta, Wire.AlterTopicConfig request) {
     Topic topic = requireUserTopic(Assignments.requireTopic(image, request.getTopic()));
+    if (!topic.config().hasValues(request.getExpectedValuesMap())) {
+      throw new RequestException(
+          ControllerError.CONFLICT,
+          "topic "
+              + topic.name()
+              + " no longer has the settings "
+              + request.getExpectedValuesMap());
+    }
     Map<String, String> settings =
         new TreeMap<>(request.getReplaceAll() ? Map.of() : topic.config().overrides());
     request.getRemovalsList().forEach(settings::remove);

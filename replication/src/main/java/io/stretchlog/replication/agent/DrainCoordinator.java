@@ -154,8 +154,9 @@ final class DrainCoordinator {
   /** Asks the controller leader, without limit while a permit may require the last check. */
   private void confirmStop(int unansweredCount, long deadlineNanos, Runnable onConfirmed) {
     Permit permit = findOwnPermit();
+    // The grant of a draining permit may be committed, and not have arrived yet.
     boolean isRequired =
-        (permit != null && permit.needsLastCheck()) || mayServeUnderUnknownPermit();
+        (permit != null && permit.state().isActive()) || mayServeUnderUnknownPermit();
     boolean hasTimedOut =
         hasRemotePeer()
             ? unansweredCount >= OPTIONAL_ATTEMPT_COUNT

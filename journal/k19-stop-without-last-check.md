@@ -1,0 +1,15 @@
+# A permit holder stopped without the last check
+
+K19, known from the documents. It is narrowed: the second way below remains.
+
+**Symptom.** With no controller leader, a process stopped 3 s after SIGTERM although it held a grant.
+
+**Cause.** It waited for the last check only if its own metadata showed the grant. A grant that was committed just before the leader was lost still looked like `DRAINING`.
+
+**Fix.** A process whose permit is active in any state waits for a leader's answer. A grant always follows a drain that the process has seen, unless it was dead, which `AbsenceDetector` covers, or its disk was full, in which case it adds nothing to a quorum.
+
+**Test.** `PermitExitTest#processThatHasNotSeenItsGrantDoesNotStopWithoutTheLastCheck`, on simulated time. There is no script.
+
+**Cost.** Without a leader, a draining process needs SIGKILL.
+
+**Remains.** systemd and the kubelet send SIGKILL after 60 s, which no process can refuse. Without that limit, they could never restart a hung process or shut its machine down.

@@ -1,0 +1,17 @@
+# A hung controller could not be restarted
+
+Reproducer: `restart-hung-controller`. Found by an independent model tester of gate and moves.
+
+**Symptom.** The restart waited for the supervisor, and its withdrawn permit then blocked the other regions.
+
+**Cause.** The supervisor talks only to its own region's controller. A withdrawal needed the hung process's acknowledgement.
+
+**Fix.** On the supervisor's machine, `broker restart` and `rolling-restart` confirm the permit through another controller, and kill the process if it is exempt. A withdrawn restart of a dead node ends at once, since schedulers confirm before every signal. An operator can revoke any other withdrawal of a dead node.
+
+**Rejected, without building it.** A liveness timer in the supervisor would stop a process without a permit. Other regions' controllers do not accept its token.
+
+**Tests.** `PermitCommandsTest`, `PermitExitTest#withdrawalEndsWithoutADeadProcess`.
+
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+
+**Cost.** It needs that machine, and the token of another region. Elsewhere the command still waits until its timeout, but leaves no permit. The supervisor's own tasks wait until the controller is back.
