@@ -77,6 +77,16 @@ class RefusalFenceTest {
     assertThat(produceAfterBackoff(1, 2, 3)).isOne();
   }
 
+  /** kcat exits if its only connection closes. */
+  @Test
+  void partitionThatTheClientHasMovedCanReturnToItsConnection() throws Exception {
+    assertThat(client.produceBatch("t", 1, createBatch(0)).baseOffset()).isNegative();
+    Thread.sleep(3_000);
+    broker.runOnLoop(() -> broker.health.setServing());
+
+    assertThat(client.produceBatch("t", 1, createBatch(1)).baseOffset()).isZero();
+  }
+
   /** Otherwise the client could move partition 1 while the refusal of a batch for it is delayed. */
   @Test
   void noCommitDelaysTheRefusalsOfARedirectedPartition() throws Exception {

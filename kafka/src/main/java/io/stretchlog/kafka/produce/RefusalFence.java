@@ -36,8 +36,8 @@ final class RefusalFence implements Connection.Attachment {
   /** A client that sends nothing for this long has resent the records to another gateway. */
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** By then a client with default settings has read a redirection, or has disconnected. */
-  private static final long REDIRECTION_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(60);
+  /** By then a client with default settings has given up a request that has not started. */
+  private static final long MAX_QUEUE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private record Redirection(long firstNanos, long lastNanos) {}
 
@@ -81,15 +81,31 @@ final class RefusalFence implements Connection.Attachment {
     long nowNanos = loop.nanoTime();
     removeBacklog(groupId);
     Redirection previous = redirectionsByGroupId.get(groupId);
-    long firstNanos =
-        previous == null || nowNanos - previous.lastNanos() > MAX_RETRY_NANOS
-            ? nowNanos
-            : previous.firstNanos();
-    redirectionsByGroupId.put(groupId, new Redirection(firstNanos, nowNanos));
+    long firstNanos = previous == null ? nowNanos : previous.firstNanos();
+    Redirection redirection = new Redirection(firstNanos, nowNanos);
+    redirectionsByGroupId.put(groupId, redirection);
+    request.runWhenSent(() -> scheduleRedirectionEnd(groupId, redirection, MAX_RETRY_NANOS));
     if (nowNanos - firstNanos < MAX_RETRY_NANOS) {
       lastRedirectionNanos = nowNanos;
       refuseAllPartitions(request, RETRY_NANOS);
     }
+  }
+
+  /** The client has moved the partition once it has sent nothing more for it since the refusal. */
+  private void scheduleRedirectionEnd(long groupId, Redirection redirection, long delayNanos) {
+    loop.scheduleNanos(
+        delayNanos,
+        () -> {
+          if (!redirection.equals(redirectionsByGroupId.get(groupId))) {
+            return;
+          }
+          if (connection.hasBacklog()
+              && loop.nanoTime() - redirection.lastNanos() < MAX_QUEUE_NANOS) {
+            scheduleRedirectionEnd(groupId, redirection, RETRY_NANOS);
+          } else {
+            redirectionsByGroupId.remove(groupId);
+          }
+        });
   }
 
   /**
@@ -100,11 +116,8 @@ final class RefusalFence implements Connection.Attachment {
   boolean tryAdmitBatch(
       KafkaRequest request, long groupId, byte[] batch, BooleanSupplier needsRefresh) {
     long nowNanos = loop.nanoTime();
-    Redirection redirection =
-        redirectionsByGroupId.isEmpty() ? null : redirectionsByGroupId.get(groupId);
     if (isClosing
-        || (redirection != null
-            && nowNanos - redirection.lastNanos() < REDIRECTION_RETENTION_NANOS)) {
+        || (!redirectionsByGroupId.isEmpty() && redirectionsByGroupId.containsKey(groupId))) {
       // It is unknown which of the redirected records the other gateway has stored.
       closeConnection();
       return false;
