@@ -1,0 +1,28 @@
+# A planned restart reordered a default librdkafka producer
+
+**Narrowed, not fixed.** Script: `librdkafka-reordered-at-restart`. Found by an independent model tester of histories.
+
+## How it showed
+
+1 to 17 of about 29,000 messages were reordered when a substitute returned its partitions.
+
+## Cause
+
+By reading: a refusal waited for the commits of the connection's other partitions. If the client moved the partition meanwhile, it sent newer records to the new gateway first. `RefusalFenceTest.noCommitDelaysTheRefusalsOfARedirectedPartition` shows that delay deterministically.
+
+## Fix
+
+A substitute refuses all partitions of the connection until the redirected ones have stayed away for 200 ms. Refusals then take one round trip, and the client spends the rest in its backoff. One run of the script reordered 0 of 38,299 messages, which a race can do by chance.
+
+A partition that returned to a connection within 60 s of its redirection used to close it. On an overloaded machine that ended kcat in `GatewayChangeTest`, because it was its only connection. The close now applies for 2 s after the last refusal.
+
+## What remains
+
+The client can move a partition within that round trip, and does not wait for its requests. They carry no sequence, and its correlation ids are per connection. Two fixes were considered and not built:
+
+- A disconnection keeps the order, but ends kcat in a region of two brokers.
+- Storing instead of refusing, with a barrier at the new gateway, must still guess how long a request can stay in the client's socket.
+
+## Cost
+
+Each step of a handover holds up the connection's other partitions. By the client's default timers that is about 0.5 s.
