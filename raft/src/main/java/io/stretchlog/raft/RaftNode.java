@@ -50,6 +50,11 @@ public final class RaftNode {
     replica.setStopped(true);
   }
 
+  /** Stops a replica whose group has continued with another history. */
+  public void stopAsDiverged(String reason) {
+    replica.stop(reason, true);
+  }
+
   public boolean isStopped() {
     return replica.isStopped();
   }

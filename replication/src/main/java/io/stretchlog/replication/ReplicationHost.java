@@ -552,7 +552,16 @@ public final class ReplicationHost implements Groups {
       switch (message) {
         case PeerMessage.Raft envelope -> {
           Replica replica = replicas.get(envelope.groupId());
-          if (replica != null) {
+          if (locator.isAbandoned(envelope.groupId(), peer.nodeId(), envelope.senderGeneration())) {
+            // Raft would follow it into a higher term, whatever its history.
+            links.send(
+                peer.nodeId(),
+                GroupMessage.newBuilder()
+                    .setGroupId(envelope.groupId())
+                    .setNotMember(true)
+                    .setAbandonedGeneration(envelope.senderGeneration())
+                    .build());
+          } else if (replica != null) {
             replica.handleRaftMessage(peer, envelope);
           }
         }
@@ -579,7 +588,9 @@ public final class ReplicationHost implements Groups {
           }
         }
         case NOT_MEMBER -> {
-          if (replica != null) {
+          if (replica != null && message.hasAbandonedGeneration()) {
+            replica.onAbandoned(message.getAbandonedGeneration());
+          } else if (replica != null) {
             replica.onExcluded();
           }
         }

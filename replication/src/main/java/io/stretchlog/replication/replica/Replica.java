@@ -219,6 +219,14 @@ public final class Replica implements RaftHost {
     }
   }
 
+  /** Two abandoned copies are a majority of their configuration, and would acknowledge writes. */
+  public void onAbandoned(int generation) {
+    if (generation == raft.getSelf().generation() && !raft.isStopped()) {
+      modifyRaft().stopAsDiverged("a single-copy recovery has abandoned it");
+      onExcluded();
+    }
+  }
+
   /** Returns whether the group has had no leader for longer than requests may be held. */
   public boolean isHoldExpired() {
     return raft.getLeader() == null
