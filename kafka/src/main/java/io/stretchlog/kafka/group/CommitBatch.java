@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -47,8 +48,10 @@ final class CommitBatch {
   }
 
   /**
-   * Adds {@code commit} unless the coordinator could judge it differently from the others, or would
-   * not see that it lowers an offset.
+   * Adds {@code commit} unless the coordinator could judge it differently from the others.
+   *
+   * @throws RebalanceInProgressException if it may be a resend and lowers an offset of this batch,
+   *     which the coordinator would not see
    */
   boolean tryAdd(Commit commit) {
     if (!commits.isEmpty()) {
@@ -70,10 +73,11 @@ final class CommitBatch {
               added.put(
                   topic.name() + "-" + partition.partitionIndex(), partition.committedOffset()));
     }
-    if (added.entrySet().stream()
-        .anyMatch(
-            entry -> entry.getValue() < offsets.getOrDefault(entry.getKey(), Long.MIN_VALUE))) {
-      return false;
+    if (commit.mayBeResend()
+        && added.entrySet().stream()
+            .anyMatch(
+                entry -> entry.getValue() < offsets.getOrDefault(entry.getKey(), Long.MIN_VALUE))) {
+      throw Errors.REBALANCE_IN_PROGRESS.exception();
     }
     offsets.putAll(added);
     return commits.add(commit);

@@ -3,7 +3,9 @@ package io.stretchlog.kafka.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.kafka.group.TestMember.Protocol;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -59,6 +61,20 @@ class CommitOrderTest {
     cluster.scheduler.runForMillis(5_000);
     assertThat(connection.await(connection.sendCommit(member, 3))).isEqualTo(Errors.NONE);
     assertThat(connection.fetchOffset(GROUP_ID)).isEqualTo(3);
+  }
+
+  @Test
+  void commitsThatAreOutOfOrderBuildNoBacklog() {
+    TestConnection connection = cluster.connect(1).identifyAs("librdkafka");
+    List<CompletableFuture<Errors>> results = new ArrayList<>();
+    for (long index = 0; index < 2_000; index++) {
+      results.add(connection.sendCommit(GROUP_ID, index ^ 1));
+      cluster.scheduler.runForMillis(2);
+    }
+
+    cluster.scheduler.runUntil(results.getLast()::isDone, 300);
+    assertThat(results.stream().map(connection::await).distinct()).containsExactly(Errors.NONE);
+    assertThat(connection.fetchOffset(GROUP_ID)).isEqualTo(1_998);
   }
 
   @Test
