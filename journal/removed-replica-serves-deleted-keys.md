@@ -8,4 +8,4 @@ Script `removed-replica-serves-deleted-keys`, found by an independent model test
 - **Failed attempt:** waiting until it had caught up. A follower can be the first to commit a batch before that, and the simulator could not read the batch in 6 of 120 seeds.
 - **Test:** `ReplicaTrustTest.replicaThatWasRemovedWhileDownServesNoDeletedKey`, at once and after 10 s.
 - **Cost:** a region that restarts while it is cut off serves no compacted topic.
-- **Remains:** a running broker that is cut off while its replica moves away serves its old copy until it reconnects. So does a restarted one, until it learns of its removal, if the topic became compacted while it was down.
+- **Remains, by reading** (three runs with a paused broker did not show it; in the two that printed its answer, it refused the Fetch)**:** a running broker that is cut off while its replica moves away can serve its old copy until it reconnects. So does a restarted one, until it learns of its removal, if the topic became compacted while it was down.
