@@ -10,4 +10,4 @@ An independent model tester found it in the fix of `k1-restored-disk-votes.md`. 
 
 **What remains.** A complete copy has the same bytes as a backup from the same moment, after which the original ran on. Only the operator or the unreachable voter can tell them apart, and voting on the second loses records.
 
-**Test.** `RollbackTest.copiedSurvivorOfASingleCopyRecoveryDoesNotWaitForTheLostRegion`. No cost.
+**Test.** `RollbackTest.copiedSurvivorOfASingleCopyRecoveryDoesNotWaitForTheLostRegion`. The script's single-copy case passes with and without its trigger. No cost.
