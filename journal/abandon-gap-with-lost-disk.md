@@ -6,10 +6,10 @@ Reproducer: `abandon-gap-with-lost-disk`. Found by an independent model tester o
 
 **Cause.** The plan needed an answer from the replica on the lost disk, and the empty target of its move counted as holding everything.
 
-**Fix.** Members on lost disks are left out, and so is a target that the leader has not added yet. Every other member must still answer.
+**Fix.** Members on lost disks are left out, and so is a target that the leader has not added yet. Every other member must still answer. In the set-up that failed, the plan changed just after a broker's start and was refused; the script now prints it once more, as the runbook says.
 
 **Tests.** `GapRecoveryTest#rangeIsAbandonedWhileTheThirdReplicasDiskIsLost`.
 
-**Measured.** With the fix, the reproducer passed 0 of 0 (1 more failed in set-up, on overloaded cores), and its control was not run. It now passes the plan's id.
+**Measured.** With the fix, the reproducer passed 1 of 1 (1 more failed in set-up, on overloaded cores), and its control was not run. It now passes the plan's id.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Reproducer: `check-config-passes-unstartable-node`. Found by an independent mode
 
 **Tests.** `CheckConfigTest`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** The example file without `client_security` now fails with a broker's `--id`, as that broker does.

@@ -12,6 +12,6 @@ Reproducer: `confirm-with-degraded-peer`. Found by an independent model tester o
 
 **Tests.** `RemainingQuorumTest#lastCheckFailsOnceAPeersDiskIsFull`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** The flag comes with heartbeats, so a disk that fills in the last moment before the check is an ordinary failure.

@@ -12,6 +12,6 @@ Reproducer: `joint-configuration-unrecoverable`. Found by an independent model t
 
 **Tests.** `RecoveryCandidateTest#jointConfigurationIsRecoveredFromTheCopyWithTheLatestTerm`.
 
-**Measured.** With the fix, the reproducer passed 0 of 0 (1 more failed in set-up, on overloaded cores), and its control passed 1 of 1. It now passes the plan's id.
+**Measured.** With the fix, the reproducer passed 1 of 1 (1 more failed in set-up, on overloaded cores), and its control passed 1 of 1. It now passes the plan's id.
 
 **Cost.** Beside a broker of an earlier release, only the logs' lengths are compared.

@@ -8,8 +8,8 @@ K19, known from the documents. It is narrowed: the second way below remains.
 
 **Fix.** A process whose permit is active in any state waits for a leader's answer. A grant always follows a drain that the process has seen, unless it was dead, which `AbsenceDetector` covers, or its disk was full, in which case it adds nothing to a quorum.
 
-**Test.** `PermitExitTest#processThatHasNotSeenItsGrantDoesNotStopWithoutTheLastCheck`, on simulated time. There is no script.
+**Test.** `PermitExitTest#processThatHasNotSeenItsGrantDoesNotStopWithoutTheLastCheck`, on simulated time.
 
 **Cost.** Without a leader, a draining process needs SIGKILL.
 
-**Remains.** systemd and the kubelet send SIGKILL after 60 s, which no process can refuse. Without that limit, they could never restart a hung process or shut its machine down.
+**Remains.** systemd and the kubelet send SIGKILL after 60 s, which no process can refuse. Without that limit, they could never restart a hung process or shut its machine down. `system-tests/known-issues/k19-sigkill-after-blocked-last-check.py` shows it.

@@ -6,4 +6,4 @@ A requester that has read a grant may send SIGTERM at any later time. One that h
 
 The process cannot close that gap either. It never sees SIGKILL, and after a withdrawal it cannot tell a late SIGTERM from an ordinary one without a permit, which it must obey.
 
-What can be decided does end by itself: a request or grant that nobody has read, a withdrawn restart of a dead node, and the grant of a broker that holds no replica. Every other state has a command in the runbook. `GateTest#permitOfAVanishedHolderNeverExpires` shows the behaviour.
+What can be decided does end by itself: a request or grant that nobody has read, a withdrawn restart of a dead node, and the grant of a broker that holds no replica. Every other state has a command in the runbook. `GateTest#permitOfAVanishedHolderNeverExpires` and `system-tests/known-issues/k20-abandoned-grant-blocks-regions.py` show the behaviour.

@@ -10,6 +10,6 @@ Reproducer: `rebalance-onto-full-disk`. Found by an independent model tester of 
 
 **Tests.** `RemainingQuorumTest#noReplicaMovesToAFullBroker`, `MoveStepTest#degradedTargetDoesNotBecomeAVoter`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** One degraded broker pauses rebalancing in all regions. The heap limit has no test of its own.

@@ -10,6 +10,6 @@ Reproducer: `relay-restart`. Found by an independent model tester of gate and mo
 
 **Tests.** `RemainingQuorumTest#lastRelayIsNotStopped`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** While a link is cut, the third region's last node cannot be restarted. Reports name relayed sessions only between brokers, and are up to a second old.

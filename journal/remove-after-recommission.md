@@ -12,6 +12,6 @@ Reproducer: `remove-after-recommission`. Found by an independent model tester of
 
 **Tests.** `PermitExitTest#brokerIsNotRecommissionedUnderThePermitOfItsRemoval`, `SupervisorTest#recommissionedBrokerIsNotRemoved`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** A waiting removal must be cancelled before a recommission.

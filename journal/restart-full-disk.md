@@ -6,7 +6,7 @@ Reproducer: `restart-full-disk`. Found by an independent model tester of gate an
 
 **Cause.** A broker acts on metadata only after storing it, so it never drained.
 
-**Fix.** A node whose disk is full has already lost its leaders and clients, so it counts as drained. A new request can replace its `WITHDRAWING` or `RECOVERING` permit.
+**Fix.** A node whose disk is full has already lost its leaders and clients, so it counts as drained. The first test passed without the fix, because the space reserve now holds the permit; it removes the reserve. A new request can replace its `WITHDRAWING` or `RECOVERING` permit.
 
 **Rejected, without building it.** A time limit for all drains would cut slow, healthy ones short.
 

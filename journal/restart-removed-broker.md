@@ -10,6 +10,6 @@ Reproducer: `restart-removed-broker`. Found by an independent model tester of ga
 
 **Tests.** `PermitExitTest#removedBrokerIsNeverReportedAsRestarted`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** A decommissioned broker whose restart takes over 4 s is reported as not restarted.

@@ -10,6 +10,6 @@ Reproducer: `rolling-restart-skips-node`. Found by an independent model tester o
 
 **Tests.** `PermitExitTest#rollingRestartDoesNotSkipANodeWithAPermit`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** It starts later, and not while a scheduler keeps requesting permits without a pause.

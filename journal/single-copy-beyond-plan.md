@@ -12,6 +12,6 @@ Reproducer: `single-copy-beyond-plan`. Found by an independent model tester of r
 
 **Tests.** `SingleCopyRecoveryTest#planThatHasChangedIsNotExecuted`, `RecoveryCandidateTest#brokerThatHasNotOpenedItsReplicaIsNotLost`.
 
-**Measured.** With the fix, the reproducer passed 0 of 0 (1 more failed in set-up, on overloaded cores), and its control passed 1 of 1. It now passes the plan's id.
+**Measured.** With the fix, the reproducer passed 1 of 1 (1 more failed in set-up, on overloaded cores), and its control passed 1 of 1. It now passes the plan's id.
 
 **Cost.** The command takes an argument. An interrupted recovery needs a new plan. The command line and the controller leader must both be of 0.2.1, or both older.

@@ -10,6 +10,6 @@ Reproducer: `status-after-swap`. Found by an independent model tester of gate an
 
 **Tests.** `RemainingQuorumTest#statusCountsAFailedTargetThatVotes`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** Cancelling a move to a dead broker shows the partition as under-replicated for a moment.

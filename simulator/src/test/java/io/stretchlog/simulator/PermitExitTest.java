@@ -7,6 +7,7 @@ import io.stretchlog.controller.api.PermitRequest;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit.State;
+import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,9 +82,12 @@ class PermitExitTest extends GateFixture {
   }
 
   @Test
-  void brokerThatCannotStoreItsPermitIsGranted() {
+  void brokerThatCannotStoreItsPermitIsGranted() throws IOException {
     startCluster(1);
     fillDisk(1);
+    // Another process has taken the space of the reserve too.
+    cluster.getDisk(1).delete("reserve");
+    cluster.getDisk(1).setFreeBytes(0);
     awaitState(admin.requestPermit(new PermitRequest(1, true, false, "disk")), State.GRANTED);
   }
 
