@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.controller.api.ClusterStatus.NodeStatus;
 import io.stretchlog.metadata.Node;
+import io.stretchlog.metadata.Permit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +39,15 @@ class KubernetesIT extends KubernetesFixture {
             "server broker stretchlog-broker-102.stretchlog.stretchlog.svc.cluster.local:9092");
     List<String> check = List.of("/usr/sbin/haproxy", "-c", "-f", generator.logFile().toString());
     ChildProcess.start(directory, directory.resolve("haproxy.log"), Map.of(), check).awaitSuccess();
+  }
+
+  @Test
+  @Order(0)
+  void scaleDownKeepsTheRoutesOfBrokersThatStillRun() {
+    assertThat(
+            regionA.upgradeChart(
+                "--dry-run=server --set loadBalancer.enabled=true --set brokers.count=1"))
+        .contains("name: stretchlog-client-102", "--route=0.0.0.0:10001,");
   }
 
   @Test
@@ -115,6 +125,25 @@ class KubernetesIT extends KubernetesFixture {
 
     sendSignal(controller, "CONT");
     finishDrain(regionB, drain, podName);
+  }
+
+  @Test
+  @Order(3)
+  void podsOfADeletedStatefulSetKeepRunningAndAreAdopted() {
+    ControlPlane controlPlane = regionA.controlPlane();
+    String deletedUid =
+        controlPlane.runKubectl("get statefulset stretchlog-broker -o jsonpath={.metadata.uid}");
+
+    controlPlane.runKubectl("delete statefulset stretchlog-broker");
+
+    waitFor("the adoption of both brokers")
+        .until(() ->
+            Stream.of("stretchlog-broker-101", "stretchlog-broker-102")
+                .map(name -> regionA.getPod(name).getMetadata().getOwnerReferences())
+                .allMatch(owners ->
+                    owners.size() == 1 && !deletedUid.contains(owners.getFirst().getUid())));
+    clusters.awaitSteadyState();
+    assertThat(clusters.getStoppedPodNames()).isEmpty();
   }
 
   @Test
@@ -255,6 +284,9 @@ class KubernetesIT extends KubernetesFixture {
   void reinstalledRegionRejoinsWithItsDisks() throws IOException {
     long diskId = getNode("stretchlog-controller-1002").diskId();
     regionB.controlPlane().startTool("helm", "uninstall stretchlog").awaitSuccess();
+    assertThat(clusters.getStatus().permits())
+        .as("the reservation that keeps the other regions running")
+        .anyMatch(permit -> permit.nodeId() == 1002 && permit.state() == Permit.State.STOPPING);
     waitFor("the pods of region b to end").until(regionB::listPods, List::isEmpty);
 
     regionB.installChart(regionB.release());
@@ -289,6 +321,13 @@ class KubernetesIT extends KubernetesFixture {
     assertThat(controlPlane.startKubectl("delete pod stretchlog-broker-101").awaitFailure())
         .contains("failed calling webhook");
     assertThat(clusters.getStoppedPodNames()).isEmpty();
+
+    // The pod garbage collector does this to the running pods of a deleted Node object.
+    controlPlane.runKubectl(
+        "patch pod stretchlog-broker-102 --subresource=status -p"
+            + " {\"status\":{\"phase\":\"Failed\"}}");
+    assertThat(controlPlane.startKubectl("delete pod stretchlog-broker-102").awaitFailure())
+        .contains("failed calling webhook");
 
     controlPlane.runKubectl("annotate pod stretchlog-broker-101 stretchlog.io/skip-permit=true");
     controlPlane.runKubectl("delete pod stretchlog-broker-101");

@@ -84,8 +84,8 @@ record KubernetesRegion(
         "-f values.yaml --set-file clusterConfig=" + setupDirectory.resolve("cluster.yaml"));
   }
 
-  void upgradeChart(String options) {
-    runHelm(release, "upgrade", "--reuse-values " + options);
+  String upgradeChart(String options) {
+    return runHelm(release, "upgrade", "--reuse-values " + options);
   }
 
   /**
