@@ -10,6 +10,6 @@ Every attempt was refused with "node 103 is not registered".
 
 **Alternatives and limits.** Exempting a running unregistered pod too was rejected: brokers that hold data are also unlisted after the controllers were formatted again. It needs `skip-permit`.
 
-**Test.** `AdmissionReviewerTest.claimOfAnUnregisteredBrokerNeedsNoPermitUnlessItRuns`. The script exits with 0 ("persistentvolumeclaim "data-stretchlog-broker-103" deleted from stretchlog namespace").
+**Test.** `AdmissionReviewerTest.claimOfAnUnregisteredBrokerNeedsNoPermitUnlessItRuns`. The script exits with 0 ("persistentvolumeclaim "data-stretchlog-broker-103" deleted from stretchlog namespace"). With `--control` it exits with 0.
 
 **Cost.** None.

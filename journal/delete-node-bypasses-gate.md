@@ -10,6 +10,6 @@ With region c down, a broker and the controller were deleted without a permit.
 
 **Alternatives and limits.** One case remains, by reading, since the stand-in proxy does not show it: Kubernetes removes `Failed` pods from their Services, so the webhook cannot reach a controller that still runs there, and allows its deletion. Refusing would leave the region without a reachable controller for good.
 
-**Test.** `AdmissionReviewerTest.runningContainerOfAFailedPodNeedsAPermitUnlessItIsASilentController`, `KubernetesIT.webhookFailsClosedWithoutBlockingTheOperatorsOwnPods`. The script exits with 0 ("broker 101 kept running").
+**Test.** `AdmissionReviewerTest.runningContainerOfAFailedPodNeedsAPermitUnlessItIsASilentController`, `KubernetesIT.webhookFailsClosedWithoutBlockingTheOperatorsOwnPods`. The script exits with 0 ("broker 101 kept running"). With `--control` it exits with 0.
 
 **Cost.** An ended pod is replaced only while an operator replica runs.

@@ -10,6 +10,6 @@ Script: `deleted-topic-keeps-offsets`. An independent model tester of groups and
 
 **Alternatives and limits.** Deleting by the stored image alone would erase the offsets of topics that are newer than it; a test covers that.
 
-**Test.** `OffsetRetentionTest.successorDeletesTheOffsetsOfADeletedTopicOnceAControllerConfirmsIt`. The script exits with 0 ("0 of 48 groups still have an offset 74 s after the topic's deletion").
+**Test.** `OffsetRetentionTest.successorDeletesTheOffsetsOfADeletedTopicOnceAControllerConfirmsIt`. The script exits with 0 ("0 of 48 groups still have an offset 74 s after the topic's deletion"). With `--control` it exits with 0.
 
 **Cost.** Without a controller leader such offsets stay.

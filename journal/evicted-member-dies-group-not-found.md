@@ -8,6 +8,6 @@ After a 5 s cut, `poll` of a consumer protocol member threw.
 
 **Fix.** A heartbeat other than a join, and a commit with an epoch, get `UNKNOWN_MEMBER_ID` instead, after which clients join again.
 
-**Test.** `EvictionTest.evictedMemberRejoinsAGroupThatHasBecomeClassic`, `memberRejoinsAGroupThatWasDeletedDuringItsOutage`. The script exits with 0 ("after its region returned, the member in region c: assigned 3").
+**Test.** `EvictionTest.evictedMemberRejoinsAGroupThatHasBecomeClassic`, `memberRejoinsAGroupThatWasDeletedDuringItsOutage`. The script exits with 0 ("after its region returned, the member in region c: assigned 3"). With `--control` it exits with 0.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ The node of the controller and a broker failed, and the broker's pod was never r
 
 **Alternatives and limits.** Kubernetes resets the condition after two minutes, which can be before the controller is back, so a reset condition counts too while the pod is unready.
 
-**Test.** `StopPlannerTest.podsOfAFailedMachineAreRemovedAfterKubernetesHasGivenUp`. The script exits with 0 ("all pods run again, and all replicas are in sync").
+**Test.** `StopPlannerTest.podsOfAFailedMachineAreRemovedAfterKubernetesHasGivenUp`. The script exits with 0 ("all pods run again, and all replicas are in sync"). With `--control` it exits with 0.
 
 **Cost.** A pod whose preemption was refused is restarted under a permit.

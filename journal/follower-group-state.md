@@ -10,6 +10,6 @@ A broker with a small heap died in a loop, while the leaders accepted 124 MiB of
 
 **Alternatives and limits.** Using the follower's reported total kept refusing commits for a second after a deletion, which `StateLimitsTest` caught.
 
-**Test.** `GroupRequestLimitsTest.offsetsStopGrowingAtTheLimitOfAFollower`. The script exits with 0.
+**Test.** `GroupRequestLimitsTest.offsetsStopGrowingAtTheLimitOfAFollower`. The script exits with 0. With `--control` it exits with 0.
 
 **Cost.** One small request per second and peer. A broker of an earlier release, or one that has been down since this one started, is not counted.

@@ -10,6 +10,6 @@ After a region's brokers and then its network had failed, its consumers kept the
 
 **Alternatives and limits.** Evicting by the client's region alone would remove members that work through the other gateway.
 
-**Test.** `EvictionTest.memberBehindAnotherRegionsGatewayIsEvictedOnlyWhenItGoesSilent`. The script exits with 0 ("with region b cut off, the longest delivery in region a took 6.5 s, expected at most 15 s").
+**Test.** `EvictionTest.memberBehindAnotherRegionsGatewayIsEvictedOnlyWhenItGoesSilent`. The script exits with 0 ("with region b cut off, the longest delivery in region a took 6.5 s, expected at most 15 s"). With `--control` it exits with 0.
 
 **Cost.** Until a coordinator has seen four heartbeats of the member, it waits a third of the session timeout and 1 s, by default 16 s. A client that sends no heartbeats during long processing can be evicted early while its region is impaired.

@@ -10,6 +10,6 @@ Both `helm uninstall` commands passed their check, and both regions stopped.
 
 **Alternatives and limits.** A permit for a whole region would be a new format, and is not needed.
 
-**Test.** `KubernetesIT.reinstalledRegionRejoinsWithItsDisks`. The script exits with 0 ("the uninstallation succeeded in regions ['a']; regions ['a'] have no broker").
+**Test.** `KubernetesIT.reinstalledRegionRejoinsWithItsDisks`. The script exits with 0 ("the uninstallation succeeded in regions ['a']; regions ['a'] have no broker"). With `--control` it exits with 0.
 
 **Cost.** If Helm is interrupted after the hook, the operator restarts the controller under that permit. The hook needs an operator image of 0.2.1.

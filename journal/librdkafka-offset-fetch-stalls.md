@@ -10,6 +10,6 @@ After a planned restart or a short cut, consumers kept their assignment and neve
 
 **Alternatives and limits.** The new error alone would keep a consumer without heartbeats at a draining or cut-off gateway.
 
-**Test.** `LibrdkafkaOffsetFetchTest`. The script exits with 0 ("0 of 1265 librdkafka 2.0.2 consumers had read nothing 60 s after the cluster was in sync again"). With `--isolate` it exits with 0 ("0 of 13 librdkafka 2.0.2 consumers had read nothing 60 s after the cluster was in sync again").
+**Test.** `LibrdkafkaOffsetFetchTest`. The script exits with 0 ("0 of 1265 librdkafka 2.0.2 consumers had read nothing 60 s after the cluster was in sync again"). With `--isolate` it exits with 0 ("0 of 13 librdkafka 2.0.2 consumers had read nothing 60 s after the cluster was in sync again"). With `--control` it exits with 0.
 
 **Cost.** None.

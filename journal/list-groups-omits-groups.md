@@ -1,6 +1,6 @@
 # listGroups omitted groups during a restart
 
-Script: `list-groups-omits-groups`. An independent model tester of groups and connectors found it.
+Script: `list-groups-omits-groups`. An independent model tester of groups and connectors found it. It is narrowed, and the case that remains is below.
 
 A Java admin client got 172 of 200 groups, without an error.
 
@@ -8,8 +8,8 @@ A Java admin client got 172 of 200 groups, without an error.
 
 **Fix.** Every broker lists all shards for the Java client, which removes duplicates. For other clients that is only narrowed: a broker lists all shards for 10 s after it has seen the gateways change (`ListedShards`).
 
-**Alternatives and limits.** An error during the change would avoid duplicates, but a client that concatenates the brokers' answers may still return the other brokers' part. A duplicate is the lesser harm.
+**Alternatives and limits.** The overlap is itself a wrong answer for librdkafka (`librdkafka-lists-groups-twice`). A retriable error instead would bring the omission back: in `rd_kafka_list_groups` of 2.0.2 each response overwrites the error of the one before, so one broker's error and another's share are returned as a complete list. A duplicate is the lesser harm.
 
-**Test.** `ListGroupsTest`. The script exits with 0 ("0 of 11886 successful listings omitted some of the 200 groups: []").
+**Test.** `ListGroupsTest`. The script exits with 0 ("0 of 11886 successful listings omitted some of the 200 groups: []"). With `--control` it exits with 0.
 
 **Cost.** A Java listing reads each shard once per broker of the region. Clients that do not remove duplicates, such as librdkafka, can see a group more than once in those 10 s.

@@ -10,6 +10,6 @@ Each heartbeat with 11,000 invalid bytes as its client id unloaded the shard, an
 
 **Alternatives and limits.** The test of the second case showed that the library never answers a classic join to a consumer protocol group whose write is refused; `joinGroup` now does.
 
-**Test.** `GroupRequestLimitsTest.idsThatCannotBeStoredAreRefusedWithoutUnloadingTheShard`, `subscriptionThatCannotBeStoredIsRefusedWithoutUnloadingTheShard`. The script exits with 0.
+**Test.** `GroupRequestLimitsTest.idsThatCannotBeStoredAreRefusedWithoutUnloadingTheShard`, `subscriptionThatCannotBeStoredIsRefusedWithoutUnloadingTheShard`. The script exits with 0. With `--control` it exits with 0.
 
 **Cost.** None for ids of up to 32,730 bytes.

@@ -10,6 +10,6 @@ Script: `mixed-protocol-start-kills-member`. An independent model tester of grou
 
 **Alternatives and limits.** Catching the exception was rejected: the library has by then failed the classic members' joins, and would do so at each retry.
 
-**Test.** `EvictionTest.consumerProtocolMemberWaitsForAClassicGroupThatIsForming`. The script exits with 0 ("the consumer protocol member: assigned 3").
+**Test.** `EvictionTest.consumerProtocolMemberWaitsForAClassicGroupThatIsForming`. The script exits with 0 ("the consumer protocol member: assigned 3"). With `--control` it exits with 0.
 
 **Cost.** The first consumer protocol member waits for a classic rebalance in progress.

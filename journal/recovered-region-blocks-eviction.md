@@ -10,6 +10,6 @@ With region c cut off, no member read for 25 to 29 s, because region b was still
 
 **Alternatives and limits.** A first test degraded the region by a slow link, and passed without the fix: that judgement is relative, and ends when the third region goes.
 
-**Test.** `EvictionTest.membersOfADegradedRegionTakeOverFromAnUnreachableOne`. The script exits with 0 ("with region c isolated, the longest delivery in regions a and b took 3.6 s, expected at most 15 s").
+**Test.** `EvictionTest.membersOfADegradedRegionTakeOverFromAnUnreachableOne`. The script exits with 0 ("with region c isolated, the longest delivery in regions a and b took 3.6 s, expected at most 15 s"). With `--control` it exits with 0.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ A 10 KB request that named one group 2,000 times stopped the broker.
 
 **Alternatives and limits.** Removing only equal entries is not enough: entries that differ in one partition, or one partition that is repeated, multiply the response too.
 
-**Test.** `GroupRequestLimitsTest.offsetFetchReturnsARepeatedGroupOrPartitionOnce`, `concurrentLargeReadsBeyondTheBudgetGetARetriableError`, `refusesListGroupsWithLargeFilters`. The script exits with 0 ("OffsetFetch: 804224 response bytes; brokers that stopped: []; []").
+**Test.** `GroupRequestLimitsTest.offsetFetchReturnsARepeatedGroupOrPartitionOnce`, `concurrentLargeReadsBeyondTheBudgetGetARetriableError`, `refusesListGroupsWithLargeFilters`. The script exits with 0 ("OffsetFetch: 804224 response bytes; brokers that stopped: []; []"). With `--control` it exits with 0.
 
 **Cost.** A repeated group has one result. Many concurrent large reads get `COORDINATOR_LOAD_IN_PROGRESS`. The gateway's limit is per request, not per broker.

@@ -6,10 +6,10 @@ After a broker's kill, OffsetFetch went back by up to 6 records in 8 of 12 group
 
 **Cause.** librdkafka resends a failed commit behind newer ones, and the gateway took every lower commit on an open connection for a seek.
 
-**Fix.** A commit that lowers an offset is refused with `REBALANCE_IN_PROGRESS` if librdkafka may have resent it: for 5 s after a retriable commit error on its connection, or after a member's reconnection unless its generation was joined on that connection (`CommitResends`). `CommitBatch` no longer merges a commit that lowers an offset of the batch, which hid it from the coordinator's check.
+**Fix.** A commit that lowers an offset is refused with `REBALANCE_IN_PROGRESS` if librdkafka may have resent it: for 5 s after a retriable commit error on its connection, or after a member's reconnection unless its generation was joined on that connection (`CommitResends`). The same holds if it lowers an offset of the waiting batch, where merging hid it from the coordinator's check.
 
-**Alternatives and limits.** librdkafka resends the same bytes at most twice (`rd_kafka_handle_OffsetCommit`), so accepting only a third arrival would tell a seek from a resend without a timer. It was rejected because a request that was queued but never sent keeps its retries, and because admin requests do not retry. A consumer that uses `assign` has no member id, so its resend on a new connection has the bytes of a tool's reset; that case remains.
+**Alternatives and limits.** librdkafka resends the same bytes at most twice (`rd_kafka_handle_OffsetCommit`), so accepting only a third arrival would tell a seek from a resend without a timer. It was rejected because a request that was queued but never sent keeps its retries, and because admin requests do not retry. A consumer that uses `assign` has no member id, so its resend on a new connection has the bytes of a tool's reset; that case remains (`assigned-consumer-resends-commit`, in which offsets went back by up to 4 after one kill).
 
-**Test.** `CommitOrderTest.librdkafkaResendOnANewConnectionIsRefusedAndALaterSeekIsNot`. The script exits with 0 ("a committed offset decreased 0 times: []").
+**Test.** `CommitOrderTest.librdkafkaResendOnANewConnectionIsRefusedAndALaterSeekIsNot`. The script exits with 0 ("a committed offset decreased 0 times: []"). With `--control` it exits with 0.
 
 **Cost.** A deliberate lower commit of librdkafka fails visibly in those 5 s, and must be repeated.

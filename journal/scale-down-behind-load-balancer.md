@@ -10,6 +10,6 @@ With the chart's load balancer, 3 of 6 partitions were unwritable while the surp
 
 **Alternatives and limits.** `helm rollback` and `helm template` do not look anything up, so they still remove the routes at once. Only an operator that owns the proxies would cover them, which was not attempted.
 
-**Test.** `KubernetesIT.scaleDownKeepsTheRoutesOfBrokersThatStillRun`. The script exits with 0 ("every partition accepts writes").
+**Test.** `KubernetesIT.scaleDownKeepsTheRoutesOfBrokersThatStillRun`. The script exits with 0 ("every partition accepts writes"). With `--control` it exits with 0.
 
 **Cost.** Unused routes and Services stay until the next `helm upgrade`.

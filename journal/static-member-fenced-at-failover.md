@@ -10,6 +10,6 @@ Script: `static-member-fenced-at-failover`. An independent model tester of group
 
 **Alternatives and limits.** The departure alone was not enough: two sweeps forgot it during a long rebalance.
 
-**Test.** `EvictionTest.staticMemberThatRestartedDuringARebalanceSurvivesAFailover`. The script exits with 0 ("the restarted member has its partitions").
+**Test.** `EvictionTest.staticMemberThatRestartedDuringARebalanceSurvivesAFailover`. The script exits with 0 ("the restarted member has its partitions"). With `--control` it exits with 0.
 
 **Cost.** A static member's join response waits for the shard's writes in flight.

@@ -10,6 +10,6 @@ The coordinator logged 823,000 errors in 17 s.
 
 **Alternatives and limits.** A minimum in `ShardTimers` was rejected, because the initial rebalance delay uses the same timer.
 
-**Test.** `GroupRequestLimitsTest.rebalanceTimeoutIsAtLeastOneSecond`. The script exits with 0 ("the brokers logged 6 errors in 7 s, and their logs have 5734 bytes").
+**Test.** `GroupRequestLimitsTest.rebalanceTimeoutIsAtLeastOneSecond`. The script exits with 0 ("the brokers logged 6 errors in 7 s, and their logs have 5734 bytes"). With `--control` it exits with 0.
 
 **Cost.** A rebalance can wait 1 s for a member that asked for less.
