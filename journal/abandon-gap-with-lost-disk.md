@@ -10,6 +10,6 @@ Reproducer: `abandon-gap-with-lost-disk`. Found by an independent model tester o
 
 **Tests.** `GapRecoveryTest#rangeIsAbandonedWhileTheThirdReplicasDiskIsLost`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1 (1 more failed in set-up, on overloaded cores), and its control was not run. It now passes the plan's id.
+**Measured.** With the fix, the reproducer passed 1 of 1 (1 more failed in set-up, on overloaded cores), and its control passed 1 of 1. It now passes the plan's id.
 
 **Cost.** None.

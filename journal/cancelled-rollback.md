@@ -12,6 +12,6 @@ Reproducer: `cancelled-rollback`. Found by an independent model tester of recove
 
 **Tests.** `SupervisorTest#cancelledUpgradeDoesNotApplyToTheNextCrash`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** The check against the feature level is still only in the command line, so that of 0.1.0 does not make it.

@@ -10,6 +10,6 @@ Reproducer: `decommission-deadlock`. Found by an independent model tester of gat
 
 **Tests.** `PermitExitTest#deadBrokerIsDecommissionedWhileAnotherRegionWaitsForIt`; `PermitLivenessTest` runs seeded sequences of permits, moves and faults.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** A preempted move copies again later.

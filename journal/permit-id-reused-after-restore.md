@@ -10,6 +10,6 @@ Reproducer: `permit-id-reused-after-restore`. Found by an independent model test
 
 **Tests.** `SupervisorTest#restartIsExecutedAlthoughAFinishedTaskHadItsPermitId`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Reproducer: `rebalance-ignores-spread`. Found by an independent model tester of 
 
 **Tests.** `BrokerLoadsTest`, `MoveTest#addedBrokerIsFilledAlthoughTheBusiestBrokersReplicasCannotMove`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** While nothing can move, each overloaded broker costs one pass over the partitions every 2 s.

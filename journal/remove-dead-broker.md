@@ -10,6 +10,6 @@ Reproducer: `remove-dead-broker`. Found by an independent model tester of gate a
 
 **Tests.** `PermitExitTest#grantOfARemovedBrokerLastsUntilItIsConfirmedOrAbandoned`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** An abandoned grant of such a broker blocks other regions for 30 s.

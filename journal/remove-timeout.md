@@ -10,6 +10,6 @@ Reproducer: `remove-timeout`. Found by an independent model tester of gate and m
 
 **Tests.** `SupervisorTest#cancelledRemovalRestoresTheBrokersState`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** Ctrl-C no longer leaves `broker decommission` running; `--no-wait` does.

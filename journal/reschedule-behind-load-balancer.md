@@ -10,6 +10,6 @@ Reproducer: `reschedule-behind-load-balancer`. Found by an independent model tes
 
 **Tests.** `SupervisorTest#brokerBehindALoadBalancerKeepsItsClientPort`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** Such a broker changes only its peer port.

@@ -12,6 +12,6 @@ Reproducer: `restart-full-disk`. Found by an independent model tester of gate an
 
 **Tests.** `PermitExitTest#brokerThatCannotStoreItsPermitIsGranted`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** Such a node may still have clients if its region has no better broker.

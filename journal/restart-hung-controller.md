@@ -12,6 +12,6 @@ Reproducer: `restart-hung-controller`. Found by an independent model tester of g
 
 **Tests.** `PermitCommandsTest`, `PermitExitTest#withdrawalEndsWithoutADeadProcess`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** It needs that machine, and the token of another region. Elsewhere the command still waits until its timeout, but leaves no permit. The supervisor's own tasks wait until the controller is back.

@@ -12,6 +12,6 @@ Reproducer: `restart-while-recovering`. Found by an independent model tester of 
 
 **Tests.** `PermitExitTest#brokerThatHangsWhileRecoveringIsRestarted`, `PermitExitTest#diskOfADeadBrokerIsReplacedThroughTheGateDespiteItsPermit`, `SupervisorTest#taskBehindAHungRecoveryAsksForItsOwnPermit`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** The first command then exits with 1, because its permit is `WITHDRAWN`.

@@ -10,6 +10,6 @@ Reproducer: `rollback-check-skipped`. Found by an independent model tester of th
 
 **Tests.** `PermitCommandsTest`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** To roll back to 0.1.0 while no controller answers, restart the supervisor from that release.

@@ -12,6 +12,6 @@ Reproducer: `single-copy-empty-regions`. Found by an independent model tester of
 
 **Tests.** `SingleCopyRecoveryTest#brokersMayStartOnEmptyDisksAfterTheRecovery`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run. It now passes the plan's id.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1. It now passes the plan's id.
 
 **Cost.** If that disk is lost again before the election, or the survivor runs an earlier release, a second recovery is still needed.

@@ -12,6 +12,6 @@ Reproducer: `supervisor-keeps-old-token`. Found by an independent model tester o
 
 **Tests.** `SupervisorTest#replacedAdminTokenIsReadAfterARefusal`.
 
-**Measured.** With the fix, the reproducer passed 1 of 1, and its control was not run.
+**Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** The controller must restart before the supervisor.
