@@ -12,7 +12,7 @@ By reading: a refusal waited for the commits of the connection's other partition
 
 ## Fix
 
-A substitute refuses all partitions of the connection until the redirected ones have stayed away for 200 ms. Refusals then take one round trip, and the client spends the rest in its backoff. One run of the script reordered 0 of 38,299 messages, which a race can do by chance.
+A substitute refuses all partitions of the connection until the redirected ones have stayed away for 200 ms. Refusals then take one round trip, and the client spends the rest in its backoff. Two runs reordered no message, which a race can do by chance.
 
 A partition that returned to a connection within 60 s of its redirection used to close it. On an overloaded machine that ended kcat in `GatewayChangeTest`, because it was its only connection. The close now applies for 2 s after the last refusal.
 
