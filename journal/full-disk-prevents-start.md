@@ -1,5 +1,7 @@
 # A broker on a completely full disk started only once
 
+Script: `full-disk-prevents-start`.
+
 Found by an independent model tester of safety leads.
 
 **Cause.** The record of a boot took its space from the free WAL files. The broker's own writes took the rest, and nothing restored them.

@@ -1,5 +1,7 @@
 # init reported success on a directory that it had not formatted
 
+Script: `init-after-start`.
+
 Found by an independent model tester of recovery and upgrade. A controller had run once before its `init`, and the cluster never formed.
 
 **Cause.** The marker is deliberately not written beside an existing identity, and the command ignored that.

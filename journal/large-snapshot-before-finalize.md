@@ -1,5 +1,7 @@
 # K22: a snapshot above 63 MiB blocked its replica, its permit and the upgrade
 
+Script: `large-snapshot-before-finalize`.
+
 Found by an independent model tester of recovery and upgrade. The replica waited for `upgrade finalize`, which waited for the replica's permit.
 
 **Cause.** Chunks were tied to the cluster's feature level, although only the receiver must understand them, and they change nothing on disk.

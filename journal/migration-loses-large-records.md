@@ -4,10 +4,14 @@ Script: `migration-loses-large-records`. Found by an independent model tester of
 
 One record of 2 MB failed MirrorMaker's only task, so no topic was copied any further. The guide's test of completeness passed, because it looked only at the target: MirrorMaker translates every later group offset to the last copied record, which gives a lag of 0.
 
-The example configuration now raises the producer's `max.request.size` to the largest batch that Stretchlog accepts. That alone only narrows, since any refused record fails the task. So the guide's test is now `migration verify`, which compares both clusters. MirrorMaker copies each partition in order, so an equal last record implies the earlier ones.
+The example configuration now raises the producer's `max.request.size` to the largest batch that Stretchlog accepts. That alone only narrows, since any refused record fails the task. So the guide's test is now `migration verify`, which compares both clusters. It assumes that an equal last record implies the earlier ones.
 
 K11 is the opposite end: records that a shorter default retention deletes after they arrive. MirrorMaker never copies a setting from `server.properties`, whatever `use.defaults.from` says (`MirrorSourceConnector`). `migration check` already calls that a blocker, and `migration verify` compares the first retained records.
 
 Reading MirrorMaker's offset syncs was rejected, because their format is internal. Record counts differ legitimately after duplicates and compaction. If a copy stops between two records with the same timestamp, key and value at a partition's end, the comparison misses it.
 
 Test: `MigrationTest.consumersContinueWithoutAGapAfterMirroring`.
+
+## What remains
+
+That assumption is wrong, as an independent model tester of these changes showed with `migration-verify-misses-record`: after a refused batch, MirrorMaker's producer still stores the batches that it has queued. The same tester's `migration-verify-misses-rewind` shows that the command does not compare the offset of a group that is behind. Both are open. The fix to try is a comparison of all records, which also translates the groups' offsets exactly.

@@ -1,5 +1,7 @@
 # A copied directory stayed leaderless after a single-copy recovery
 
+Script: `moved-directory-blocks-partitions`.
+
 The recovery is fixed. The wait of a moved directory during a region's outage remains, and has no fix.
 
 An independent model tester found it in the fix of `k1-restored-disk-votes.md`. With one region lost, a broker's directory was moved with `cp -a`. Its partitions stayed leaderless, even after `recover-from-single-copy` from that broker had succeeded.

@@ -1,5 +1,7 @@
 # A controller that outlived recover-controllers was never refused
 
+Script: `old-controller-not-refused`.
+
 Found by an independent model tester of safety leads. The old process kept running, and ended its replacement's sessions.
 
 **Cause.** The epoch was checked only at registration, and the old image already named the old process.

@@ -1,5 +1,7 @@
 # recover-controllers loaded an older copy than its plan had shown
 
+Script: `recover-with-moved-controller`.
+
 Found by an independent model tester of recovery and upgrade. After a plan with all brokers reachable, the execution reached a controller at a new address that only one stale broker knew, and a topic was deleted.
 
 **Cause.** Each controller chose from its own reports, and the plan, the execution and the new leader each chose anew.

@@ -1,5 +1,7 @@
 # One leftover directory made every restored node give up its disk id
 
+Script: `restore-added-broker`.
+
 Found by an independent model tester of recovery and upgrade. After a restore of the whole cluster, a broker that had been added since the backup started on its old directory. All six nodes took new disk ids, and no record was readable.
 
 **Cause.** `PeerLinks` believed any single peer that named a boot that the disk lacked, and the reaction could not be undone.

@@ -1,5 +1,7 @@
 # A backup that was unpacked over the data directories was taken for damage
 
+Script: `restore-over-existing-files`.
+
 Found by an independent model tester. Every broker took a new disk id, and no record was readable.
 
 **Cause.** The WAL had grown by files that the backup did not overwrite, and recovery took the jump in positions for lost records.

@@ -1,5 +1,7 @@
 # A second recovery of the controllers reused group ids
 
+Script: `second-controller-recovery`.
+
 Found by an independent model tester of safety leads: a new topic served the records of one that the recovery had lost.
 
 **Cause.** A recovery derived its version and its next group id from the source alone, so two recoveries from copies of one epoch chose the same.

@@ -1,5 +1,7 @@
 # A slow region filled the heaps of the others' brokers
 
+Script: `slow-region-exhausts-heap`.
+
 Found by an independent model tester of replication, with 300 partitions and heaps of 512 MiB.
 
 **Cause.** Each group may have 8 MiB in flight, and the only bound on their sum was 512 MiB per peer. The queue keeps entries that the log has already dropped.

@@ -242,6 +242,20 @@ class MetadataTest {
                 (client, callback) ->
                     client.updateSettings(Map.of("acl/1", "x"), List.of(), callback)))
         .isEqualTo(ControllerError.NONE);
+    Map<String, String> outdated = Map.of("retention.ms", "4");
+    assertThat(
+            cluster.callController(
+                2,
+                (client, callback) ->
+                    client.alterTopicConfig(
+                        "orders",
+                        Map.of("retention.ms", "6"),
+                        List.of(),
+                        outdated,
+                        false,
+                        false,
+                        callback)))
+        .isEqualTo(ControllerError.CONFLICT);
     MetadataImage image = cluster.getProcess(2).getImage();
     assertThat(image.findTopic("orders").getPartitionCount()).isEqualTo(5);
     assertThat(image.findTopic("orders").config().getLong(TopicConfigKey.RETENTION_MS))

@@ -95,7 +95,7 @@ public final class MigrationVerifier {
     return partitionCount;
   }
 
-  /** MirrorMaker copies each partition in order, so the last record implies all earlier ones. */
+  /** Finds a copy that is behind or has stopped, but not a batch that MirrorMaker has dropped. */
   private void compareLastRecords() {
     Map<TopicPartition, Fingerprint> originals =
         LastRecordReader.readLastRecords(source.consumer(), partitions, timeout);
