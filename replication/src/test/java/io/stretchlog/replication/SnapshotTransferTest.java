@@ -77,6 +77,11 @@ class SnapshotTransferTest {
 
     assertThat(getHost(1).getStats().chunkedSnapshotCount).isZero();
     assertThat(getHost(1).getStatus(1).commitIndex()).isGreaterThan(proposalCount - 50);
+
+    cluster.network.setRelease(Release.CURRENT);
+    cluster.powerOff(3);
+    cluster.start(3);
+    runLoadUntil(() -> isInSync(1), 10_000);
   }
 
   @ParameterizedTest

@@ -34,8 +34,8 @@ class LogAppendTimeTest {
     fixture.cluster.start(3);
     fixture.assertReplicasEqual(1, 2, 3);
     assertThat(fixture.getBackfillStats(3).copiedBytes()).isPositive();
-    fixture.cluster.kill(1);
     setAllClocksToStart();
+    fixture.cluster.kill(1);
 
     assertThat(appendAt(3, 4, 650)).isEqualTo(700);
     fixture.cluster.start(1);
@@ -107,7 +107,7 @@ class LogAppendTimeTest {
   /** Brings the constant stamps of a test within the tolerance of the agreed time again. */
   private void setAllClocksToStart() {
     fixture.setClockOffset(
-        Duration.ofMillis(startMillis - fixture.scheduler.getWallClockMillis()), 2, 3, 4);
+        Duration.ofMillis(startMillis - fixture.scheduler.getWallClockMillis()), 1, 2, 3, 4);
     fixture.scheduler.runForMillis(2_000);
   }
 
