@@ -17,13 +17,19 @@ async function produceLines() {
   await producer.close();
 }
 
+let currentStream;
+let isClosing = false;
+
 // A stream ends when its automatic commit is refused, as after the member's eviction.
 async function printValues(consumer) {
-  const stream = await consumer.consume({ topics: [topic], mode: "committed" });
+  currentStream = consumer.consume({ topics: [topic], mode: "committed" });
+  const stream = await currentStream;
   stream.on("data", (message) => console.log(`${message.value}`));
   stream.once("error", (error) => {
     console.error(error);
-    printValues(consumer);
+    if (!isClosing) {
+      printValues(consumer);
+    }
   });
 }
 
@@ -31,6 +37,9 @@ async function consumeValues() {
   const consumer = new Consumer({ ...options, groupId: topic });
   await printValues(consumer);
   await once(process.stdin.resume(), "end");
+  // A refused commit makes the client rejoin, which throws once the consumer is closing.
+  isClosing = true;
+  await (await currentStream).close().catch(console.error);
   await consumer.close(true);
 }
 
