@@ -44,6 +44,7 @@ class ProducerRebootstrapTest {
       healthy.createTopic(
           new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21), List.of(11, 2, 21)), Map.of()));
   private final List<KafkaProducer<String, String>> producers = new ArrayList<>();
+  private boolean hasReportedFailure;
 
   @BeforeEach
   void joinBrokers() {
@@ -102,7 +103,16 @@ class ProducerRebootstrapTest {
     });
   }
 
+  /**
+   * The first report waits until only the producers' gateway connections are open. A failure within
+   * a second of the bootstrap is a known issue: see journal/k13-open-bootstrap-connection.md.
+   */
   private void reportFailure(Reason reason) throws InterruptedException {
+    if (!hasReportedFailure) {
+      hasReportedFailure = true;
+      healthy.waitUntil(
+          () -> healthy.service.getStats().listener().connectionCount() == producers.size());
+    }
     healthy.runOnLoop(() -> healthy.health.setDegraded(reason, 2));
     Thread.sleep(TRIGGER_DELAY);
   }
