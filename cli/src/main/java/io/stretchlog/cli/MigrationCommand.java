@@ -58,7 +58,7 @@ final class MigrationCommand {
       name = "verify",
       description = {
         "Compare topics whose applications are stopped with their copies in Stretchlog.",
-        "Exits with 1 if a record or a group's offset is missing."
+        "Exits with 1 if a record is missing, or a group would skip one."
       })
   static final class Verify extends ReportCommand {
     @Option(
@@ -103,6 +103,8 @@ final class MigrationCommand {
       properties.setProperty(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
       properties.setProperty(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
       properties.setProperty(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+      // A fetch that waits at one partition's end delays the first fetch of the next partition.
+      properties.setProperty(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "20");
       var consumer =
           new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
       closeActions.add(() -> consumer.close(CloseOptions.timeout(Duration.ZERO)));

@@ -1,15 +1,14 @@
 package io.stretchlog.cli.migration;
 
-import java.nio.ByteBuffer;
+import static io.stretchlog.cli.migration.Fingerprint.computeFingerprint;
+
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -17,9 +16,6 @@ import org.apache.kafka.common.errors.TimeoutException;
 
 /** Reads the last record of partitions. */
 final class LastRecordReader {
-  /** What MirrorMaker preserves of a record. */
-  record Fingerprint(long timestamp, long checksum) {}
-
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
   private static final int WINDOW_GROWTH_FACTOR = 16;
 
@@ -82,17 +78,5 @@ final class LastRecordReader {
         throw new TimeoutException("no answer for partition " + remaining.iterator().next());
       }
     }
-  }
-
-  private static Fingerprint computeFingerprint(ConsumerRecord<byte[], byte[]> record) {
-    CRC32C checksum = new CRC32C();
-    for (byte[] field : Arrays.asList(record.key(), record.value())) {
-      int length = field == null ? -1 : field.length;
-      checksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(0, length));
-      if (field != null) {
-        checksum.update(field);
-      }
-    }
-    return new Fingerprint(record.timestamp(), checksum.getValue());
   }
 }

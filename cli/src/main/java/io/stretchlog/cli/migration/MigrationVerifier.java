@@ -2,7 +2,6 @@ package io.stretchlog.cli.migration;
 
 import static io.stretchlog.cli.migration.Finding.Severity.BLOCKER;
 
-import io.stretchlog.cli.migration.LastRecordReader.Fingerprint;
 import io.stretchlog.cli.migration.MigrationCheck.Report;
 import java.time.Duration;
 import java.util.Collection;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -30,6 +30,9 @@ public final class MigrationVerifier {
   /** A record that is this close to its expiry may already be gone from the copy. */
   private static final long EXPIRY_MARGIN_MILLIS = Duration.ofMinutes(10).toMillis();
 
+  /** About 130 MB of heap. */
+  private static final int MAX_KEY_COUNT = 500_000;
+
   private final Clients source;
   private final Clients target;
   private final Duration timeout;
@@ -38,7 +41,13 @@ public final class MigrationVerifier {
   /** The partitions that exist in both clusters. */
   private final Set<TopicPartition> partitions = new HashSet<>();
 
+  /** The partitions that have a finding. */
+  private final Set<TopicPartition> incompletePartitions = new HashSet<>();
+
   private final Map<String, Config> sourceConfigs = new HashMap<>();
+
+  /** For each complete partition, the translations of its groups' offsets in Kafka. */
+  private final Map<TopicPartition, Map<Long, Long>> translatedOffsets = new HashMap<>();
 
   public MigrationVerifier(Clients source, Clients target, Duration timeout) {
     this.source = source;
@@ -68,8 +77,12 @@ public final class MigrationVerifier {
         .forEach((resource, config) -> sourceConfigs.put(resource.name(), config));
     compareLastRecords();
     compareFirstRecords();
-    int groupCount = compareGroups();
-    return new Report(topics.size(), partitionCount, groupCount, findings.toList());
+    var groupOffsets = GroupOffsets.readAllGroups(source.admin());
+    groupOffsets.values().forEach(offsets -> offsets.keySet().retainAll(partitions));
+    groupOffsets.values().removeIf(Map::isEmpty);
+    compareAllRecords(groupOffsets.values());
+    compareGroups(groupOffsets);
+    return new Report(topics.size(), partitionCount, groupOffsets.size(), findings.toList());
   }
 
   private int comparePartitions(Set<String> topics)
@@ -95,7 +108,7 @@ public final class MigrationVerifier {
     return partitionCount;
   }
 
-  /** Finds a copy that is behind or has stopped, but not a batch that MirrorMaker has dropped. */
+  /** Finds a copy that is behind or has stopped, without reading all of it. */
   private void compareLastRecords() {
     Map<TopicPartition, Fingerprint> originals =
         LastRecordReader.readLastRecords(source.consumer(), partitions, timeout);
@@ -103,7 +116,8 @@ public final class MigrationVerifier {
         LastRecordReader.readLastRecords(target.consumer(), originals.keySet(), timeout);
     originals.forEach((partition, original) -> {
       Fingerprint copy = copies.get(partition);
-      if (!original.equals(copy) && !(hasExpired(partition, original) && copy == null)) {
+      if (copy == null ? !hasExpired(partition, original) : !original.matchesCopy(copy)) {
+        incompletePartitions.add(partition);
         findings.addFinding(
             BLOCKER,
             "partition",
@@ -127,7 +141,7 @@ public final class MigrationVerifier {
         .beginningOffsets(partitions)
         .forEach((partition, startOffset) -> {
           if (startOffset > 0
-              && Long.parseLong(getSetting(partition, TopicConfig.RETENTION_BYTES_CONFIG)) < 0
+              && !hasSizeLimit(partition)
               && !hasPolicy(partition, TopicConfig.CLEANUP_POLICY_COMPACT)) {
             timestamps.put(partition, getMinRetainedTimestamp(partition));
           }
@@ -139,6 +153,7 @@ public final class MigrationVerifier {
         .forEach((partition, original) -> {
           OffsetAndTimestamp copy = copies.get(partition);
           if (original != null && (copy == null || copy.timestamp() > original.timestamp())) {
+            incompletePartitions.add(partition);
             findings.addFinding(
                 BLOCKER,
                 "partition",
@@ -149,13 +164,87 @@ public final class MigrationVerifier {
         });
   }
 
+  /** Finds a batch that MirrorMaker has dropped, and translates {@code groupOffsets}. */
+  private void compareAllRecords(Collection<Map<TopicPartition, Long>> groupOffsets) {
+    Map<TopicPartition, Long> sourceEnds = source.consumer().endOffsets(partitions);
+    Map<TopicPartition, Long> targetEnds = target.consumer().endOffsets(partitions);
+    Map<TopicPartition, Long> targetStarts = target.consumer().beginningOffsets(partitions);
+    for (TopicPartition partition : partitions) {
+      long sourceEnd = sourceEnds.getOrDefault(partition, 0L);
+      long targetEnd = targetEnds.getOrDefault(partition, 0L);
+      if (sourceEnd == 0 || incompletePartitions.contains(partition)) {
+        continue;
+      }
+      Set<Long> offsets =
+          groupOffsets.stream()
+              .map(group -> group.get(partition))
+              .filter(Objects::nonNull)
+              .collect(Collectors.toSet());
+      RecordComparison comparison =
+          new RecordComparison(
+              () -> new PartitionIterator(source.consumer(), partition, sourceEnd, timeout),
+              () -> new PartitionIterator(target.consumer(), partition, targetEnd, timeout),
+              describeCleanup(partition, targetStarts.getOrDefault(partition, 0L)),
+              offsets,
+              MAX_KEY_COUNT);
+      String difference = comparison.findDifference();
+      if (difference == null) {
+        translatedOffsets.put(
+            partition,
+            offsets.stream()
+                .collect(Collectors.toMap(offset -> offset, comparison::translateOffset)));
+      } else {
+        findings.addFinding(
+            BLOCKER,
+            "partition",
+            partition + " lacks " + difference,
+            "a record is missing in Stretchlog: correct the failure in MirrorMaker's log, such as"
+                + " a max.message.bytes below the uncompressed size, and copy the topic again");
+      }
+    }
+    source
+        .consumer()
+        .endOffsets(partitions)
+        .forEach((partition, endOffset) -> {
+          if (!endOffset.equals(sourceEnds.get(partition))) {
+            findings.addFinding(
+                BLOCKER,
+                "partition",
+                partition.toString(),
+                "Kafka has received records during the comparison: stop the producers");
+          }
+        });
+  }
+
+  private RecordComparison.Cleanup describeCleanup(TopicPartition partition, long targetStart) {
+    long minUncompactedTimestamp = 0;
+    if (hasPolicy(partition, TopicConfig.CLEANUP_POLICY_COMPACT)) {
+      long lagMillis =
+          Long.parseLong(getSetting(partition, TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG));
+      minUncompactedTimestamp = lagMillis == 0 ? Long.MAX_VALUE : getMinTimestamp(lagMillis);
+    }
+    return new RecordComparison.Cleanup(
+        getMinRetainedTimestamp(partition),
+        targetStart > 0 && hasSizeLimit(partition),
+        minUncompactedTimestamp,
+        hasPolicy(partition, TopicConfig.CLEANUP_POLICY_DELETE));
+  }
+
+  private boolean hasSizeLimit(TopicPartition partition) {
+    return Long.parseLong(getSetting(partition, TopicConfig.RETENTION_BYTES_CONFIG)) >= 0;
+  }
+
   private long getMinRetainedTimestamp(TopicPartition partition) {
     long retentionMillis = Long.parseLong(getSetting(partition, TopicConfig.RETENTION_MS_CONFIG));
     if (retentionMillis < 0 || !hasPolicy(partition, TopicConfig.CLEANUP_POLICY_DELETE)) {
       return 0;
     }
-    long marginMillis = Math.min(EXPIRY_MARGIN_MILLIS, retentionMillis / 2);
-    return Math.max(0, System.currentTimeMillis() - retentionMillis + marginMillis);
+    return getMinTimestamp(retentionMillis);
+  }
+
+  private static long getMinTimestamp(long maxAgeMillis) {
+    long marginMillis = Math.min(EXPIRY_MARGIN_MILLIS, maxAgeMillis / 2);
+    return Math.max(0, System.currentTimeMillis() - maxAgeMillis + marginMillis);
   }
 
   private boolean hasPolicy(TopicPartition partition, String policy) {
@@ -166,17 +255,19 @@ public final class MigrationVerifier {
     return Objects.requireNonNull(sourceConfigs.get(partition.topic())).get(name).value();
   }
 
-  private int compareGroups() throws ExecutionException, InterruptedException {
+  private void compareGroups(Map<String, Map<TopicPartition, Long>> originals)
+      throws ExecutionException, InterruptedException {
     Map<TopicPartition, Long> sourceEnds = source.consumer().endOffsets(partitions);
     Map<TopicPartition, Long> targetEnds = target.consumer().endOffsets(partitions);
-    var originals = GroupOffsets.readAllGroups(source.admin());
-    originals.values().forEach(offsets -> offsets.keySet().retainAll(partitions));
-    originals.values().removeIf(Map::isEmpty);
     var copies = GroupOffsets.readGroups(target.admin(), originals.keySet());
     originals.forEach((group, offsets) ->
         offsets.forEach((partition, offset) -> {
           Long copiedOffset = copies.getOrDefault(group, Map.of()).get(partition);
           String name = GroupOffsets.formatName(group, partition);
+          long maxOffset =
+              translatedOffsets
+                  .getOrDefault(partition, Map.of())
+                  .getOrDefault(offset, RecordComparison.NO_LIMIT);
           if (copiedOffset == null) {
             findings.addFinding(
                 BLOCKER,
@@ -185,6 +276,15 @@ public final class MigrationVerifier {
                 "the group has no offset in Stretchlog, and would skip records: if this stays,"
                     + " run kafka-consumer-groups --reset-offsets --to-earliest --execute --group"
                     + " GROUP --topic TOPIC:PARTITION");
+          } else if (copiedOffset > maxOffset) {
+            findings.addFinding(
+                BLOCKER,
+                "group",
+                name + " belongs at offset " + maxOffset,
+                "the group is further in Stretchlog than in Kafka, and would skip records: let it"
+                    + " reach the end in Kafka, or stop MirrorMaker and run kafka-consumer-groups"
+                    + " --reset-offsets --to-offset OFFSET --execute --group GROUP --topic"
+                    + " TOPIC:PARTITION");
           } else if (offset >= sourceEnds.getOrDefault(partition, 0L)
               && copiedOffset < targetEnds.getOrDefault(partition, 0L)) {
             findings.addFinding(
@@ -195,6 +295,5 @@ public final class MigrationVerifier {
                     + " again: wait, or reset it with --to-latest once all records are copied");
           }
         }));
-    return originals.size();
   }
 }

@@ -269,6 +269,8 @@ class MigrationTest {
           .all()
           .get();
       runVerification(0);
+      verifyDetectionOfRewoundGroup();
+      verifyDetectionOfDroppedRecord();
       verifyDetectionOfMissingRecords(target);
       createUser(target, "alice");
       target.createAcls(List.of(WRITE_ACL, GROUP_ACL)).all().get();
@@ -277,6 +279,33 @@ class MigrationTest {
     produceValues(alice, 1_000, 1_100);
     assertThat(consumeRemainingValues(alice, "current", 1_100)).isEqualTo(1_000);
     assertThat(consumeRemainingValues(alice, "lagging", 1_100)).isBetween(101, 600);
+  }
+
+  private static void verifyDetectionOfRewoundGroup() throws Exception {
+    try (Admin source = Admin.create(createSettings(sourceAddress, "root"))) {
+      source
+          .alterConsumerGroupOffsets("current", Map.of(ORDERS, new OffsetAndMetadata(999)))
+          .all()
+          .get();
+    }
+    assertThat(runVerification(1))
+        .contains("group: current in orders:1 belongs at offset ", "Blockers: 1,");
+  }
+
+  private static void verifyDetectionOfDroppedRecord() throws Exception {
+    produceStockValues(sourceAddress, "first", "dropped", "last");
+    produceStockValues(targetAddress, "first", "last");
+    assertThat(runVerification(1)).contains("stock.replica-0 lacks Kafka's offset 1\n");
+  }
+
+  private static void produceStockValues(String address, String... values) throws Exception {
+    try (var producer =
+        new KafkaProducer<>(
+            createSettings(address, "root"), new StringSerializer(), new StringSerializer())) {
+      for (String value : values) {
+        producer.send(new ProducerRecord<>("stock.replica", 0, OLD_TIMESTAMP, "key", value)).get();
+      }
+    }
   }
 
   /** MirrorMaker has stopped, and the groups still show no lag. */

@@ -1,0 +1,225 @@
+package io.stretchlog.cli.migration;
+
+import static io.stretchlog.cli.migration.Fingerprint.computeFingerprint;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares all records of a partition with its copy in bounded memory, and translates offsets. The
+ * copy has other offsets and may have duplicates, and each cluster removes records by itself.
+ */
+final class RecordComparison {
+  /** The translation of an offset that no compared record follows. */
+  static final long NO_LIMIT = Long.MAX_VALUE;
+
+  /**
+   * What the topic's settings allow to be missing.
+   *
+   * @param minRetainedTimestamp leading records with lower timestamps may have expired
+   * @param isTrimmedBySize whether {@code retention.bytes} may have removed the copy's start
+   * @param minUncompactedTimestamp compaction changes only leading records with lower timestamps; 0
+   *     without compaction
+   * @param isDeleteEnabled whether retention can remove a key that has no tombstone
+   */
+  record Cleanup(
+      long minRetainedTimestamp,
+      boolean isTrimmedBySize,
+      long minUncompactedTimestamp,
+      boolean isDeleteEnabled) {}
+
+  private record Version(long offset, Fingerprint fingerprint, boolean isTombstone) {
+    Version(ConsumerRecord<byte[], byte[]> record) {
+      this(record.offset(), computeFingerprint(record), record.value() == null);
+    }
+  }
+
+  /** The last record of a key in each cluster. */
+  private static final class KeyVersions {
+    private @Nullable Version original;
+    private @Nullable Version copy;
+  }
+
+  private final Iterable<ConsumerRecord<byte[], byte[]>> originals;
+  private final Iterable<ConsumerRecord<byte[], byte[]>> copies;
+  private final Cleanup cleanup;
+  private final int maxKeyCount;
+  private final NavigableMap<Long, Long> translatedOffsets = new TreeMap<>();
+
+  /** The keys of one pass, by digest: from {@code minDigest} to below {@code endDigest}. */
+  private final NavigableMap<UUID, KeyVersions> versionsByKey = new TreeMap<>();
+
+  private @Nullable UUID minDigest;
+  private @Nullable UUID endDigest;
+
+  /**
+   * Reads nothing yet.
+   *
+   * @param groupOffsets the arguments that {@link #translateOffset} will get
+   * @param maxKeyCount a compacted partition with more keys is read several times
+   */
+  RecordComparison(
+      Iterable<ConsumerRecord<byte[], byte[]>> originals,
+      Iterable<ConsumerRecord<byte[], byte[]>> copies,
+      Cleanup cleanup,
+      Collection<Long> groupOffsets,
+      int maxKeyCount) {
+    this.originals = originals;
+    this.copies = copies;
+    this.cleanup = cleanup;
+    this.maxKeyCount = maxKeyCount;
+    groupOffsets.forEach(offset -> translatedOffsets.put(offset, NO_LIMIT));
+  }
+
+  /** Returns where the copy differs, or null if it is complete. Call it once. */
+  @Nullable String findDifference() {
+    long minOffset = cleanup.isTrimmedBySize() ? findOriginalOfFirstCopy() : 0;
+    String difference = compareSequences(minOffset);
+    boolean hasMoreKeys = cleanup.minUncompactedTimestamp() > 0;
+    while (difference == null && hasMoreKeys) {
+      difference = compareNextKeys(minOffset);
+      hasMoreKeys = endDigest != null;
+    }
+    return difference;
+  }
+
+  /**
+   * Returns the offset in the copy from which a group reads every record that follows {@code
+   * groupOffset} in the source. Valid once {@link #findDifference} has returned null.
+   */
+  long translateOffset(long groupOffset) {
+    return Collections.min(translatedOffsets.tailMap(groupOffset).values());
+  }
+
+  private void recordMatch(long originalOffset, long copyOffset) {
+    Long groupOffset = translatedOffsets.floorKey(originalOffset);
+    if (groupOffset != null) {
+      translatedOffsets.merge(groupOffset, copyOffset, Math::min);
+    }
+  }
+
+  /** Returns the last offset of a run of equal records, or 0 if the source has none of them. */
+  private long findOriginalOfFirstCopy() {
+    var iterator = copies.iterator();
+    if (!iterator.hasNext()) {
+      return 0;
+    }
+    Fingerprint firstCopy = computeFingerprint(iterator.next());
+    long offset = -1;
+    for (var original : originals) {
+      if (computeFingerprint(original).matchesCopy(firstCopy)) {
+        offset = original.offset();
+      } else if (offset >= 0) {
+        break;
+      }
+    }
+    return Math.max(0, offset);
+  }
+
+  /** The records that neither retention nor compaction may remove must be a subsequence. */
+  private @Nullable String compareSequences(long minOffset) {
+    long minTimestamp = Math.max(cleanup.minRetainedTimestamp(), cleanup.minUncompactedTimestamp());
+    var remainingCopies = copies.iterator();
+    boolean isRequired = false;
+    for (var original : originals) {
+      isRequired |= isRetained(original, minOffset, minTimestamp);
+      if (isRequired) {
+        Fingerprint fingerprint = computeFingerprint(original);
+        ConsumerRecord<byte[], byte[]> copy;
+        do {
+          if (!remainingCopies.hasNext()) {
+            return describeOriginal(original.offset());
+          }
+          copy = remainingCopies.next();
+        } while (!fingerprint.matchesCopy(computeFingerprint(copy)));
+        recordMatch(original.offset(), copy.offset());
+      }
+    }
+    return null;
+  }
+
+  /** A record without a timestamp counts as new, and is compacted only if there is no lag. */
+  private static boolean isRetained(
+      ConsumerRecord<byte[], byte[]> original, long minOffset, long minTimestamp) {
+    long timestamp = original.timestamp() < 0 ? Long.MAX_VALUE - 1 : original.timestamp();
+    return original.offset() >= minOffset && timestamp >= minTimestamp;
+  }
+
+  /** Compares the last records of the next {@code maxKeyCount} keys. */
+  private @Nullable String compareNextKeys(long minOffset) {
+    versionsByKey.clear();
+    minDigest = endDigest;
+    endDigest = null;
+    long firstRetainedOffset = Long.MAX_VALUE;
+    // A group's next record counts even if it is superseded, as long as the copy has it.
+    Map<Fingerprint, Long> nextOffsetsOfGroups = new HashMap<>();
+    Long nextGroupOffset = translatedOffsets.ceilingKey(0L);
+    for (var original : originals) {
+      Version version = new Version(original);
+      getVersions(original).original = version;
+      if (isRetained(original, minOffset, cleanup.minRetainedTimestamp())) {
+        firstRetainedOffset = Math.min(firstRetainedOffset, original.offset());
+      }
+      if (nextGroupOffset != null && original.offset() >= nextGroupOffset) {
+        nextOffsetsOfGroups.putIfAbsent(version.fingerprint(), original.offset());
+        nextGroupOffset = translatedOffsets.higherKey(original.offset());
+      }
+    }
+    for (var copy : copies) {
+      Version version = new Version(copy);
+      getVersions(copy).copy = version;
+      Long originalOffset = nextOffsetsOfGroups.remove(version.fingerprint());
+      if (originalOffset != null) {
+        recordMatch(originalOffset, copy.offset());
+      }
+    }
+    return compareVersions(firstRetainedOffset);
+  }
+
+  private @Nullable String compareVersions(long firstRetainedOffset) {
+    for (KeyVersions versions : versionsByKey.values()) {
+      Version original = versions.original;
+      Version copy = versions.copy;
+      if (original == null) {
+        if (copy != null && !copy.isTombstone() && !cleanup.isDeleteEnabled()) {
+          return "the tombstone for Stretchlog's offset " + copy.offset();
+        }
+      } else if (copy != null && original.fingerprint().matchesCopy(copy.fingerprint())) {
+        recordMatch(original.offset(), copy.offset());
+      } else if (original.offset() >= firstRetainedOffset
+          && (copy != null || !original.isTombstone())) {
+        return describeOriginal(original.offset());
+      }
+    }
+    return null;
+  }
+
+  /** For a key of another pass, returns an object that is not stored. */
+  private KeyVersions getVersions(ConsumerRecord<byte[], byte[]> record) {
+    // No record supersedes one without a key.
+    UUID digest =
+        record.key() == null
+            ? new UUID(record.timestamp(), computeFingerprint(record).checksum())
+            : UUID.nameUUIDFromBytes(record.key());
+    if ((minDigest != null && digest.compareTo(minDigest) < 0)
+        || (endDigest != null && digest.compareTo(endDigest) >= 0)) {
+      return new KeyVersions();
+    }
+    KeyVersions versions = versionsByKey.computeIfAbsent(digest, _ -> new KeyVersions());
+    if (versionsByKey.size() > maxKeyCount) {
+      endDigest = versionsByKey.pollLastEntry().getKey();
+    }
+    return versions;
+  }
+
+  private static String describeOriginal(long offset) {
+    return "Kafka's offset " + offset;
+  }
+}
