@@ -106,7 +106,11 @@ final class TransferServer implements RpcHandler<TransferRequest, TransferRespon
         maxBytes,
         response -> {
           reservedBytes -= maxBytes;
-          responder.accept(createHeader(nodeId, response.toByteArray()));
+          // The first batch can exceed maxBytes. One response is staged at any size.
+          boolean hasMemory =
+              stagedById.isEmpty()
+                  || reservedBytes + response.getSerializedSize() <= MAX_STAGED_BYTES;
+          responder.accept(hasMemory ? createHeader(nodeId, response.toByteArray()) : REFUSAL);
         });
   }
 

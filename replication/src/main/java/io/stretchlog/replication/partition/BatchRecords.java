@@ -133,7 +133,12 @@ public final class BatchRecords {
                     .wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2))) {
       while (cursor.advance()) {
         if (offsetDeltas.get(cursor.getOffsetDelta())) {
-          maxTimestamp = Math.max(maxTimestamp, cursor.getTimestamp());
+          // Retention takes the age of a record without a timestamp from its batch.
+          long timestamp = cursor.getTimestamp();
+          maxTimestamp =
+              Math.max(
+                  maxTimestamp,
+                  timestamp == RecordBatch.NO_TIMESTAMP ? batch.getMaxTimestamp() : timestamp);
           cursor.copyRecord(compressor);
         }
       }

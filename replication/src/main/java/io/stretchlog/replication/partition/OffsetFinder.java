@@ -8,9 +8,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers one offset lookup from a local replica. An answer that later records or a gap could
- * change is given only after the leader's confirmation and without gaps; otherwise the error is
- * {@code UNAVAILABLE}.
+ * Answers one offset lookup from a local replica, after the leader's confirmation. If a gap could
+ * change the answer, the error is {@code UNAVAILABLE}.
  */
 final class OffsetFinder {
   private static final Logger LOG = LoggerFactory.getLogger(OffsetFinder.class);
@@ -20,7 +19,6 @@ final class OffsetFinder {
 
   private final PartitionReplica replica;
   private final PartitionReplica.Services services;
-  private final boolean isConfirmed;
 
   /** Detects a gap that opened, and possibly closed, during the lookup. */
   private final int startGapEpoch;
@@ -29,60 +27,47 @@ final class OffsetFinder {
   private final boolean hadGaps;
   private final Consumer<OffsetResult> callback;
 
-  private OffsetFinder(
-      PartitionReplica replica, boolean isConfirmed, Consumer<OffsetResult> callback) {
+  private OffsetFinder(PartitionReplica replica, Consumer<OffsetResult> callback) {
     this.replica = replica;
     services = replica.getServices();
-    this.isConfirmed = isConfirmed;
     this.callback = callback;
     startGapEpoch = replica.getCompaction().getGapEpoch();
     startGapFreeOffset = replica.getGapFreeOffset();
     hadGaps = replica.hasGaps();
   }
 
-  /** See {@link Partitions#listOffset}. */
+  /**
+   * See {@link Partitions#listOffset}.
+   *
+   * @param onUnconfirmed runs instead of {@code callback} if the replica may be outdated
+   */
   static void listOffset(
-      Groups groups, PartitionReplica replica, long timestamp, Consumer<OffsetResult> callback) {
+      Groups groups,
+      PartitionReplica replica,
+      long timestamp,
+      Runnable onUnconfirmed,
+      Consumer<OffsetResult> callback) {
     groups.confirmRead(
         replica.getGroupId(),
         isConfirmed -> {
-          if (timestamp == Partitions.EARLIEST_TIMESTAMP
-              || timestamp == Partitions.LATEST_TIMESTAMP) {
-            new OffsetFinder(replica, isConfirmed, callback).findOffset(timestamp);
+          if (isConfirmed) {
+            new OffsetFinder(replica, callback).findOffset(timestamp);
           } else {
-            queueLookup(replica, isConfirmed, timestamp, callback);
+            onUnconfirmed.run();
           }
         });
   }
 
-  private static void queueLookup(
-      PartitionReplica replica,
-      boolean isConfirmed,
-      long timestamp,
-      Consumer<OffsetResult> callback) {
-    LookupQueue lookups = replica.getServices().lookups();
-    Consumer<OffsetResult> finish =
-        result -> {
-          lookups.finishLookup();
-          callback.accept(result);
-        };
-    lookups.submitLookup(
-        () -> new OffsetFinder(replica, isConfirmed, finish).findOffset(timestamp),
-        () -> callback.accept(UNAVAILABLE));
-  }
-
   private void findOffset(long timestamp) {
     if (timestamp == Partitions.EARLIEST_TIMESTAMP) {
-      // A stale log start cannot make a consumer skip records, so an isolated region serves it.
       finishLookup(OffsetResult.createForOffset(replica.getLogStartOffset()), true);
     } else if (timestamp == Partitions.LATEST_TIMESTAMP) {
-      finishLookup(OffsetResult.createForOffset(replica.getEndOffset()), isConfirmed);
+      finishLookup(OffsetResult.createForOffset(replica.getEndOffset()), true);
     } else if (timestamp == Partitions.MAX_TIMESTAMP) {
       long maxTimestamp = replica.getLog().getMaxTimestamp();
       searchMaxTimestamp(NOT_FOUND, 0, maxTimestamp, maxTimestamp);
     } else {
-      findFirstRecord(
-          0,
+      queueSearch(
           timestamp,
           result ->
               finishLookup(
@@ -102,8 +87,7 @@ final class OffsetFinder {
       finishLookup(best, hasSeenWholeLog());
       return;
     }
-    findFirstRecord(
-        0,
+    queueSearch(
         probe,
         result -> {
           boolean isFound = result.offset() != Partitions.UNKNOWN;
@@ -116,6 +100,22 @@ final class OffsetFinder {
           searchMaxTimestamp(
               isFound ? result : best, nextLow, nextHigh, nextLow + (nextHigh - nextLow) / 2);
         });
+  }
+
+  /** Each search takes its own turn in the queue, so that a bisection blocks no other lookup. */
+  private void queueSearch(long timestamp, Consumer<OffsetResult> consumer) {
+    LookupQueue lookups = services.lookups();
+    Consumer<OffsetResult> finish =
+        result -> {
+          lookups.finishLookup();
+          if (result.error() == PartitionError.NONE) {
+            consumer.accept(result);
+          } else {
+            callback.accept(result);
+          }
+        };
+    lookups.submitLookup(
+        () -> findFirstRecord(0, timestamp, finish), () -> callback.accept(UNAVAILABLE));
   }
 
   private void findFirstRecord(long fromOffset, long timestamp, Consumer<OffsetResult> consumer) {
@@ -153,13 +153,13 @@ final class OffsetFinder {
           } catch (RuntimeException e) {
             LOG.error(
                 "cannot search group {} for timestamp {}", replica.getGroupId(), timestamp, e);
-            loop.execute(() -> callback.accept(UNAVAILABLE));
+            loop.execute(() -> consumer.accept(UNAVAILABLE));
           }
         });
   }
 
   private boolean hasSeenWholeLog() {
-    return isConfirmed && !hadGaps && isGapEpochUnchanged();
+    return !hadGaps && isGapEpochUnchanged();
   }
 
   private boolean isGapEpochUnchanged() {

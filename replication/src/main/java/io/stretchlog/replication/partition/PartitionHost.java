@@ -252,7 +252,7 @@ public final class PartitionHost implements Partitions {
   @Override
   public @Nullable ReadResult readFromMemory(long groupId, long offset, int maxBytes) {
     PartitionReplica replica = replicas.get(groupId);
-    return replica == null || !replica.canServeClients()
+    return replica == null || !replica.isTrusted()
         ? null
         : ReplicaReader.readFromMemory(replica, offset, maxBytes);
   }
@@ -261,10 +261,26 @@ public final class PartitionHost implements Partitions {
   public void read(
       long groupId, long offset, int maxBytes, int maxWaitMillis, Consumer<ReadResult> callback) {
     PartitionReplica replica = replicas.get(groupId);
-    if (replica != null && replica.canServeClients()) {
-      reader.read(replica, offset, maxBytes, maxWaitMillis, callback);
+    if (replica == null || !replica.isTrusted()) {
+      forwardRead(groupId, offset, maxBytes, maxWaitMillis, callback);
       return;
     }
+    reader.read(
+        replica,
+        offset,
+        maxBytes,
+        maxWaitMillis,
+        result -> {
+          if (result.error() == PartitionError.UNAVAILABLE) {
+            forwardRead(groupId, offset, maxBytes, maxWaitMillis, callback);
+          } else {
+            callback.accept(result);
+          }
+        });
+  }
+
+  private void forwardRead(
+      long groupId, long offset, int maxBytes, int maxWaitMillis, Consumer<ReadResult> callback) {
     List<Integer> nodeIds = locator.getReplicaNodeIds(groupId);
     if (nodeIds.isEmpty()) {
       callback.accept(ReadResult.createFailure(PartitionError.UNKNOWN_PARTITION));
@@ -325,13 +341,16 @@ public final class PartitionHost implements Partitions {
       }
       return;
     }
+    Runnable forwardLookup =
+        () -> client.listOffset(groupId, replica.getSourceNodeIds(), timestamp, callback);
     OffsetFinder.listOffset(
         groups,
         replica,
         timestamp,
+        forwardLookup,
         result -> {
           if (result.error() == PartitionError.UNAVAILABLE && replica.hasGaps()) {
-            client.listOffset(groupId, replica.getSourceNodeIds(), timestamp, callback);
+            forwardLookup.run();
           } else {
             callback.accept(result);
           }
@@ -340,6 +359,24 @@ public final class PartitionHost implements Partitions {
 
   @Override
   public void deleteRecords(long groupId, long offset, Consumer<OffsetResult> callback) {
+    if (offset != -1) {
+      proposeLogStart(groupId, offset, callback);
+      return;
+    }
+    // A proposal can be applied after its request has failed, and so after newer records.
+    listOffset(
+        groupId,
+        LATEST_TIMESTAMP,
+        end -> {
+          if (end.error() == PartitionError.NONE) {
+            proposeLogStart(groupId, end.offset(), callback);
+          } else {
+            callback.accept(end);
+          }
+        });
+  }
+
+  private void proposeLogStart(long groupId, long offset, Consumer<OffsetResult> callback) {
     groups.propose(
         groupId,
         ControlCommand.newBuilder().setAdvanceLogStart(offset).build().toByteArray(),

@@ -46,6 +46,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   private final AppendListeners listeners = new AppendListeners();
   private final CompactionProgress compaction = new CompactionProgress();
   private final AppendTimeline timeline = new AppendTimeline();
+  private final ReadLease readLease;
   private PartitionLog log;
   private PartitionState state = new PartitionState();
   private volatile PartitionSettings settings;
@@ -70,6 +71,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     this.self = self;
     this.settings = settings;
     this.services = services;
+    readLease = new ReadLease(services.loop(), services.groups(), groupId);
     log = openLog();
     compaction.addDirtyBytes(log.getSizeBytes());
   }
@@ -110,9 +112,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
    * gap.
    */
   private void storeBatch(long baseOffset, byte[] batch) {
-    boolean mayBeCompacted =
-        baseOffset < log.getEndOffset()
-            && (settings.isCompactEnabled() || state.getTombstoneMark().getOffset() > 0);
+    boolean mayBeCompacted = baseOffset < log.getEndOffset() && mayBeCompacted();
     if (!mayBeCompacted || baseOffset < log.getStartOffset() || log.isCovered(baseOffset)) {
       log.append(baseOffset, batch);
     } else if (!isGapCheckScheduled) {
@@ -397,13 +397,17 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     return self.generation() >= minGeneration && isTrusted();
   }
 
-  /** Until it has a leader, a replica may have been removed while its broker was down. */
-  boolean canServeClients() {
-    Groups groups = services.groups();
-    return isTrusted()
-        && (!settings.isCompactEnabled()
-            || groups.hasCaughtUp(groupId)
-            || groups.getLeaderNodeId(groupId) != Groups.NO_NODE);
+  /** Returns whether this replica must renew its lease before it returns records to a client. */
+  boolean needsReadLease() {
+    return mayBeCompacted() && !readLease.tryUse();
+  }
+
+  private boolean mayBeCompacted() {
+    return settings.isCompactEnabled() || state.getTombstoneMark().getOffset() > 0;
+  }
+
+  ReadLease getReadLease() {
+    return readLease;
   }
 
   boolean hasGaps() {

@@ -43,14 +43,16 @@ final class ReplicaReader {
     if (offset == endOffset) {
       return createResult(replica, List.of());
     }
-    if (offset > endOffset || offset < replica.getLogStartOffset()) {
+    if (offset > endOffset || offset < replica.getLogStartOffset() || replica.needsReadLease()) {
       return null;
     }
     var tail = replica.getLog().readTail(offset, endOffset, limitBytes(maxBytes));
     return tail == null || tail.batches().isEmpty() ? null : createResult(replica, tail.batches());
   }
 
-  /** See {@link Partitions#read}. */
+  /**
+   * See {@link Partitions#read}. The error is {@code UNAVAILABLE} if it gets no {@link ReadLease}.
+   */
   void read(
       PartitionReplica replica,
       long offset,
@@ -115,6 +117,8 @@ final class ReplicaReader {
         callback.accept(
             ReadResult.createEmpty(
                 PartitionError.OFFSET_OUT_OF_RANGE, replica.getLogStartOffset(), endOffset));
+      } else if (offset < endOffset && replica.needsReadLease()) {
+        replica.getReadLease().renewLease(this::continueAfterRenewal);
       } else if (offset < endOffset) {
         readBatches(endOffset);
       } else if (offset > endOffset && !isConfirmationRequested) {
@@ -127,6 +131,14 @@ final class ReplicaReader {
             });
       } else {
         waitForAppend();
+      }
+    }
+
+    private void continueAfterRenewal(boolean isLeaseHeld) {
+      if (isLeaseHeld) {
+        runStep();
+      } else {
+        callback.accept(ReadResult.createFailure(PartitionError.UNAVAILABLE));
       }
     }
 

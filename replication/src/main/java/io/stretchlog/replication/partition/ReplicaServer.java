@@ -48,6 +48,7 @@ final class ReplicaServer implements RpcHandler<ReplicaRequest, ReplicaResponse>
               groups,
               replica,
               request.getListOffsetTimestamp(),
+              () -> responder.accept(createResponse(PartitionError.UNAVAILABLE).build()),
               result ->
                   responder.accept(
                       createResponse(result.error())

@@ -11,8 +11,9 @@ import java.util.List;
 /**
  * The leader's two steps towards removing tombstones. First it marks an offset below which every
  * member has removed all superseded values, so that no copy of a deleted value is left to backfill
- * from. After {@code delete.retention.ms}, and once every member is gap-free past the mark, it
- * advances the horizon to that offset. See journal/tombstone-horizon.md.
+ * from. After {@code delete.retention.ms} and the duration of a {@link ReadLease}, and once every
+ * member is gap-free past the mark, it advances the horizon to that offset. See
+ * journal/tombstone-horizon.md.
  */
 final class TombstoneHorizon {
   private final ClusterClock clock;
@@ -35,7 +36,7 @@ final class TombstoneHorizon {
     TombstoneMark mark = state.getTombstoneMark();
     boolean isDue =
         state.hasPendingTombstoneMark()
-            ? clock.getConfirmedTimeMillis() - mark.getTimeMillis()
+            ? clock.getConfirmedTimeMillis() - mark.getTimeMillis() - ReadLease.DURATION_MILLIS
                 >= replica.getSettings().deleteRetentionMillis()
             : compactedOffset > state.getTombstoneHorizon();
     GroupStatus status = isDue ? groups.getStatus(replica.getGroupId()) : null;

@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records expire when the clocks of two regions say so. */
 class ExpirationTest {
@@ -58,6 +60,48 @@ class ExpirationTest {
 
     fixture.scheduler.runForMillis(SETTLE_MILLIS);
     assertThat(listOffsets()).containsExactly(1L);
+  }
+
+  @Test
+  void recordWithoutATimestampKeepsTheAgeOfItsBatchAfterCompaction() {
+    fixture.cluster.storageConfig = StorageConfig.DEFAULT;
+    startCluster(
+        Map.of("cleanup.policy", "compact,delete", "retention.ms", "120000", "segment.ms", "1"));
+    appendRecord("old", "1");
+    fixture.scheduler.runForMillis(90_000);
+    fixture.append(
+        1,
+        1,
+        createBatch(
+            createRecord(fixture.getWallClockMillis(), "k", "1"),
+            createRecord(-1, "untimed", "x".repeat(600_000))));
+    appendRecord("k", "2");
+
+    fixture.scheduler.runForMillis(2 * SETTLE_MILLIS);
+    assertThat(listOffsets()).containsExactly(2L, 3L);
+
+    fixture.scheduler.runForMillis(3 * SETTLE_MILLIS);
+    assertThat(listOffsets()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retentionFreesThreeDisksWithoutAFreeByte(boolean isRestarted) {
+    startCluster(Map.of("retention.ms", "60000"));
+    fixture.appendBatches(1, 1_000);
+    fixture.scheduler.runForMillis(5_000);
+    List<Integer> nodeIds = List.of(1, 2, 3);
+    nodeIds.forEach(nodeId -> fixture.cluster.getDisk(nodeId).setFreeBytes(0));
+    if (isRestarted) {
+      nodeIds.forEach(fixture.cluster::kill);
+      nodeIds.forEach(fixture.cluster::start);
+    }
+
+    fixture.scheduler.runForMillis(4 * SETTLE_MILLIS);
+
+    assertThat(fixture.getHost(1).getLogStartOffset(1)).isEqualTo(3_000);
+    fixture.appendBatches(1, 1);
+    fixture.assertReplicasEqual(1, 2, 3);
   }
 
   private void assertExpirationNeedsTwoClocks(List<Long> offsetsBefore, List<Long> offsetsAfter) {

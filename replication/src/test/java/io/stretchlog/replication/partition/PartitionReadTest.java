@@ -74,13 +74,60 @@ class PartitionReadTest {
     assertThat(fixture.read(3, 1, 6, 100)).isEqualTo(ReadResult.createEmpty(NONE, 0, 3));
     assertThat(fixture.listOffset(3, 1, LATEST_TIMESTAMP).error())
         .isEqualTo(PartitionError.UNAVAILABLE);
-    assertThat(fixture.listOffset(3, 1, EARLIEST_TIMESTAMP).offset()).isZero();
     assertThat(fixture.consumeRange(3, 1, 0, 3)).hasSize(3);
     assertThat(fixture.append(3, 1, fixture.createDistinctBatch()))
         .isEqualTo(new Appended(PartitionError.UNAVAILABLE, -1));
 
     fixture.cluster.network.heal();
     assertThat(fixture.consumeRange(3, 1, 6, 9)).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {EARLIEST_TIMESTAMP, 0})
+  void isolatedRegionNamesNoDeletedOffset(long timestamp) {
+    fixture.appendBatches(1, 2);
+    fixture.cluster.network.isolateRegion("a");
+    fixture.scheduler.runForMillis(5_000);
+    assertThat(fixture.deleteRecords(2, 1, 3).offset()).isEqualTo(3);
+
+    for (int nodeId : List.of(1, 4)) {
+      assertThat(fixture.listOffset(nodeId, 1, timestamp).error())
+          .isEqualTo(PartitionError.UNAVAILABLE);
+    }
+
+    fixture.cluster.network.heal();
+    fixture.scheduler.runForMillis(5_000);
+    assertThat(fixture.listOffset(1, 1, timestamp).offset()).isEqualTo(3);
+  }
+
+  @Test
+  void followerWithAFullDiskForwardsLookups() {
+    fixture.cluster.getDisk(3).setFreeBytes(0);
+    fixture.scheduler.runForMillis(5_000);
+    fixture.appendBatches(1, 100);
+    fixture.deleteRecords(1, 1, 30);
+
+    assertThat(fixture.listOffset(3, 1, EARLIEST_TIMESTAMP).offset()).isEqualTo(30);
+  }
+
+  @Test
+  void failedDeletionUpToTheEndRemovesNoLaterRecord() {
+    fixture.appendBatches(1, 1);
+    fixture.cluster.getNode(1).host().transferLeadership(1, 3);
+    fixture.scheduler.runForMillis(500);
+    fixture.appendBatches(2, 1);
+    fixture.cluster.network.setRoundTripMillis("b", "c", 600);
+    fixture.getHost(2).deleteRecords(1, -1, _ -> {});
+    fixture.scheduler.runForMillis(10);
+    // The client sees its connection close, and continues at another broker.
+    fixture.cluster.kill(2);
+
+    long offset = fixture.append(3, 1, fixture.createDistinctBatch()).baseOffset();
+    fixture.scheduler.runForMillis(10_000);
+
+    assertThat(offset).isEqualTo(6);
+    assertThat(fixture.getHost(3).getLogStartOffset(1)).isLessThanOrEqualTo(offset);
+    assertThat(fixture.deleteRecords(3, 1, -1).offset()).isEqualTo(9);
   }
 
   @Test
@@ -167,6 +214,27 @@ class PartitionReadTest {
 
     assertThat(fixture.cluster.getNode(1).storage().getStats().segmentReadBytes() - startBytes)
         .isLessThan(500_000);
+  }
+
+  @Test
+  void lookupsOfManyStepsDoNotBlockAShortOne() {
+    long futureMillis = fixture.getWallClockMillis() + 86_400_000;
+    fixture.append(
+        1, 1, createBatch(createRecord(futureMillis, "k", "v"), createRecord(1, "k", "v")));
+    fixture.deleteRecords(1, 1, 1);
+    fixture.awaitResult(
+        callback -> fixture.cluster.getNode(1).storage().checkpoint(() -> callback.accept(true)));
+    fixture.cluster.setIoDelay(1, 5);
+    List<OffsetResult> slowResults = new ArrayList<>();
+    for (int count = 0; count < LookupQueue.MAX_RUNNING_COUNT; count++) {
+      fixture.getHost(1).listOffset(1, MAX_TIMESTAMP, slowResults::add);
+    }
+
+    assertThat(fixture.listOffset(1, 1, 0).offset()).isEqualTo(1);
+
+    assertThat(slowResults).isEmpty();
+    fixture.scheduler.runUntil(() -> slowResults.size() == LookupQueue.MAX_RUNNING_COUNT, 60_000);
+    assertThat(slowResults).containsOnly(new OffsetResult(NONE, 1, 1));
   }
 
   @Test

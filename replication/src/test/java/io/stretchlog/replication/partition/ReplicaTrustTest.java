@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +77,33 @@ class ReplicaTrustTest {
     fixture.scheduler.runForMillis(delayMillis);
 
     assertThat(listKeys(1, 3)).containsExactly("other");
+  }
+
+  @Test
+  void replicaThatWasRemovedWhileCutOffServesNoDeletedKey() {
+    deleteKeyAfterRemovingNodeOne(fixture.cluster.network::isolateNode);
+
+    assertThat(fixture.getHost(1).readFromMemory(1, 0, 1)).isNull();
+    assertThat(fixture.read(1, 1, 0, 0).batches()).isEmpty();
+
+    fixture.cluster.network.heal();
+    long healMillis = fixture.scheduler.getNowMillis();
+    assertThat(listKeys(1, 3)).containsExactly("other");
+    assertThat(fixture.scheduler.getNowMillis() - healMillis).isLessThan(5_000);
+  }
+
+  @Test
+  void cutOffReplicaOfACompactedTopicAnswersNoForwardedRead() {
+    fixture.settings = createCompactSettings();
+    fixture.start();
+    appendRecord(1, "key", "value");
+    assertThat(listKeys(4, 1)).containsExactly("key");
+
+    fixture.cluster.network.isolateRegion("a");
+    fixture.scheduler.runForMillis(5_000);
+
+    assertThat(fixture.read(4, 1, 0, 0).batches()).isEmpty();
+    assertThat(listKeys(2, 1)).containsExactly("key");
   }
 
   @Test
@@ -213,13 +241,17 @@ class ReplicaTrustTest {
     assertThat(fixture.consumeRange(3, 1, offset, offset + 3)).hasSize(3);
   }
 
-  /** Node 1 is left stopped, with a value at offset 0 whose tombstone no member has. */
   private void deleteKeyAfterRemovingNodeOne() {
+    deleteKeyAfterRemovingNodeOne(fixture.cluster::kill);
+  }
+
+  /** Node 1 keeps its fault, and a value at offset 0 whose tombstone no member has. */
+  private void deleteKeyAfterRemovingNodeOne(IntConsumer injectFault) {
     fixture.settings = createCompactSettings();
     fixture.start();
     appendRecord(1, "deleted", "value");
     fixture.scheduler.runForMillis(5_000);
-    fixture.cluster.kill(1);
+    injectFault.accept(1);
     fixture.getHost(4).openPartition(1, createSuccessor(4), List.of(), 1, fixture.settings);
     changeMembership(fixture.getVoters(), List.of(createSuccessor(4)));
     changeMembership(List.of(getVoter(2), getVoter(3), createSuccessor(4)), List.of());

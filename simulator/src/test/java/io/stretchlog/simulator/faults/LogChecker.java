@@ -7,7 +7,6 @@ import io.stretchlog.replication.partition.AppendListener;
 import io.stretchlog.replication.partition.PartitionHost;
 import io.stretchlog.replication.partition.PartitionProto.ControlCommand;
 import io.stretchlog.replication.partition.PartitionSettings;
-import io.stretchlog.replication.partition.ReadResult;
 import io.stretchlog.storage.StoredBatch;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -133,7 +132,8 @@ final class LogChecker {
           node,
           previousEndOffset,
           endOffset);
-      ReadResult result = partitions.readFromMemory(groupId, previousEndOffset, 1);
+      // A client's read would need a lease on a compacted partition, and would renew it.
+      var result = node.getProcess().findLog(groupId).readTail(previousEndOffset, endOffset, 1);
       if (endOffset > log.getEndOffset()) {
         ModelBatch batch =
             result == null ? null : registry.findBatch(result.batches().getFirst().bytes());
@@ -149,7 +149,7 @@ final class LogChecker {
       }
       if (result != null) {
         log.checkBatches(previousEndOffset, result.batches(), node);
-      } else if (node.getProcess().hasGaps(groupId)) {
+      } else if (endOffset > previousEndOffset && node.getProcess().hasGaps(groupId)) {
         cluster.trace.recordEvent("gap", groupId, node, previousEndOffset, endOffset);
         gapListeners.forEach(Runnable::run);
       }
