@@ -161,6 +161,11 @@ public final class BrokerNode {
     }
 
     @Override
+    public boolean isCurrent() {
+      return agent.hasCurrentPlacements();
+    }
+
+    @Override
     public boolean isAbandoned(long groupId, int nodeId, int generation) {
       return agent.isAbandoned(groupId, nodeId, generation);
     }

@@ -13,6 +13,7 @@ import io.stretchlog.controller.move.MoveCoordinator;
 import io.stretchlog.controller.move.Rebalancer;
 import io.stretchlog.controller.move.SingleCopyRecovery;
 import io.stretchlog.controller.placement.Assignments;
+import io.stretchlog.controller.placement.DeletedTopics;
 import io.stretchlog.controller.placement.NodeChanges;
 import io.stretchlog.controller.placement.TopicChanges;
 import io.stretchlog.controller.state.MetadataWriter;
@@ -48,6 +49,7 @@ final class ControllerLeader {
   private final Release release;
   private final MetadataWriter writer;
   private final TopicChanges topics;
+  private final DeletedTopics deletedTopics;
   private final PermitCoordinator permits;
   private final MoveCoordinator moves;
   private final Rebalancer rebalancer;
@@ -75,6 +77,7 @@ final class ControllerLeader {
     this.recovery = recovery;
     Tuning tuning = options.agent().tuning();
     topics = new TopicChanges(tuning, loop.getRandom(), reports::getMaxHeapBytes);
+    deletedTopics = new DeletedTopics(loop, writer, reports);
     permits = new PermitCoordinator(loop, writer, reports, prober, tuning);
     moves = new MoveCoordinator(loop, writer, reports, prober);
     rebalancer = new Rebalancer(loop, writer, reports, tuning);
@@ -84,6 +87,7 @@ final class ControllerLeader {
             loop,
             writer,
             topics,
+            deletedTopics,
             permits,
             moves,
             new SingleCopyRecovery(writer, reports, prober),
@@ -98,6 +102,7 @@ final class ControllerLeader {
     } else {
       initializeCluster();
     }
+    deletedTopics.start();
     permits.start();
     moves.start();
     rebalancer.start();
@@ -113,6 +118,16 @@ final class ControllerLeader {
 
   /** Executes a node's request, other than an admin request. */
   void handleRequest(
+      NodeInfo peer, Wire.ControllerRequest request, Consumer<ControllerResult> callback) {
+    if (request.hasCreateTopic()) {
+      deletedTopics.awaitRelease(
+          request.getCreateTopic().getName(), () -> executeRequest(peer, request, callback));
+    } else {
+      executeRequest(peer, request, callback);
+    }
+  }
+
+  private void executeRequest(
       NodeInfo peer, Wire.ControllerRequest request, Consumer<ControllerResult> callback) {
     try {
       HistoryCheck.requireAncestor(

@@ -155,7 +155,9 @@ final class Election {
   }
 
   private void startVote() {
-    replica.startOwnTerm(replica.getTerm() + 1);
+    long unforcedTerm = replica.getTerm() % MembershipChange.FORCED_TERM_INCREMENT;
+    long increment = replica.host.chooseNextTerm(unforcedTerm) - unforcedTerm;
+    replica.startOwnTerm(replica.getTerm() + increment);
     startPhase(Phase.VOTE);
   }
 

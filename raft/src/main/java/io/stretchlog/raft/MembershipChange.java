@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Validates and starts configuration changes. A method returns null, or why it refused. */
 final class MembershipChange {
   /** Former members that ran again by mistake could not reach the new term by electing. */
-  private static final long FORCED_TERM_INCREMENT = 1_000_000;
+  static final long FORCED_TERM_INCREMENT = 1L << 44;
 
   private MembershipChange() {}
 

@@ -60,6 +60,14 @@ public interface RaftHost {
   /** Returns the highest index up to which all data is held, or {@link Long#MAX_VALUE}. */
   long getGapFreeIndex();
 
+  /**
+   * Returns a term above {@code term} to campaign in. Logs are compared by their terms, so a
+   * conflict after a rollback is detected only if this differs from every term that was lost.
+   */
+  default long chooseNextTerm(long term) {
+    return term + 1;
+  }
+
   /** Returns whether a peer session with {@code nodeId} is up. Never asked for the own node. */
   boolean isPeerConnected(int nodeId);
 

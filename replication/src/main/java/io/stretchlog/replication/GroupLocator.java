@@ -8,6 +8,11 @@ public interface GroupLocator {
   /** Returns the nodes that host the group, preferred leader first; empty if it is unknown. */
   List<Integer> getReplicaNodeIds(long groupId);
 
+  /** Returns whether the placements include every change from before this process started. */
+  default boolean isCurrent() {
+    return true;
+  }
+
   /** Returns whether the node's replica of that generation was left out of a forced recovery. */
   default boolean isAbandoned(long groupId, int nodeId, int generation) {
     return false;

@@ -210,9 +210,7 @@ public final class ReplicationHost implements Groups {
             preferredLeaderNodeId,
             stateMachine,
             unopenedGroups.remove(groupId),
-            nodeId ->
-                copiedGroupIds.contains(groupId)
-                    && locator.getReplicaNodeIds(groupId).contains(nodeId),
+            nodeId -> isRequiredVoter(groupId, nodeId),
             context,
             forwarder);
     replicas.put(groupId, replica);
@@ -221,6 +219,15 @@ public final class ReplicationHost implements Groups {
     peerNodeIds.forEach(replica.getMessenger()::sendReset);
     replica.start(isCampaignAllowed);
     forwarder.reroute(groupId);
+  }
+
+  /**
+   * A copied directory may lack entries that only the absent voter has. Stored placements may name
+   * a group that was deleted since, or that was recovered from the absent voter alone.
+   */
+  private boolean isRequiredVoter(long groupId, int nodeId) {
+    return (copiedGroupIds.contains(groupId) || !locator.isCurrent())
+        && locator.getReplicaNodeIds(groupId).contains(nodeId);
   }
 
   @Override

@@ -119,6 +119,37 @@ class RollbackTest {
     }
   }
 
+  /** Counted terms would be equal in the two histories, or higher in the lost one. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void onlyTheWitnessStopsIfBothHistoriesHaveHeldElections(int lostElectionCount) {
+    SimulatedDisk backup = isolateNode3AndCopyDisk2();
+    List.of(3, 4).forEach(cluster::powerOff);
+    for (int count = 0; count < lostElectionCount; count++) {
+      List.of(1, 2).forEach(cluster::kill);
+      List.of(1, 2).forEach(cluster::start);
+      cluster.awaitLeader(1);
+    }
+    Write lost = list.proposeAndWait(2, 1);
+    list.scheduler.runForMillis(1200);
+    List.of(1, 2).forEach(cluster::powerOff);
+    cluster.replaceDisk(2, backup);
+    cluster.network.heal();
+    List.of(2, 3).forEach(cluster::start);
+    cluster.awaitLeader(1);
+    Write later = list.proposeAndWait(3, 1);
+
+    // Node 2 would give up its disk id on meeting node 1.
+    list.scheduler.runForMillis(100);
+    cluster.kill(2);
+    cluster.start(1);
+    list.scheduler.runForMillis(10_000);
+    assertThat(list.getHost(1).listStoppedGroupIds()).containsExactly(1L);
+    assertThat(list.getHost(3).listStoppedGroupIds()).isEmpty();
+    assertThat(list.getValues(1, 1)).containsExactly(lost.value);
+    assertThat(list.getValues(3, 1)).containsExactly(later.value);
+  }
+
   /** Node 3 resumes as the leader of an old term, which the backup may still have as its own. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -2,7 +2,9 @@ package io.stretchlog.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -83,16 +85,18 @@ class SlowDiskTest {
 
   @Test
   void repeatedLongStallsChangeTheLeaderOnce() {
-    long term = getTerm();
+    Set<Long> terms = new HashSet<>();
+    collectTerms(terms);
     runLoadWithStalls(1500, 3000);
 
-    assertThat(getTerm()).isEqualTo(term + 1);
+    assertThat(terms).hasSize(2);
     list.assertConsistent(1, 2, 3);
   }
 
   @Test
   void latencyNearTheLimitChangesTheLeaderOnce() {
-    long term = getTerm();
+    Set<Long> terms = new HashSet<>();
+    collectTerms(terms);
     for (int round = 0; round < 3; round++) {
       for (long delayMillis : List.of(35L, 25L)) {
         cluster.setIoDelay(1, delayMillis);
@@ -100,7 +104,7 @@ class SlowDiskTest {
       }
     }
 
-    assertThat(getTerm()).isEqualTo(term + 1);
+    assertThat(terms).hasSize(2);
   }
 
   @Test
@@ -127,6 +131,12 @@ class SlowDiskTest {
       cluster.getDisk(1).setStalled(false);
       list.runLoad(intervalMillis, 1, 2, 3);
     }
+  }
+
+  /** Adds the term now and in each later millisecond; an election takes a round trip. */
+  private void collectTerms(Set<Long> terms) {
+    terms.add(getTerm());
+    list.scheduler.scheduleMillis(1, () -> collectTerms(terms));
   }
 
   private long getTerm() {

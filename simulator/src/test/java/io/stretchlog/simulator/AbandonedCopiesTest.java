@@ -55,4 +55,42 @@ class AbandonedCopiesTest extends GateFixture {
     cluster.scheduler.runForMillis(10_000);
     cluster.awaitInSync();
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theyElectNoLeaderAfterARestartWithoutTheSurvivor(boolean isOneOnlyPaused) {
+    startCluster(2);
+    load.stop();
+    Partition partition = cluster.getPartition("orders", 0);
+    List<Integer> nodeIds = partition.replicas().stream().map(ReplicaId::nodeId).toList();
+    long commitIndex =
+        cluster
+            .getProcess(nodeIds.getFirst())
+            .getGroups()
+            .getStatus(partition.groupId())
+            .commitIndex();
+    List<Integer> killedIds = nodeIds.subList(isOneOnlyPaused ? 2 : 1, 3);
+    killedIds.forEach(cluster::kill);
+    if (isOneOnlyPaused) {
+      cluster.getProcess(nodeIds.get(1)).node().pause();
+    }
+    cluster.scheduler.runForMillis(10_000);
+    admin.recoverFromSingleCopy(nodeIds.getFirst(), true);
+    cluster.scheduler.runForMillis(10_000);
+
+    CONTROLLER_IDS.forEach(cluster::kill);
+    cluster.network.isolateRegion("a");
+    killedIds.forEach(cluster::start);
+    if (isOneOnlyPaused) {
+      cluster.getProcess(nodeIds.get(1)).node().resume();
+    }
+    for (int step = 0; step < 600; step++) {
+      cluster.scheduler.runForMillis(100);
+      for (int nodeId : nodeIds.subList(1, 3)) {
+        assertThat(
+                cluster.getProcess(nodeId).getGroups().getStatus(partition.groupId()).commitIndex())
+            .isEqualTo(commitIndex);
+      }
+    }
+  }
 }

@@ -14,6 +14,7 @@ import io.stretchlog.controller.move.MoveCoordinator;
 import io.stretchlog.controller.move.Rebalancer;
 import io.stretchlog.controller.move.SingleCopyRecovery;
 import io.stretchlog.controller.placement.Assignments;
+import io.stretchlog.controller.placement.DeletedTopics;
 import io.stretchlog.controller.placement.NodeChanges;
 import io.stretchlog.controller.placement.TopicChanges;
 import io.stretchlog.controller.state.MetadataWriter;
@@ -51,6 +52,7 @@ public final class AdminRouter {
   private final EventLoop loop;
   private final MetadataWriter writer;
   private final TopicChanges topics;
+  private final DeletedTopics deletedTopics;
   private final PermitCoordinator permits;
   private final MoveCoordinator moves;
   private final SingleCopyRecovery recovery;
@@ -61,6 +63,7 @@ public final class AdminRouter {
       EventLoop loop,
       MetadataWriter writer,
       TopicChanges topics,
+      DeletedTopics deletedTopics,
       PermitCoordinator permits,
       MoveCoordinator moves,
       SingleCopyRecovery recovery,
@@ -69,6 +72,7 @@ public final class AdminRouter {
     this.loop = loop;
     this.writer = writer;
     this.topics = topics;
+    this.deletedTopics = deletedTopics;
     this.permits = permits;
     this.moves = moves;
     this.recovery = recovery;
@@ -294,9 +298,12 @@ public final class AdminRouter {
             .setReplicationFactor(-1)
             .putAllConfigs(request.configs())
             .build();
-    writer.update(
-        (image, delta) -> topics.createTopic(image, delta, topic),
-        call.respondAfterCommit(() -> summarizeTopic(request.name())));
+    deletedTopics.awaitRelease(
+        request.name(),
+        () ->
+            writer.update(
+                (image, delta) -> topics.createTopic(image, delta, topic),
+                call.respondAfterCommit(() -> summarizeTopic(request.name()))));
   }
 
   private void deleteTopic(AdminCall call) {

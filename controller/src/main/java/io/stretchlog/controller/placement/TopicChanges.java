@@ -29,6 +29,7 @@ public final class TopicChanges {
   private static final int MAX_PARTITIONS_PER_REQUEST = 50_000;
 
   private static final int MAX_SETTING_COUNT = 100_000;
+  private static final int MAX_RESERVED_NAME_COUNT = 10_000;
   private static final long MAX_SETTINGS_CHARACTERS = 8 << 20;
   private static final long MAX_TOPIC_CHARACTERS = 16 << 20;
 
@@ -61,6 +62,7 @@ public final class TopicChanges {
       throw new RequestException(
           ControllerError.TOPIC_ALREADY_EXISTS, "topic '" + name + "' already exists");
     }
+    DeletedTopics.requireReleased(image, name);
     // A lower factor is a minimum that three replicas satisfy; a higher one would not be met.
     if (request.getReplicationFactor() != -1
         && (request.getReplicationFactor() < 1
@@ -112,7 +114,13 @@ public final class TopicChanges {
       throw new RequestException(
           ControllerError.UNKNOWN_TOPIC_OR_PARTITION, "no topic has id " + topicId);
     }
+    if (image.getSettings().size() >= MAX_SETTING_COUNT + MAX_RESERVED_NAME_COUNT) {
+      throw new RequestException(
+          ControllerError.LIMIT_EXCEEDED,
+          "at least " + MAX_RESERVED_NAME_COUNT + " deletions await their brokers' confirmation");
+    }
     delta.removeTopic(requireUserTopic(topic).id());
+    DeletedTopics.reserveName(image, delta, topic);
   }
 
   public void alterConfig(

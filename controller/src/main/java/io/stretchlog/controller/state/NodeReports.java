@@ -38,6 +38,7 @@ public final class NodeReports {
   /** By node, when any node last reported a session with it. */
   private final Map<Integer, Long> lastSeenNanos = new HashMap<>();
 
+  private final Map<Integer, Long> appliedVersions = new HashMap<>();
   private Wire.@Nullable ReplicaSyncState syncState;
   private long syncStateNanos;
 
@@ -51,6 +52,9 @@ public final class NodeReports {
   public void addReport(NodeInfo sender, Wire.NodeReport report) {
     Long nowNanos = loop.nanoTime();
     reports.put(sender.nodeId(), new Received(sender, report, nowNanos));
+    if (!report.getIsApplyingMetadata()) {
+      appliedVersions.put(sender.nodeId(), report.getMetadataVersion());
+    }
     report.getConnectedNodeIdsList().forEach(nodeId -> lastSeenNanos.put(nodeId, nowNanos));
   }
 
@@ -64,6 +68,11 @@ public final class NodeReports {
             && process.incarnation() == received.sender().incarnation()
             && loop.nanoTime() - received.receivedNanos() <= MAX_REPORT_AGE_NANOS;
     return received != null && isCurrent ? received.report() : null;
+  }
+
+  /** Returns the last metadata version that the node had stored and applied to its replicas. */
+  public long getAppliedVersion(int nodeId) {
+    return appliedVersions.getOrDefault(nodeId, 0L);
   }
 
   /** Returns the heap limit that the node last reported, or {@link Long#MAX_VALUE}. */

@@ -208,6 +208,11 @@ public final class BrokerAgent {
             .noneMatch(member -> member.nodeId() == nodeId && member.generation() == generation);
   }
 
+  /** See {@link GroupLocator#isCurrent}. */
+  public boolean hasCurrentPlacements() {
+    return replicas.hasAppliedCurrentImage();
+  }
+
   /** Implements {@link GroupLocator}. */
   public List<Integer> getReplicaNodeIds(long groupId) {
     Partition partition = metadata.getImage().findPartition(groupId);

@@ -231,6 +231,7 @@ public final class NodeAgent {
     }
     report
         .setMetadataVersion(metadata.getImage().getVersion())
+        .setIsApplyingMetadata(!replicas.isIdle())
         .addAllStoppedGroupIds(groups.listStoppedGroupIds())
         .setIsDraining(drain.isDraining())
         .setIsServing(owner.isServing());

@@ -61,6 +61,7 @@ final class ReplicaManager implements LocalReplicas {
 
   private final SortedMap<Long, Integer> purgingGenerations = new TreeMap<>();
   private @Nullable ReplicaHost offsetsHost;
+  private boolean hasAppliedCurrentImage;
   private boolean isPurgeRunning;
   private boolean isSliceScheduled;
   private boolean isClosed;
@@ -103,6 +104,12 @@ final class ReplicaManager implements LocalReplicas {
   @Override
   public boolean isIdle() {
     return dirtyGroupIds.isEmpty();
+  }
+
+  /** Returns whether the replicas have matched an image that is newer than this process. */
+  boolean hasAppliedCurrentImage() {
+    hasAppliedCurrentImage |= isIdle() && isCurrent(metadata.getImage());
+    return hasAppliedCurrentImage;
   }
 
   /** Returns the brokers that share a group with this one. */

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * log that is as complete as that of every voter, not only its own. The disk may lack terms too, so
  * it follows only a leader whose term no voter's log exceeds. It does both by delaying messages,
  * which is always safe in Raft. The wait for a voter has a timeout, unless the data directory is
- * known to be a copy. See journal/restored-disks.md.
+ * known to be a copy, or no controller has confirmed the placements since the start. See
+ * journal/restored-disks.md.
  */
 public final class ElectionGuard {
   /** In disk check timeouts: a connected voter that never takes over must not block the group. */

@@ -35,6 +35,8 @@ public final class Replica implements RaftHost {
   /** Estimated heap cost of a retained entry beside its payload. */
   private static final int ENTRY_OVERHEAD_BYTES = 160;
 
+  private static final long MAX_RANDOM_TERM_INCREMENT = 1024;
+
   /** {@code successor} follows the last dropped entry, so Raft rejects it while that is missing. */
   private record DroppedEntries(ReplicaId leader, Message.Append successor) {}
 
@@ -555,6 +557,18 @@ public final class Replica implements RaftHost {
   @Override
   public boolean isPeerConnected(int nodeId) {
     return messenger.isPeerConnected(nodeId);
+  }
+
+  /**
+   * The wall clock is all that a rollback of the disk leaves intact. It also gives the later of two
+   * histories the higher term, so that the replica that stops is the one that was absent.
+   */
+  @Override
+  public long chooseNextTerm(long term) {
+    long nowMillis = context.loop().currentTimeMillis();
+    return nowMillis > term
+        ? nowMillis
+        : term + context.loop().getRandom().nextLong(1, MAX_RANDOM_TERM_INCREMENT);
   }
 
   @Override
