@@ -8,4 +8,4 @@ Script `abandoned-copies-elect-leader`, found by an independent model tester. **
 - **Rejected:** deciding by the Raft configuration alone. A follower that is behind could then ignore a leader that it has not heard of, in any group. The metadata's `recoveryGeneration` affects only recovered partitions.
 - **Test:** `AbandonedCopiesTest`, also with a survivor that lagged.
 - **Cost:** one look-up in the metadata per Raft message, and one optional field.
-- **Remains:** if the two reach neither the survivor nor a controller, their disks and messages equal those of two brokers that restart during a region's outage, which must elect. `system-tests/known-issues/abandoned-copies-without-survivor.py` shows it. Returning them with empty disks avoids it.
+- **Without the survivor:** see [abandoned-copies-without-survivor.md](abandoned-copies-without-survivor.md).

@@ -10,7 +10,7 @@ An independent model tester of replication showed it on real processes: ten offs
 
 A follower now compares every term that both sides know. On a conflict it stops, durably, keeps its data and is reported.
 
-**What remains.** After a rollback of the volume, with every witness down, disk and messages equal those of a power loss at the time of the snapshot. Then the node must vote. The later detection needs different terms, so it misses two sides that elected the same term number. That is common if an election followed the snapshot: in one run on real processes 13 of 49 partitions were detected, and the one with the lost record was not. Random term increments would make it rare; they were not tried. `system-tests/known-issues/k1-volume-snapshot-votes.py` shows the loss.
+**What remains.** After a rollback of the volume, with every witness down, disk and messages equal those of a power loss at the time of the snapshot. Then the node must vote. The later detection needs [different terms](k1-volume-snapshot-votes.md). `system-tests/known-issues/k1-volume-snapshot-votes.py` shows the loss.
 
 **Tests.** `RollbackTest.copiedDirectoryElectsNoLeaderUntilTheOnlyWitnessReturns` and `replicaWithAConflictingCommittedEntryStopsForGoodAndKeepsItsData`, `DirectoryOriginTest`, `ContradictionTest`. The script passes with and without its trigger.
 

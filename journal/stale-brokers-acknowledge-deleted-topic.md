@@ -1,6 +1,6 @@
 # Two stale replicas acknowledged writes to a deleted topic
 
-**Narrowed, not fixed.** Script: `stale-brokers-acknowledge-deleted-topic`. Found by an independent model tester.
+Script: `stale-brokers-acknowledge-deleted-topic`. Found by an independent model tester.
 
 ## How it showed
 
@@ -18,6 +18,4 @@ A [stale broker](stale-broker-denies-topic.md) gives its clients to a fresher on
 
 `StaleMetadataTest.quorumThatHasMissedADeletionAcknowledgesNothing`. In the script every region has all 100 records. Such partitions are unwritable through a stale gateway until a controller returns, also if another topic was deleted.
 
-## What remains
-
-If the two reach no node that knows of the deletion, their state equals that of an ordinary start without controllers, which must serve. `isolated-stale-quorum-loses-writes` in the known issues shows that. The fix left to try is in the controller: it must not reuse a name until a majority of each old partition's replicas has applied the deletion.
+Two replicas that reach no node that knows of the deletion are [a bug of their own](isolated-stale-quorum-loses-writes.md).

@@ -1,7 +1,7 @@
 """The copies that a single-copy recovery abandoned must acknowledge no write.
 
-Their brokers return while no controller runs and the survivor's region is cut off. --control omits
-the cut.
+Their brokers are paused, and resume while no controller runs and the survivor's region is cut off.
+--control kills and starts them instead.
 """
 
 import json
@@ -14,6 +14,8 @@ from lib.scenario import IS_CONTROL, run_scenario
 
 TOPIC = "orders"
 CONTROLLER_IDS = (1001, 1002, 1003)
+STOP_ARGUMENTS = ["kill-node", "--hold"] if IS_CONTROL else ["pause-node"]
+RETURN_COMMAND = "start-node" if IS_CONTROL else "resume-node"
 
 
 def list_replica_ids(cluster: Cluster, field: str) -> list[int]:
@@ -39,7 +41,7 @@ def find_violation(cluster: Cluster) -> str | None:
         for name in "abc"
     )
     for broker in abandoned:
-        cluster.run_command("local", "kill-node", broker["id"], "--hold")
+        cluster.run_command("local", *STOP_ARGUMENTS, broker["id"])
     time.sleep(10)
     recover = ("recover-from-single-copy", "--survivor", survivor["id"], "--topic", TOPIC)
     plan = cluster.run_command(*recover).stdout
@@ -51,10 +53,9 @@ def find_violation(cluster: Cluster) -> str | None:
 
     for node_id in CONTROLLER_IDS:
         cluster.run_command("local", "kill-node", node_id, "--hold")
-    if not IS_CONTROL:
-        cluster.run_command("local", "isolate", "a")
+    cluster.run_command("local", "isolate", "a")
     for broker in abandoned:
-        cluster.run_command("local", "start-node", broker["id"], check=False)
+        cluster.run_command("local", RETURN_COMMAND, broker["id"], check=False)
     acknowledged = set()
     deadline = time.time() + 40
     while time.time() < deadline:
