@@ -2,6 +2,7 @@
 
 import itertools
 from collections import defaultdict
+from typing import NamedTuple
 
 from events import Events, Findings, Send
 from outages import Exemption, Outages
@@ -9,8 +10,28 @@ from outages import Exemption, Outages
 MAX_WAIT_MS = 15_000
 REQUEST_TIMEOUTS_S = {"java": 30, "librdkafka": 60}
 SESSION_TIMEOUT_S = 45
+# The shortest time after which a retrying client gives a send up: Java's max.block.ms.
+MIN_SEND_TIMEOUT_MS = 60_000
+SILENT_BROKER_ISSUE = "k15-silent-broker-stalls-client"
+STARVATION_ISSUE = "k18-latency-starves-partitions"
 # Shorter waits are not examined, which saves most of the checking time.
 MIN_REPORTED_WAIT_MS = 200
+
+
+class WaitRule(NamedTuple):
+    """A wait that meets its bound only without an issue's seconds is an expected failure."""
+
+    exemption: Exemption
+    exemptions_by_issue: dict[str, Exemption]
+
+
+def create_wait_rule(exempt_seconds: set[int], seconds_by_issue: dict[str, set[int]]) -> WaitRule:
+    """Each issue's exemption includes those of the earlier issues."""
+    seconds, exemptions = set(exempt_seconds), {}
+    for issue, issue_seconds in seconds_by_issue.items():
+        seconds |= issue_seconds
+        exemptions[issue] = Exemption(seconds)
+    return WaitRule(Exemption(exempt_seconds), exemptions)
 
 
 class AvailabilityChecker:
@@ -18,15 +39,17 @@ class AvailabilityChecker:
         self._events = events
         self._outages = outages
         self._findings = findings
-        self._outage_exemptions: dict[str, Exemption] = {}
-        # By region and client library.
-        self._exemptions: dict[tuple[str, str], Exemption] = {}
+        # By region, client library, and whether the client is an idempotent producer.
+        self._rules: dict[tuple[str, str, bool], WaitRule] = {}
         for region in outages.regions:
             seconds = outages.find_exempt_seconds(region)
-            self._outage_exemptions[region] = Exemption(seconds)
             for source, timeout_s in REQUEST_TIMEOUTS_S.items():
-                timeouts = outages.find_timeout_seconds(region, timeout_s)
-                self._exemptions[region, source] = Exemption(seconds | timeouts)
+                issues = {SILENT_BROKER_ISSUE: outages.find_silent_seconds(region, timeout_s)}
+                self._rules[region, source, False] = create_wait_rule(seconds, issues)
+                if source == "librdkafka":
+                    # The remaining brokers lead more partitions, with five requests each.
+                    issues[STARVATION_ISSUE] = outages.impaired[region]
+                self._rules[region, source, True] = create_wait_rule(seconds, issues)
 
     def check_partitions(self, acks: dict[str, list[Send]]) -> None:
         for ack in itertools.chain.from_iterable(acks.values()):
@@ -42,7 +65,10 @@ class AvailabilityChecker:
                 for offset, record_id, time_ms in deliveries:
                     if record_id is not None and time_ms <= times.get(offset, time_ms):
                         times[offset] = time_ms
-        eviction = Exemption(set(self._outages.seconds) - self.find_eviction_seconds())
+        eviction = create_wait_rule(
+            set(self._outages.seconds) - self.find_eviction_seconds(),
+            {SILENT_BROKER_ISSUE: self._find_stalled_member_seconds()},
+        )
         for partition in (name for name in acks if name.startswith("keep")):
             ordered = sorted(acks[partition], key=lambda ack: ack.offset)
             for region in self._outages.regions:
@@ -56,43 +82,58 @@ class AvailabilityChecker:
             self._check_send_wait(send)
             mode = self._events.get_mode(send.record_id)
             self._findings.counts[f"failed:{mode}:{send.error}"] += 1
-            exemption = self._outage_exemptions[send.region]
-            if mode != "no-retry" and not exemption.list_seconds(send.scheduled_ms, send.end_ms):
+            exemption = self._get_send_rule(send).exemption
+            has_timed_out = send.end_ms - send.scheduled_ms >= MIN_SEND_TIMEOUT_MS
+            is_excused = has_timed_out and exemption.list_seconds(send.scheduled_ms, send.end_ms)
+            if mode != "no-retry" and not is_excused:
                 self._findings.add_violation("failed_send_in_surviving_region", send)
 
     def find_eviction_seconds(self) -> set[int]:
-        """Returns the seconds in which groups must do without the members of a silent region.
+        """Returns the seconds in which groups must do without the members of a silent region."""
+        return set().union(*self._outages.isolated.values()) - self._outages.no_majority
 
-        A member that has lost its own broker can hold up its group until its session timeout.
-        """
-        outages = self._outages
-        seconds = set().union(*outages.isolated.values()) - outages.no_majority
-        for fault in self._events.faults:
-            is_broker = (fault.region, fault.node_id) in outages.brokers
-            if is_broker and fault.name == "power-loss":
-                end_s = fault.end_ms // 1000 + SESSION_TIMEOUT_S
-                seconds.difference_update(range(fault.start_ms // 1000, end_s))
-        return seconds
+    def _find_stalled_member_seconds(self) -> set[int]:
+        """A member that waits for a silent broker can stall its group until its session timeout."""
+        return {
+            second
+            for fault in self._events.faults
+            if fault.name == "power-loss" and (fault.region, fault.node_id) in self._outages.brokers
+            for second in range(fault.start_ms // 1000, fault.end_ms // 1000 + SESSION_TIMEOUT_S)
+        }
+
+    def _get_send_rule(self, send: Send) -> WaitRule:
+        is_idempotent = self._events.get_mode(send.record_id) == "idempotent"
+        return self._rules[send.region, send.source, is_idempotent]
 
     def _check_send_wait(self, send: Send) -> None:
-        exemption = self._exemptions[send.region, send.source]
-        self._check_wait("ack_wait", exemption, send.scheduled_ms, send.end_ms, send)
+        rule = self._get_send_rule(send)
+        self._check_wait("ack_wait", rule, send.scheduled_ms, send.end_ms, send)
+
+    def _report_wait(
+        self, name: str, rule: WaitRule, start_ms: int, end_ms: int, *details: object
+    ) -> None:
+        for issue, exemption in rule.exemptions_by_issue.items():
+            if exemption.measure_wait_ms(start_ms, end_ms) <= MAX_WAIT_MS:
+                self._findings.add_expected_failure(issue, name, start_ms, end_ms, *details)
+                return
+        self._findings.add_violation(name, start_ms, end_ms, *details)
 
     def _check_wait(
-        self, name: str, exemption: Exemption, start_ms: int, end_ms: int, subject: object
+        self, name: str, rule: WaitRule, start_ms: int, end_ms: int, subject: object
     ) -> None:
         if end_ms - start_ms < MIN_REPORTED_WAIT_MS:
             return
-        wait_ms = exemption.measure_wait_ms(start_ms, end_ms)
+        wait_ms = rule.exemption.measure_wait_ms(start_ms, end_ms)
         if wait_ms > MAX_WAIT_MS:
-            self._findings.add_violation(f"{name}_over_15_s", start_ms, end_ms, wait_ms, subject)
-        is_recovering = exemption.list_seconds(start_ms - MAX_WAIT_MS, end_ms)
+            self._report_wait(f"{name}_over_15_s", rule, start_ms, end_ms, wait_ms, subject)
+        is_recovering = rule.exemption.list_seconds(start_ms - MAX_WAIT_MS, end_ms)
         figure = f"{name}_ms_{'recovering' if is_recovering else 'surviving'}"
         self._findings.update_maximum(figure, wait_ms)
 
     def _check_tail(self, region: str, acks: list[Send], times: dict[int, int]) -> None:
         """After an outage, a reader must advance every 15 s until it has read its backlog."""
-        exemption = self._exemptions[region, "java"]
+        rule = self._rules[region, "java", False]
+        exemption = rule.exemptions_by_issue[SILENT_BROKER_ISSUE]
         previous_ms, has_backlog = 0, False
         for ack in acks:
             time_ms = times.get(ack.offset)
@@ -103,7 +144,7 @@ class AvailabilityChecker:
                 has_backlog or bool(exemption.list_seconds(ack.end_ms, time_ms))
             )
             start_ms = max(ack.end_ms, previous_ms) if has_backlog else ack.end_ms
-            self._check_wait("read_delay", exemption, start_ms, time_ms, (region, ack))
+            self._check_wait("read_delay", rule, start_ms, time_ms, (region, ack))
             if has_backlog:
                 backlog_ms = exemption.measure_wait_ms(ack.end_ms, time_ms)
                 self._findings.update_maximum("backlog_read_ms", backlog_ms)

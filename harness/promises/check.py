@@ -14,9 +14,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 from availability import AvailabilityChecker
-from events import SHARDS, Events, Findings, read_events
+from events import SHARDS, Events, Findings, Send, read_events
 from operations import OperationsChecker
 from outages import Outages
+from retries import Anomaly, RetryChecker, may_have_timed_out
 from safety import SafetyChecker, check_sends
 
 
@@ -24,6 +25,8 @@ class ShardResult(NamedTuple):
     findings: Findings
     acknowledged_ids: Sequence[int]
     stored_ids: Sequence[int]
+    retry_anomalies: list[Anomaly]
+    timed_out_sends: list[Send]
 
 
 def check_partitions(events: Events) -> ShardResult:
@@ -33,7 +36,9 @@ def check_partitions(events: Events) -> ShardResult:
     safety.check_all()
     AvailabilityChecker(events, Outages(events), findings).check_partitions(safety.acks)
     acknowledged_ids = array.array("q", (ack.record_id for ack in events.acks))
-    return ShardResult(findings, acknowledged_ids, array.array("q", safety.list_stored_ids()))
+    stored_ids = array.array("q", safety.list_stored_ids())
+    timed_out = list(filter(may_have_timed_out, [*events.acks, *events.failures]))
+    return ShardResult(findings, acknowledged_ids, stored_ids, safety.retry_anomalies, timed_out)
 
 
 def check_shard(directory: Path, shard: str) -> ShardResult:
@@ -51,6 +56,10 @@ def check_cluster(events: Events, results: list[ShardResult]) -> Findings:
     stored_ids = itertools.chain.from_iterable(result.stored_ids for result in results)
     check_sends(events, acknowledged_ids, stored_ids, findings)
     outages = Outages(events)
+    RetryChecker(events, outages, findings).check_anomalies(
+        (anomaly for result in results for anomaly in result.retry_anomalies),
+        (send for result in results for send in result.timed_out_sends),
+    )
     availability = AvailabilityChecker(events, outages, findings)
     availability.check_failed_sends()
     OperationsChecker(events, outages, findings).check_all()
@@ -84,6 +93,7 @@ def main() -> int:
     print("Client errors:", format_counts(events.errors))
     print("Counts:", format_counts(findings.counts))
     print("Maxima:", format_counts(findings.maxima))
+    print("Expected failures (known issues):", format_counts(findings.expected_failures))
     print("Violations:", format_counts(findings.violations))
     print(*sorted(findings.examples), sep="\n")
     return 1 if findings.violations else 0

@@ -71,6 +71,10 @@ class Probe(NamedTuple):
     second: int
 
 
+def list_seconds(start_ms: int, end_ms: int) -> range:
+    return range(start_ms // 1000, end_ms // 1000 + 1)
+
+
 class Events:
     def __init__(self) -> None:
         self.modes: dict[int, str] = {}
@@ -83,6 +87,8 @@ class Events:
         self.logs: dict[str, dict[str, Log]] = defaultdict(dict)
         self.probes: dict[Probe, set[bool]] = defaultdict(set)
         self.statuses: list[tuple[int, ...]] = []
+        self.degraded_times: dict[int, list[int]] = defaultdict(list)
+        self.draining_times: dict[int, list[int]] = defaultdict(list)
         self.elections: dict[tuple[str, str], list[int]] = defaultdict(list)
         self.send_counts: dict[int, int] = {}
         self.placements: dict[int, list[set[int]]] = {}
@@ -135,6 +141,10 @@ class Events:
                     self.modes[int(producer_id)] = mode
                 case ["status", *numbers]:
                     self.statuses.append(tuple(map(int, numbers)))
+                case ["degraded", broker_id, time]:
+                    self.degraded_times[int(broker_id)].append(int(time))
+                case ["draining", broker_id, time]:
+                    self.draining_times[int(broker_id)].append(int(time))
                 case ["placement", time, *replica_sets]:
                     placement = [set(map(int, ids.split(","))) for ids in replica_sets]
                     self.placements[int(time)] = placement
@@ -193,13 +203,23 @@ class Findings:
 
     def __init__(self) -> None:
         self.violations: Counter[str] = Counter()
+        self.expected_failures: Counter[str] = Counter()
         self.examples: list[str] = []
         self.counts: Counter[str] = Counter()
         self.maxima: Counter[str] = Counter()
 
     def add_violation(self, name: str, *details: object) -> None:
-        self.violations[name] += 1
-        if self.violations[name] <= 3:
+        self._count_with_example(self.violations, name, details)
+
+    def add_expected_failure(self, issue: str, *details: object) -> None:
+        """Records a violation that fits `issue`, one of the known issues of README.md."""
+        self._count_with_example(self.expected_failures, issue, details)
+
+    def _count_with_example(
+        self, counts: Counter[str], name: str, details: Iterable[object]
+    ) -> None:
+        counts[name] += 1
+        if counts[name] <= 3:
             self.examples.append(f"{name}: {' '.join(map(str, details))}")
 
     def update_maximum(self, name: str, value: int) -> None:
@@ -207,6 +227,7 @@ class Findings:
 
     def merge_findings(self, other: "Findings") -> None:
         self.violations.update(other.violations)
+        self.expected_failures.update(other.expected_failures)
         self.examples += other.examples
         self.counts.update(other.counts)
         self.maxima |= other.maxima

@@ -20,6 +20,8 @@ Times are epoch milliseconds. PARTITION is TOPIC-INDEX. A record's ID is its pro
     probe BROKER_REGION BROKER_ID START_MS 0|1         1 if the broker answered
     peer NODE_ID START_MS                              its peer port accepted a connection
     status TIME_MS UNDER_REPLICATED MISPLACED MOVES
+    degraded BROKER_ID TIME_MS                         status showed it as degraded
+    draining BROKER_ID TIME_MS                         status showed it as draining
     unrecovered TIME_MS                                not in sync long after the last fault
     forbidden TIME_MS ERROR|accepted                   a send that an ACL denies
     placement TIME_MS ID,ID,ID...                      the distinct sets of replicas

@@ -2,14 +2,15 @@
 
 import bisect
 import itertools
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
-from events import Events, Probe
+from events import Events, Probe, list_seconds
 from schedule import DISK_LOSSES
 from topology import FIRST_CONTROLLER_ID
 
 # Status is built from periodic reports.
 STATUS_AGE_MS = 10_000
+SILENCING_FAULTS = {"pause", "snapshot", "power-loss", "stall-disk", "fill-disk"}
 
 Broker = tuple[str, int]
 
@@ -40,9 +41,16 @@ class Outages:
         self.regions = sorted({region for region, _ in self.brokers})
         seconds = {probe.second for probe in events.probes}
         self.seconds = range(min(seconds, default=0), max(seconds, default=0))
-        self.impaired = {region: self._find_impaired_seconds(region) for region in self.regions}
+        self._impaired_by_broker = {
+            broker: self._find_impaired_seconds(broker) for broker in self.brokers
+        }
+        self.impaired: dict[str, set[int]] = {region: set() for region in self.regions}
+        for (region, _), impaired in self._impaired_by_broker.items():
+            self.impaired[region] |= impaired
         self.isolated = {region: self._find_isolated_seconds(region) for region in self.regions}
-        self._slow = {broker: self._find_slow_seconds(broker) for broker in self.brokers}
+        self._slow = {
+            broker: self.find_fault_seconds(broker, {"slow-disk"}) for broker in self.brokers
+        }
         self.no_majority = {second for second in self.seconds if not self._has_majority(second)}
 
     def get_results(self, origin: str, broker: Broker, second: int) -> set[bool]:
@@ -51,26 +59,36 @@ class Outages:
     def list_brokers(self, region: str) -> list[Broker]:
         return [broker for broker in self.brokers if broker[0] == region]
 
-    def find_timeout_seconds(self, region: str, timeout_s: int) -> set[int]:
-        """A request in flight to a broker that loses power gets no reset, and must time out."""
+    def find_silent_seconds(self, region: str, timeout_s: int) -> set[int]:
+        """Finds when a client can be waiting for a broker that sends nothing.
+
+        A request in flight to a broker that loses power gets no reset, and must time out.
+        """
+        silences = (
+            self.find_fault_seconds(broker, SILENCING_FAULTS)
+            for broker in self.list_brokers(region)
+        )
         return {
             fault.start_ms // 1000 + elapsed_s
             for fault in self._events.faults
             if fault.name == "power-loss" and (region, fault.node_id) in self.brokers
             for elapsed_s in range(timeout_s)
-        }
+        }.union(*silences)
 
     def find_exempt_seconds(self, region: str) -> set[int]:
-        """The clients of a broker with a slow disk must be served by another, if there is one."""
-        all_slow = set.intersection(*(self._slow[broker] for broker in self.list_brokers(region)))
-        return self.impaired[region] | self.no_majority | all_slow
+        """The clients of an impaired or slow broker must be served by another, if there is one."""
+        unusable = (
+            self._impaired_by_broker[broker] | self._slow[broker]
+            for broker in self.list_brokers(region)
+        )
+        return set.intersection(*unusable) | self.no_majority
 
-    def _find_slow_seconds(self, broker: Broker) -> set[int]:
+    def find_fault_seconds(self, broker: Broker, names: Collection[str]) -> set[int]:
         return {
             second
             for fault in self._events.faults
-            if fault.name == "slow-disk" and (fault.region, fault.node_id) == broker
-            for second in range(fault.start_ms // 1000, fault.end_ms // 1000 + 1)
+            if fault.name in names and (fault.region, fault.node_id) == broker
+            for second in list_seconds(fault.start_ms, fault.end_ms)
         }
 
     def _is_reachable(self, origin: str, broker: Broker, second: int) -> bool:
@@ -84,24 +102,20 @@ class Outages:
         origins = {origin for origin in self.regions if self._is_reachable(origin, broker, second)}
         return broker[0] in origins and len(origins) > 1
 
-    def _find_impaired_seconds(self, region: str) -> set[int]:
-        """Finds when a broker of the region is down, cut off, stalled, full or rebuilding."""
-        seconds = {
-            second
-            for second, broker in itertools.product(self.seconds, self.list_brokers(region))
-            if not self._is_healthy(broker, second)
-        }
+    def _find_impaired_seconds(self, broker: Broker) -> set[int]:
+        """Finds when the broker is down, cut off, stalled, full or rebuilding."""
+        seconds = {second for second in self.seconds if not self._is_healthy(broker, second)}
         for fault in self._events.faults:
-            is_broker = (region, fault.node_id) in self.brokers
+            is_broker = (fault.region, fault.node_id) == broker
             # A controller shares its file system with a broker.
-            is_full = fault.name == "fill-disk" and fault.region == region
+            is_full = fault.name == "fill-disk" and fault.region == broker[0]
             if is_broker and fault.name in DISK_LOSSES:
                 end_ms = self._find_in_sync_time(fault.end_ms + STATUS_AGE_MS)
             elif is_full or (is_broker and fault.name == "stall-disk"):
                 end_ms = fault.end_ms
             else:
                 continue
-            seconds.update(range(fault.start_ms // 1000, end_ms // 1000 + 1))
+            seconds.update(list_seconds(fault.start_ms, end_ms))
         return seconds
 
     def _find_in_sync_time(self, after_ms: int) -> int:

@@ -60,6 +60,10 @@ def record_status(history: HistoryWriter, topology: Topology, region: str) -> No
     names = ["underReplicatedCount", "misplacedCount", "moveCount"]
     history.write_event("status", get_time_ms(), *(status[name] for name in names))
     for broker in status["brokers"]:
+        if (broker.get("impairment") or {}).get("state") == "degraded":
+            history.write_event("degraded", broker["id"], get_time_ms())
+        if broker["isDraining"]:
+            history.write_event("draining", broker["id"], get_time_ms())
         count = broker["counters"].get("electionWinCount")
         if count is not None:
             history.write_event("elections", broker["id"], broker["incarnation"], count)

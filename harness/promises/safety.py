@@ -7,17 +7,11 @@ from collections.abc import Iterable
 
 from events import Events, Findings, Log, OffsetEvent, Send
 from history import GROUPS, RETENTION_MS
-from operations import DISABLING_FAULTS
-from topology import is_controller_id
+from retries import CLOCK_MARGIN_MS, Anomaly
 
 REGION_COUNT = 3
-# Bounds the difference between the client machines' clocks.
-CLOCK_MARGIN_MS = 100
 # The errors that docs/clients.md describes as "Nothing was written".
 DEFINITE_ERRORS = {"NotEnoughReplicasException", "NotLeaderOrFollowerException"}
-# A gateway holds a batch without a quorum for this long before it fails it.
-HOLD_TIME_MS = 2000
-GATEWAY_FAILURES = {*DISABLING_FAULTS, "wipe", "restore", "corrupt", "stall-disk"} - {"terminate"}
 
 
 class LowerBound:
@@ -41,6 +35,7 @@ class SafetyChecker:
             self.acks[ack.partition].append(ack if ack.offset >= 0 else self._locate_ack(ack))
         # By partition and offset: the id in the first acknowledgement, delivery or log seen.
         self._ids: dict[str, dict[int, int]] = defaultdict(dict)
+        self.retry_anomalies: list[Anomaly] = []
 
     def check_all(self) -> None:
         for partition, acks in self.acks.items():
@@ -191,7 +186,7 @@ class SafetyChecker:
             for _, record_id in sorted(ids.items()):
                 ack = acks.get(record_id)
                 if ack and record_id in seen_ids:
-                    self._check_java_retry("duplicate", ack)
+                    self._add_retry_anomaly("duplicate", ack)
                 elif ack:
                     seen_ids.add(record_id)
                     if record_id < last_ids.get(record_id >> 32, 0):
@@ -204,24 +199,11 @@ class SafetyChecker:
             self._findings.add_violation("reordered", ack)
         else:
             self._findings.counts[f"reordered_{mode}_{ack.source}"] += 1
-            self._check_java_retry("reordered", ack)
+            self._add_retry_anomaly("reordered", ack)
 
-    def _check_java_retry(self, anomaly: str, ack: Send) -> None:
-        """Without idempotence, only a failed gateway or a failed batch may cause an anomaly.
-
-        The history shows neither gateway changes nor retries, so a long wait counts as both.
-        """
-        if (ack.source, self._events.get_mode(ack.record_id)) != ("java", "retrying"):
-            return
-        if ack.end_ms - ack.scheduled_ms < HOLD_TIME_MS and not any(
-            fault.name in GATEWAY_FAILURES
-            and fault.region == ack.region
-            and not is_controller_id(fault.node_id)
-            and fault.start_ms - CLOCK_MARGIN_MS < ack.end_ms
-            and ack.scheduled_ms < fault.end_ms + CLOCK_MARGIN_MS
-            for fault in self._events.faults
-        ):
-            self._findings.add_violation(f"{anomaly}_without_gateway_failure", ack)
+    def _add_retry_anomaly(self, name: str, ack: Send) -> None:
+        if self._events.get_mode(ack.record_id) == "retrying":
+            self.retry_anomalies.append(Anomaly(name, ack))
 
 
 def get_offset(ack: Send) -> int:

@@ -3,6 +3,7 @@
 import unittest
 from collections.abc import Callable
 
+from availability import SILENT_BROKER_ISSUE, STARVATION_ISSUE
 from check import check_cluster, check_partitions
 from events import Events
 from history import GROUPS
@@ -23,11 +24,14 @@ def stop_region(stopped: str, seconds: range = range(99)) -> ProbeFailure:
     return lambda _, region, second: region == stopped and second in seconds
 
 
-def format_record(offset: int, start_ms: int, end_ms: int, skipped_reader: str = "") -> list[str]:
+def format_record(
+    offset: int, start_ms: int, end_ms: int, skipped_reader: str = "", record_id: int = 0
+) -> list[str]:
+    record_id = record_id or ALL_IDS[offset]
     readers = (reader for reader in READERS if reader != skipped_reader)
     return [
-        f"ack {ALL_IDS[offset]} {start_ms} {end_ms} keep-0 {offset} key",
-        *(f"delivery {reader} keep-0 {offset} {ALL_IDS[offset]} {end_ms}" for reader in readers),
+        f"ack {record_id} {start_ms} {end_ms} keep-0 {offset} key",
+        *(f"delivery {reader} keep-0 {offset} {record_id} {end_ms}" for reader in readers),
     ]
 
 
@@ -37,12 +41,17 @@ def list_violations(
     outages: tuple[ProbeFailure, ...] = (),
     mode: str = "idempotent",
     region_b_lines: tuple[str, ...] = (),
+    source: str = "java",
+    broker_4_downtime: range = range(0),
 ) -> list[str]:
-    """Checks a history in which region a writes two records; `extra_lines` are region a's too."""
+    """Checks a history in which region a writes two records; `extra_lines` are region a's too.
+
+    With `broker_4_downtime`, region a has a second broker. Expected failures are listed last.
+    """
     events = Events()
     lines = [*format_record(0, 5000, 5050), *format_record(1, 6000, 6050), *extra_lines]
     send_count = sum(line.startswith(("ack", "failure")) for line in lines)
-    events.add_lines("a.java", [f"producer 1 {mode}", f"sent 1 {send_count}", *lines])
+    events.add_lines(f"a.{source}", [f"producer 1 {mode}", f"sent 1 {send_count}", *lines])
     events.add_lines("b.machine", region_b_lines)
     for origin in BROKERS:
         log = [f"stored keep-0 {offset} {record_id}" for offset, record_id in enumerate(log_ids)]
@@ -52,7 +61,11 @@ def list_violations(
                 result = int(not any(fails(origin, region, second) for fails in outages))
                 probe = f"probe {region} {broker_id} {second}000 {result}"
                 events.add_lines(f"{origin}.probe", [probe])
-    return list(check_cluster(events, [check_partitions(events)]).violations)
+        for second in range(99 if broker_4_downtime else 0):
+            probe = f"probe a 4 {second}000 {int(second not in broker_4_downtime)}"
+            events.add_lines(f"{origin}.probe", [probe])
+    findings = check_cluster(events, [check_partitions(events)])
+    return [*findings.violations, *(f"expected:{issue}" for issue in findings.expected_failures)]
 
 
 class CheckTest(unittest.TestCase):
@@ -81,6 +94,74 @@ class CheckTest(unittest.TestCase):
             log_ids = (FIRST_ID, SECOND_ID, SECOND_ID)
             violations = list_violations([f"fault {fault}"], log_ids, mode="retrying")
             self.assertEqual(violations, expected)
+
+    def test_a_cut_excuses_a_duplicate_only_after_the_request_timeout(self) -> None:
+        for source in ("java", "librdkafka"):
+            for end_s, expected in [(27, ["duplicate_without_gateway_failure"]), (38, [])]:
+                lines = format_record(2, 7000, end_s * 1000 + 500)
+                outages = (isolate_region("a", range(8, end_s)),)
+                violations = list_violations(
+                    lines, (*ALL_IDS, THIRD_ID), outages, "retrying", source=source
+                )
+                self.assertEqual(violations, expected)
+
+    def test_a_silent_or_degraded_broker_excuses_a_duplicate_unlike_a_planned_stop(self) -> None:
+        violation = ["duplicate_without_gateway_failure"]
+        for lines, downtime, expected in [
+            ([], range(6, 9), []),
+            (["fault gated-stop 4 5900 5990"], range(6, 9), violation),
+            (["degraded 1 7000"], range(0), []),
+            (["degraded 2 7000"], range(0), violation),
+        ]:
+            log_ids = (FIRST_ID, SECOND_ID, SECOND_ID)
+            violations = list_violations(
+                lines, log_ids, mode="retrying", broker_4_downtime=downtime
+            )
+            self.assertEqual(violations, expected)
+
+    def test_only_librdkafka_is_expected_to_reorder_at_a_gateway_change(self) -> None:
+        for source, start_ms, expected in [
+            ("librdkafka", 22000, "expected:librdkafka-reordered-at-restart"),
+            ("librdkafka", 80000, "expected:librdkafka-reordered-at-restart"),
+            ("librdkafka", 50000, "reordered_without_gateway_failure"),
+            ("java", 22000, "reordered_without_gateway_failure"),
+        ]:
+            lines = [
+                "fault gated-stop 4 10000 10500",
+                "draining 1 81000",
+                *format_record(2, start_ms, start_ms + 3000, record_id=THIRD_ID + 1),
+                *format_record(3, start_ms, start_ms + 3000, record_id=THIRD_ID),
+            ]
+            log_ids = (FIRST_ID, SECOND_ID, THIRD_ID + 1, THIRD_ID)
+            violations = list_violations(
+                lines, log_ids, mode="retrying", source=source, broker_4_downtime=range(10, 20)
+            )
+            self.assertEqual(violations, [expected])
+
+    def test_one_failed_broker_does_not_exempt_its_region(self) -> None:
+        for fault, source, mode, expected in [
+            ("kill 4 8000 8010", "java", "idempotent", "ack_wait_over_15_s"),
+            ("kill 4 8000 8010", "librdkafka", "retrying", "ack_wait_over_15_s"),
+            ("kill 4 8000 8010", "librdkafka", "idempotent", f"expected:{STARVATION_ISSUE}"),
+            ("pause 4 8000 39000", "java", "idempotent", f"expected:{SILENT_BROKER_ISSUE}"),
+        ]:
+            lines = [f"fault {fault}", *format_record(2, 7000, 40000)]
+            violations = list_violations(
+                lines, ALL_IDS, mode=mode, source=source, broker_4_downtime=range(8, 39)
+            )
+            self.assertEqual(violations, [expected])
+
+    def test_an_outage_excuses_only_a_send_that_has_timed_out(self) -> None:
+        for end_s, expected in [(12, ["failed_send_in_surviving_region"]), (70, [])]:
+            lines = [f"failure {THIRD_ID} 7000 {end_s}000 Timeout"]
+            outages = (stop_region("a", range(8, end_s)),)
+            self.assertEqual(list_violations(lines, outages=outages), expected)
+
+    def test_a_groups_delay_after_a_power_loss_is_reported(self) -> None:
+        lines = format_record(2, 7000, 7050, skipped_reader="classic")
+        lines += ["fault power-loss 1 1000 2000", f"delivery classic keep-0 2 {THIRD_ID} 40000"]
+        violations = list_violations(lines, ALL_IDS, (isolate_region("c"),))
+        self.assertEqual(violations, [f"expected:{SILENT_BROKER_ISSUE}"])
 
     def test_finds_wrong_answers(self) -> None:
         for violation, lines in {
@@ -137,8 +218,11 @@ class CheckTest(unittest.TestCase):
         ]:
             self.assertEqual(list_violations(lines, ALL_IDS, (outage,)), ["ack_wait_over_15_s"])
 
-    def test_a_power_loss_excuses_only_the_request_timeout(self) -> None:
-        for end_ms, expected in [(40000, []), (55000, ["ack_wait_over_15_s"])]:
+    def test_a_wait_after_a_power_loss_is_expected_only_until_the_request_timeout(self) -> None:
+        for end_ms, expected in [
+            (40000, [f"expected:{SILENT_BROKER_ISSUE}"]),
+            (55000, ["ack_wait_over_15_s"]),
+        ]:
             lines = ["fault power-loss 1 8000 10000", *format_record(2, 7000, end_ms)]
             self.assertEqual(list_violations(lines, ALL_IDS), expected)
 

@@ -13,10 +13,6 @@ REGIONS = ["a", "b", "c"]
 FIRST_CONTROLLER_ID = 1001
 
 
-def is_controller_id(node_id: int) -> bool:
-    return FIRST_CONTROLLER_ID <= node_id < FIRST_CONTROLLER_ID + len(REGIONS)
-
-
 class Node(NamedTuple):
     node_id: int
     role: str

@@ -1,0 +1,99 @@
+"""Judges the duplicates and reorderings of producers without idempotence; see docs/clients.md."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from events import Events, Findings, Send, list_seconds
+from operations import DISABLING_FAULTS, REQUESTED_STOPS
+from outages import STATUS_AGE_MS, Broker, Exemption, Outages
+from schedule import DISK_FAULTS, DISK_LOSSES
+
+# Bounds the difference between the client machines' clocks.
+CLOCK_MARGIN_MS = 100
+REQUEST_TIMEOUT_MS = 30_000
+# A broker that answers again takes its partitions back within this time.
+HANDOVER_S = 15
+PLANNED_STOPS = REQUESTED_STOPS - {"kill"}
+GATEWAY_FAILURES = {*DISABLING_FAULTS, *DISK_LOSSES, *DISK_FAULTS} - {"terminate", "replace-disk"}
+
+
+class Anomaly(NamedTuple):
+    """`name` is "duplicate" or "reordered"."""
+
+    name: str
+    ack: Send
+
+
+def may_have_timed_out(send: Send) -> bool:
+    return send.end_ms - send.scheduled_ms >= REQUEST_TIMEOUT_MS
+
+
+def find_status_seconds(times_ms: list[int]) -> set[int]:
+    """Finds the seconds that the statuses of `times_ms`, which are polled each second, describe."""
+    return set().union(
+        *(list_seconds(time_ms - STATUS_AGE_MS, time_ms + 1000) for time_ms in times_ms)
+    )
+
+
+class RetryChecker:
+    """The history does not name a send's gateway, so any broker of its region counts as that."""
+
+    def __init__(self, events: Events, outages: Outages, findings: Findings) -> None:
+        self._events = events
+        self._outages = outages
+        self._findings = findings
+
+    def check_anomalies(self, anomalies: Iterable[Anomaly], timed_out: Iterable[Send]) -> None:
+        # A timeout closes the connection, so the producer also repeats its younger requests.
+        timeout_seconds: dict[int, set[int]] = defaultdict(set)
+        for send in timed_out:
+            seconds = list_seconds(send.scheduled_ms + REQUEST_TIMEOUT_MS, send.end_ms)
+            timeout_seconds[send.record_id >> 32].update(seconds)
+        regions = self._outages.regions
+        failures = {region: Exemption(self._find_failure_seconds(region)) for region in regions}
+        changes = {region: Exemption(self._find_change_seconds(region)) for region in regions}
+        for name, ack in anomalies:
+            interval_ms = ack.scheduled_ms - CLOCK_MARGIN_MS, ack.end_ms + CLOCK_MARGIN_MS
+            needs_same_gateway = (name, ack.source) == ("reordered", "librdkafka")
+            if failures[ack.region].list_seconds(*interval_ms):
+                self._findings.counts[f"{name}_at_gateway_failure"] += 1
+            elif not timeout_seconds[ack.record_id >> 32].isdisjoint(list_seconds(*interval_ms)):
+                self._findings.counts[f"{name}_at_request_timeout"] += 1
+            elif needs_same_gateway and changes[ack.region].list_seconds(*interval_ms):
+                self._findings.add_expected_failure("librdkafka-reordered-at-restart", ack)
+            else:
+                self._findings.add_violation(f"{name}_without_gateway_failure", ack)
+
+    def _find_failure_seconds(self, region: str) -> set[int]:
+        """Finds when a broker was dead, silent or degraded, other than by a planned stop."""
+        seconds: set[int] = set()
+        for broker in self._outages.list_brokers(region):
+            failed = self._outages.find_fault_seconds(broker, GATEWAY_FAILURES)
+            planned = self._outages.find_fault_seconds(broker, PLANNED_STOPS)
+            seconds |= failed
+            for downtime in self._list_downtimes(broker):
+                # The first failed probe can follow the stop.
+                if downtime & failed or planned.isdisjoint({min(downtime) - 1, *downtime}):
+                    seconds |= downtime
+            seconds |= find_status_seconds(self._events.degraded_times[broker[1]])
+        return seconds
+
+    def _find_change_seconds(self, region: str) -> set[int]:
+        """Finds when a drain, a broker's return or a move can have changed a gateway."""
+        causes = self._find_failure_seconds(region)
+        causes.update(time_ms // 1000 for time_ms, *_, moves in self._events.statuses if moves)
+        for broker in self._outages.list_brokers(region):
+            causes.update(*self._list_downtimes(broker))
+            causes |= find_status_seconds(self._events.draining_times[broker[1]])
+        return {second + elapsed_s for second in causes for elapsed_s in range(HANDOVER_S + 1)}
+
+    def _list_downtimes(self, broker: Broker) -> Iterator[set[int]]:
+        """Lists the runs of seconds in which a probe from the broker's own region failed."""
+
+        def has_failed(second: int) -> bool:
+            return False in self._outages.get_results(broker[0], broker, second)
+
+        runs = itertools.groupby(self._outages.seconds, has_failed)
+        return (set(seconds) for is_down, seconds in runs if is_down)
