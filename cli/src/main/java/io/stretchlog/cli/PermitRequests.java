@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Requests a permit and follows it, withdrawing it if the command ends first. */
 final class PermitRequests {
+  static final String WITHDRAWN_RESTART_HINT =
+      ". A supervisor withdraws restarts while its configuration file is invalid: see its log";
+
   /** A condition that is checked before each confirmation; it throws if the node must not stop. */
   interface LastCheck {
     void run(ClusterAdmin admin) throws IOException, InterruptedException;
@@ -78,7 +81,11 @@ final class PermitRequests {
         }
         if (!permit.isExpired()) {
           throw new CommandException(
-              "permit " + permit.permitId() + " ended early: " + describe(permit));
+              "permit "
+                  + permit.permitId()
+                  + " ended early: "
+                  + describe(permit)
+                  + (request.isRestart() ? WITHDRAWN_RESTART_HINT : ""));
         }
       }
     }

@@ -58,7 +58,10 @@ final class RollingRestartCommand extends AdminCommand {
         abort.disarm();
       }
       if (restart.restartedCount() < restart.nodeCount()) {
-        throw new CommandException(describe(restart) + "; the other permits were withdrawn");
+        throw new CommandException(
+            describe(restart)
+                + "; the other permits were withdrawn"
+                + PermitRequests.WITHDRAWN_RESTART_HINT);
       }
       String summary =
           "Restarted " + restart.nodeCount() + " nodes in " + progress.formatElapsed() + ".";

@@ -51,6 +51,9 @@ final class NodeProcesses {
     /** The task whose permit was last confirmed for this process, or 0. */
     long confirmedTaskId;
 
+    /** The newest task that was open when the process started, or 0 if it was adopted. */
+    long taskIdAtStart;
+
     long confirmationExpiryNs;
     long startTimeNs = System.nanoTime() - START_TIMEOUT_NS;
     long backoffNs;
@@ -108,6 +111,11 @@ final class NodeProcesses {
     return process.handle != null
         && System.nanoTime() - process.startTimeNs < START_TIMEOUT_NS
         && !Processes.isPaused(process.handle);
+  }
+
+  /** Returns whether the last process of the task's node started after the task was added. */
+  synchronized boolean hasStartedDuring(Task task) {
+    return getProcess(task.disruption().nodeId()).taskIdAtStart >= task.taskId();
   }
 
   /**
@@ -207,6 +215,7 @@ final class NodeProcesses {
 
   private void start(NodeConfig node, NodeProcess process, SupervisorState state) {
     process.confirmedTaskId = 0;
+    process.taskIdAtStart = state.getOpenTasks().stream().mapToLong(Task::taskId).max().orElse(0);
     process.startTimeNs = System.nanoTime();
     process.backoffNs = Math.clamp(process.backoffNs * 2, INITIAL_BACKOFF_NS, MAX_BACKOFF_NS);
     ClusterConfig config = store.getConfig();

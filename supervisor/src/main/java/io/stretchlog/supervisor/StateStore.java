@@ -13,6 +13,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,9 @@ final class StateStore {
   private ClusterConfig baseConfig;
   private FileTime configFileTime;
   private ClusterConfig config;
+
+  /** Why the configuration file could not be loaded, or null if {@link #config} is current. */
+  private @Nullable String configError;
 
   /** Never modified once assigned: {@link #update} changes a fresh copy. */
   private SupervisorState state;
@@ -80,20 +84,35 @@ final class StateStore {
   }
 
   /** Picks up an edited configuration file, for the nodes that start from now on. */
-  synchronized void reloadConfig() throws IOException {
-    FileTime modifiedTime =
-        Files.exists(configFile) ? Files.getLastModifiedTime(configFile) : configFileTime;
-    if (modifiedTime.equals(configFileTime)) {
-      return;
-    }
-    configFileTime = modifiedTime;
+  synchronized void reloadConfig() {
     try {
+      FileTime modifiedTime = Files.getLastModifiedTime(configFile);
+      if (configError == null && modifiedTime.equals(configFileTime)) {
+        return;
+      }
       ClusterConfig edited = ConfigFile.read(configFile);
       config = state.applyTo(edited, files.region());
       baseConfig = edited;
+      configFileTime = modifiedTime;
+      configError = null;
       LOG.info("Reloaded {}", configFile);
     } catch (ConfigException e) {
-      LOG.error("Keeping the previous configuration: {}", e.getMessage());
+      recordConfigError(String.valueOf(e.getMessage()));
+    } catch (IOException e) {
+      recordConfigError(e.toString());
     }
+  }
+
+  /** Returns why a node that starts now would not get the configuration file's content. */
+  synchronized Optional<String> findConfigError() {
+    reloadConfig();
+    return Optional.ofNullable(configError);
+  }
+
+  private void recordConfigError(String error) {
+    if (!error.equals(configError)) {
+      LOG.error("Keeping the previous configuration, and refusing planned restarts: {}", error);
+    }
+    configError = error;
   }
 }

@@ -161,7 +161,23 @@ final class TaskRunner {
     }
   }
 
+  /** Returns whether it has cancelled a task whose node would start with outdated settings. */
+  private boolean cancelIfConfigIsInvalid(Task task) throws IOException {
+    Optional<String> error = store.findConfigError();
+    if (error.isEmpty() || task.cancelRequested() || task.disruption().removesNode()) {
+      return false;
+    }
+    String detail = "the supervisor cannot load its configuration: " + error.get();
+    store.update(state ->
+        state.updateTask(
+            task.taskId(), current -> current.withDetail(detail).withCancelRequested()));
+    return true;
+  }
+
   private void advancePermit(Task task) throws IOException {
+    if (cancelIfConfigIsInvalid(task)) {
+      return;
+    }
     if (task.permitId() == 0) {
       requestPermit(task);
       return;
@@ -266,11 +282,13 @@ final class TaskRunner {
   }
 
   /**
-   * The permitted process has been replaced. That counts as a restart; other changes need a new
+   * The permitted process has been replaced. That counts as a restart, unless the successor is
+   * older than the request and so may lack its release or settings. Other changes need a new
    * permit.
    */
   private void handleUnplannedRestart(Task task, PermitInfo permit) throws IOException {
-    if (task.disruption().equals(Disruption.ofRestart(permit.nodeId()))) {
+    if (task.disruption().equals(Disruption.ofRestart(permit.nodeId()))
+        && (task.requestId().equals(CONTROLLER_REQUEST) || processes.hasStartedDuring(task))) {
       setPhase(task, Phase.RECOVERING);
     } else {
       store.update(state -> state.updateTask(task.taskId(), current -> current.withPermitId(0)));

@@ -27,6 +27,9 @@ final class FakeController implements AutoCloseable {
   volatile PermitRequest request;
   volatile Permit.State state = Permit.State.WAITING;
 
+  /** The state in which the next request puts the permit, or null if it changes nothing. */
+  volatile Permit.State stateOfNextRequest;
+
   /** The error with which the last check fails, or null if it passes. */
   volatile String confirmError;
 
@@ -86,6 +89,10 @@ final class FakeController implements AutoCloseable {
       }
       case "POST /v1/permits" -> {
         request = JSON.readValue(exchange.getRequestBody(), PermitRequest.class);
+        if (stateOfNextRequest != null) {
+          state = stateOfNextRequest;
+          stateOfNextRequest = null;
+        }
         if (isExpired) {
           isExpired = false;
           state = Permit.State.WAITING;

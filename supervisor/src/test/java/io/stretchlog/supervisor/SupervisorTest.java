@@ -15,6 +15,7 @@ import io.stretchlog.supervisor.Task.Phase;
 import io.stretchlog.supervisor.process.FreePorts;
 import io.stretchlog.supervisor.process.ProcessTag;
 import io.stretchlog.supervisor.process.Processes;
+import io.stretchlog.supervisor.process.StateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -169,6 +170,49 @@ class SupervisorTest {
     awaitPhase(requestId, Phase.COMPLETED);
 
     assertThat(findProcess()).contains(successor);
+  }
+
+  @Test
+  void processThatStartedBeforeARequestDoesNotCountAsItsRestart() throws Exception {
+    controller.isBrokerUp = false;
+    String requestId = client.send(new Request.Disrupt(Disruption.ofRestart(BROKER_ID)));
+    awaitDetail(requestId, "region b is down");
+
+    // The permit named the predecessor of firstProcess, which now registers.
+    controller.isBrokerUp = true;
+    controller.stateOfNextRequest = Permit.State.GRANTED;
+    controller.state = Permit.State.RELEASED;
+    waitUntil(() -> client.readTasks(requestId).getFirst().phase() != Phase.AWAITING_PERMIT);
+
+    assertThat(Processes.isRunning(firstProcess)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartIsCancelledWhileTheConfigurationIsInvalid(boolean isRequestedAtController)
+      throws Exception {
+    String validText = Files.readString(configFile);
+    StateFiles.writeText(configFile, validText + "tuning: {wal: {size: 1}}\n");
+    controller.state = Permit.State.GRANTED;
+    if (isRequestedAtController) {
+      controller.request = new PermitRequest(BROKER_ID, false, true, "rolling restart");
+    } else {
+      client.send(new Request.Disrupt(Disruption.ofRestart(BROKER_ID)));
+    }
+    waitUntil(() ->
+        client.readState().getTasks().stream()
+            .anyMatch(task -> task.phase() != Phase.AWAITING_PERMIT));
+
+    Task task = client.readState().getTasks().getFirst();
+    assertThat(task.phase()).isEqualTo(Phase.CANCELLED);
+    assertThat(task.detail()).contains("unknown setting 'wal.size'");
+    assertThat(controller.state == Permit.State.WITHDRAWN).isEqualTo(isRequestedAtController);
+    assertThat(firstProcess.isAlive()).isTrue();
+
+    StateFiles.writeText(configFile, validText);
+    controller.stateOfNextRequest = Permit.State.GRANTED;
+    client.send(new Request.Disrupt(Disruption.ofRestart(BROKER_ID)));
+    awaitProcessOtherThan(firstProcess);
   }
 
   @Test
