@@ -29,6 +29,19 @@ public record ClusterConfig(
     @Nullable ClientSecurityConfig clientSecurity,
     Map<String, RegionConfig> regions,
     Tuning tuning) {
+  /** The controller leader applies these to all regions, whichever region it is in. */
+  private static final List<Setting<?>> CLUSTER_WIDE_SETTINGS =
+      List.of(
+          Settings.CONTROLLER_COPYSET_WIDTH,
+          Settings.CONTROLLER_PARTITION_RANGE_LENGTH,
+          Settings.CONTROLLER_LEADER_REGION,
+          Settings.CONTROLLER_DEFAULT_PARTITION_COUNT,
+          Settings.CONTROLLER_OFFSETS_PARTITION_COUNT,
+          Settings.CONTROLLER_MAX_PARTITION_COUNT,
+          Settings.CONTROLLER_MAX_STOPPED_PERCENT,
+          Settings.CONTROLLER_REBALANCE_DELAY_MS,
+          Settings.CONTROLLER_MAX_REBALANCE_MOVES);
+
   public ClusterConfig {
     regions = Collections.unmodifiableMap(new TreeMap<>(regions));
     tuning = Objects.requireNonNullElse(tuning, Tuning.DEFAULTS);
@@ -38,6 +51,9 @@ public record ClusterConfig(
               + " trusted network");
     }
     RegionChecks.checkRegions(regions);
+    for (Setting<?> setting : CLUSTER_WIDE_SETTINGS) {
+      requireSameValue(setting, regions, tuning);
+    }
     for (RegionConfig region : regions.values()) {
       String leaderRegion =
           tuning.withOverrides(region.tuning()).get(Settings.CONTROLLER_LEADER_REGION);
@@ -57,6 +73,24 @@ public record ClusterConfig(
       Map<String, RegionConfig> regions,
       Tuning tuning) {
     this(identity, insecure, peerTls, adminTokenFile, null, regions, tuning);
+  }
+
+  private static void requireSameValue(
+      Setting<?> setting, Map<String, RegionConfig> regions, Tuning tuning) {
+    long valueCount =
+        regions.values().stream()
+            .map(region -> tuning.withOverrides(region.tuning()).get(setting))
+            .distinct()
+            .count();
+    regions.forEach((name, region) -> {
+      if (valueCount > 1 && region.tuning().findOverride(setting).isPresent()) {
+        throw new ConfigException(
+            "/regions/" + name + "/tuning/" + setting.name().replace('.', '/'),
+            "setting "
+                + setting.name()
+                + " applies to the whole cluster: move it to the top-level tuning section");
+      }
+    });
   }
 
   public ClientSecurityConfig getClientSecurity() {

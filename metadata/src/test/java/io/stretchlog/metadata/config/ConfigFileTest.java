@@ -65,6 +65,19 @@ class ConfigFileTest {
     assertThat(config.getTuning("east").get(Settings.SUPERVISOR_STOP_TIMEOUT_MS)).isEqualTo(300);
   }
 
+  @Test
+  void regionsMustAgreeOnTheSettingsOfTheControllerLeader() {
+    String override = "tuning: {controller: {max_stopped_percent: 100, client_drain_ms: 5}}\n";
+    String text = example + "    " + override;
+
+    assertThatThrownBy(() -> ConfigFile.parse(text, FILE))
+        .hasMessageContaining("regions.west.tuning.controller.max_stopped_percent")
+        .hasMessageContaining("applies to the whole cluster");
+    ClusterConfig config =
+        ConfigFile.parse(text + "tuning: {controller: {max_stopped_percent: 100}}\n", FILE);
+    assertThat(config.getTuning("west").get(Settings.CONTROLLER_CLIENT_DRAIN_MS)).isEqualTo(5);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
