@@ -3,6 +3,7 @@ package io.stretchlog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.controller.api.ClusterStatus.RegionStatus;
+import io.stretchlog.controller.api.PermitRequest;
 import io.stretchlog.controller.api.TopicInfo;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.Partition;
@@ -26,6 +27,25 @@ class RemainingQuorumTest extends GateFixture {
     assertThat(admin.getStatus().regions())
         .map(RegionStatus::canBeLost)
         .containsExactly(true, false, false);
+  }
+
+  @Test
+  void replacementPermitOfAResumedBrokerWaitsForADegradedPeer() {
+    startCluster(1);
+    grantAsHung(1);
+    long permitId = admin.requestPermit(new PermitRequest(1, true, false, "disk"));
+    assertThat(getState(permitId)).isEqualTo(State.GRANTED);
+    cluster.getProcess(1).node().resume();
+    cluster.scheduler.runForMillis(60_000);
+    cluster.maxIoNanos = nodeId -> nodeId == 3 ? 900_000_000 : 1_500_000;
+    cluster.scheduler.runForMillis(5_000);
+
+    assertThat(admin.confirmPermit(permitId).result().message())
+        .contains("broker 3 (region c) is degraded");
+
+    cluster.maxIoNanos = _ -> 1_500_000;
+    cluster.scheduler.runForMillis(60_000);
+    assertThat(admin.confirmPermit(permitId).error()).isEqualTo(ControllerError.NONE);
   }
 
   @Test

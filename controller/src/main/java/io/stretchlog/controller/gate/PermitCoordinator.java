@@ -183,12 +183,10 @@ public final class PermitCoordinator {
     boolean isExempt = gate.isExempt(image, permit) && !evidence.showsAlive(permit.nodeId());
     if (!isExempt) {
       gate.checkOtherRegions(image, permit, blockers);
-      gate.checkEvidence(
-          image,
-          permit,
-          pendingPlacements.getNodeGroups(image, permit.nodeId()).groups(),
-          evidence,
-          blockers);
+      PlacementIndex.NodeGroups nodeGroups =
+          pendingPlacements.getNodeGroups(image, permit.nodeId());
+      gate.checkEvidence(image, permit, nodeGroups.groups(), evidence, blockers);
+      gate.checkDegradedPeers(permit, nodeGroups, blockers);
     }
     blockersByPermitId.put(permit.permitId(), blockers.toList());
     blockers.throwIfBlocked();
@@ -311,8 +309,10 @@ public final class PermitCoordinator {
     BlockerList blockers = new BlockerList(image);
     gate.checkOtherRegions(image, permit, blockers);
     gate.checkAdmission(image, permit, blockers);
-    gate.checkReachability(
-        image, permit, committedPlacements.getNodeGroups(image, permit.nodeId()), blockers);
+    PlacementIndex.NodeGroups nodeGroups =
+        committedPlacements.getNodeGroups(image, permit.nodeId());
+    gate.checkReachability(image, permit, nodeGroups, blockers);
+    gate.checkDegradedPeers(permit, nodeGroups, blockers);
     if (!blockers.isEmpty()) {
       blockersByPermitId.put(permit.permitId(), blockers.toList());
     }

@@ -157,8 +157,23 @@ final class StopGate {
         .forEach((peerId, groups) -> {
           if (!reports.isReachable(peerId)) {
             blockers.addNodeForAll(peerId, "is unreachable", groups);
-          } else if (permit.state() == Permit.State.WAITING && isMoreDegraded(peerId, permit)) {
-            // Every write would then wait for that peer.
+          }
+        });
+  }
+
+  /**
+   * Blocks while every write would have to wait for a degraded peer. A permit can skip the earlier
+   * states, as a replacement or while its node hangs, so this applies until a last check passes.
+   */
+  void checkDegradedPeers(
+      Permit permit, PlacementIndex.NodeGroups nodeGroups, BlockerList blockers) {
+    if (hasPassedGate(permit)) {
+      return;
+    }
+    nodeGroups
+        .groupsByPeerId()
+        .forEach((peerId, groups) -> {
+          if (isMoreDegraded(peerId, permit)) {
             String reason = reports.getStatus(peerId).reason().getDescription();
             blockers.addNodeForAll(peerId, "is degraded (" + reason + ")", groups);
           }
