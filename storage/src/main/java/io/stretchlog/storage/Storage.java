@@ -93,8 +93,11 @@ public final class Storage {
       disk.delete(path);
       disk.syncDirectory("");
     }
-    SpaceReserve reserve = new SpaceReserve(disk, config.walFileBytes() / 2);
+    SpaceReserve reserve = new SpaceReserve(disk, "reserve", config.walFileBytes() / 2);
     walRecovery.startBoot(reserve);
+    // Its own file, so that the WAL cannot use up the space for the deletion of a topic.
+    SpaceReserve walReserve = new SpaceReserve(disk, "wal-reserve", config.walFileBytes() / 2);
+    walReserve.refill();
     recovery = walRecovery.toRecovery();
 
     IoScheduler scheduler = new IoScheduler(loop, this::handleFailure);
@@ -110,7 +113,9 @@ public final class Storage {
     segments =
         new Segments(
             io, config, checkpointFile, this::getFormatVersion, walRecovery.getBootStamp());
-    wal = new SharedWal(io, walQueue, config, nanoClock, walRecovery, checkpointFile, segments);
+    wal =
+        new SharedWal(
+            io, walQueue, walReserve, config, nanoClock, walRecovery, checkpointFile, segments);
     segments.setStoragePressure(wal::getPressure);
     smallFiles =
         new SmallFiles(
@@ -203,7 +208,7 @@ public final class Storage {
   public void runMaintenance() {
     io.freeSpace().measure();
     smallFiles.runMaintenance();
-    walQueue.retry();
+    wal.runMaintenance();
     segments.runMaintenance();
     long nowNanos = nanoClock.getAsLong();
     if (listener != null && nowNanos - nextCheckpointNanos >= 0) {

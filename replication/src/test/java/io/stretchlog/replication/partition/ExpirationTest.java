@@ -85,21 +85,26 @@ class ExpirationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void retentionFreesThreeDisksWithoutAFreeByte(boolean isRestarted) {
+  @ValueSource(ints = {0, 4})
+  void retentionFreesThreeDisksWithoutAFreeByte(int restartCount) {
+    // The reserve of StorageConfig.SIMULATION holds fewer WAL frames than one election writes.
+    fixture.cluster.storageConfig =
+        new StorageConfig(1 << 20, 128 << 10, 64 << 10, 1 << 10, 16 << 10, 64 << 10, 256 << 10);
     startCluster(Map.of("retention.ms", "60000"));
-    fixture.appendBatches(1, 1_000);
+    fixture.appendBatches(1, 3_000);
     fixture.scheduler.runForMillis(5_000);
     List<Integer> nodeIds = List.of(1, 2, 3);
     nodeIds.forEach(nodeId -> fixture.cluster.getDisk(nodeId).setFreeBytes(0));
-    if (isRestarted) {
+    // Each start takes one of the preallocated WAL files.
+    for (int count = 0; count < restartCount; count++) {
       nodeIds.forEach(fixture.cluster::kill);
       nodeIds.forEach(fixture.cluster::start);
+      fixture.scheduler.runForMillis(5_000);
     }
 
     fixture.scheduler.runForMillis(4 * SETTLE_MILLIS);
 
-    assertThat(fixture.getHost(1).getLogStartOffset(1)).isEqualTo(3_000);
+    assertThat(fixture.getHost(1).getLogStartOffset(1)).isEqualTo(9_000);
     fixture.appendBatches(1, 1);
     fixture.assertReplicasEqual(1, 2, 3);
   }

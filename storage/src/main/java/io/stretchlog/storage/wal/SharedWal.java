@@ -34,6 +34,7 @@ public final class SharedWal implements WriteAheadLog {
   private final Segments segments;
   private final WalFiles files;
   private final WalWriter writer;
+  private final SpaceReserve reserve;
   private final DirtyState dirty;
   private final Checkpointer checkpointer;
   private final int maxFrameBytes;
@@ -51,6 +52,7 @@ public final class SharedWal implements WriteAheadLog {
   private long activeStamp;
   private boolean isWriting;
   private boolean isPreallocating;
+  private boolean isRefilling;
   private volatile long writeStartNanos = NOT_WRITING;
   private long writeCount;
   private long writtenBytes;
@@ -63,6 +65,7 @@ public final class SharedWal implements WriteAheadLog {
   public SharedWal(
       IoContext io,
       SerialQueue writeQueue,
+      SpaceReserve reserve,
       StorageConfig config,
       LongSupplier nanoClock,
       WalRecovery recovery,
@@ -70,6 +73,7 @@ public final class SharedWal implements WriteAheadLog {
       Segments segments) {
     this.io = io;
     this.writeQueue = writeQueue;
+    this.reserve = reserve;
     this.nanoClock = nanoClock;
     this.segments = segments;
     files = recovery.getFiles();
@@ -185,7 +189,8 @@ public final class SharedWal implements WriteAheadLog {
     writeStartNanos = startNanos;
     writeQueue.submit(
         () -> {
-          WalWriter.Result result = writer.write(frame.build());
+          WalWriter.Result result =
+              reserve.callWrite(frameRecordBytes, () -> writer.write(frame.build()));
           writeStartNanos = NOT_WRITING;
           return result;
         },
@@ -213,6 +218,15 @@ public final class SharedWal implements WriteAheadLog {
       waiters.remove().callback().run();
     }
     checkpointer.startSliceIfDue();
+  }
+
+  /** Retries a write that found the disk full, and refills the reserve once there is space. */
+  public void runMaintenance() {
+    writeQueue.retry();
+    if (!isRefilling && !reserve.isComplete() && !io.freeSpace().isLow()) {
+      isRefilling = true;
+      writeQueue.execute(reserve::refill, () -> isRefilling = false);
+    }
   }
 
   private void preallocateFile() {
@@ -250,7 +264,10 @@ public final class SharedWal implements WriteAheadLog {
 
   @Override
   public boolean isFull() {
-    return io.freeSpace().isLow() || io.background().isBlocked() || writeQueue.isBlocked();
+    return io.freeSpace().isLow()
+        || io.background().isBlocked()
+        || writeQueue.isBlocked()
+        || !reserve.isComplete();
   }
 
   @Override

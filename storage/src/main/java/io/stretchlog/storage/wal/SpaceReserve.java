@@ -4,6 +4,7 @@ import io.stretchlog.storage.disk.DamagedFileException;
 import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.DiskFile;
 import io.stretchlog.storage.disk.DiskFullException;
+import io.stretchlog.storage.disk.IoTask;
 import io.stretchlog.storage.disk.SerialQueue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,23 +14,25 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A file that holds space for the small writes through which a full disk is freed again: the record
- * of a boot, and the metadata that deletes a topic. It takes back what they leave, before any other
- * write can. Methods block, and one thread calls them at a time.
+ * of a boot and the metadata that deletes a topic, or the votes and log starts of retention. It
+ * takes back what they leave, before any other write can. Methods block, and one thread calls them
+ * at a time.
  */
 public final class SpaceReserve {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceReserve.class);
-  private static final String PATH = "reserve";
   private static final int MAX_WRITE_BYTES = 1 << 20;
 
   /** For the framing of a value, and the blocks of a directory entry and an inode. */
   private static final int OVERHEAD_BYTES = 4 * Disk.BLOCK_BYTES;
 
   private final Disk disk;
+  private final String path;
   private final long targetBytes;
   private volatile boolean isComplete;
 
-  public SpaceReserve(Disk disk, long targetBytes) {
+  public SpaceReserve(Disk disk, String path, long targetBytes) {
     this.disk = disk;
+    this.path = path;
     this.targetBytes = targetBytes;
   }
 
@@ -43,16 +46,26 @@ public final class SpaceReserve {
    * with space from the reserve.
    */
   public void runWrite(long byteCount, SerialQueue.Action write) throws IOException {
+    callWrite(
+        byteCount,
+        () -> {
+          write.run();
+          return true;
+        });
+  }
+
+  /** As {@link #runWrite}, and returns the result of {@code write}. */
+  <T> T callWrite(long byteCount, IoTask<T> write) throws IOException {
     try {
-      write.run();
+      return write.run();
     } catch (DiskFullException full) {
-      try (DiskFile file = disk.open(PATH, Disk.Mode.CACHED_WRITE)) {
+      try (DiskFile file = disk.open(path, Disk.Mode.CACHED_WRITE)) {
         isComplete = false;
         file.truncate(Math.max(0, file.getSize() - byteCount - byteCount / 8 - OVERHEAD_BYTES));
         file.sync();
       }
       try {
-        write.run();
+        return write.run();
       } finally {
         refill();
       }
@@ -61,7 +74,7 @@ public final class SpaceReserve {
 
   /** Extends the file to its target size, or as far as there is space. */
   public void refill() throws IOException {
-    try (DiskFile file = disk.open(PATH, Disk.Mode.CACHED_WRITE)) {
+    try (DiskFile file = disk.open(path, Disk.Mode.CACHED_WRITE)) {
       long position = file.getSize();
       // Zeros would take no space on a file system that compresses.
       SplittableRandom random = new SplittableRandom(position);
