@@ -12,6 +12,4 @@ Reading MirrorMaker's offset syncs was rejected, because their format is interna
 
 Test: `MigrationTest.consumersContinueWithoutAGapAfterMirroring`.
 
-## What remains
-
-That assumption is wrong, as an independent model tester of these changes showed with `migration-verify-misses-record`: after a refused batch, MirrorMaker's producer still stores the batches that it has queued. The same tester's `migration-verify-misses-rewind` shows that the command does not compare the offset of a group that is behind. Both are open. The fix to try is a comparison of all records, which also translates the groups' offsets exactly.
+That assumption was wrong; see [migration-verify-compares-all-records](migration-verify-compares-all-records.md).

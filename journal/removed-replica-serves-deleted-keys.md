@@ -8,4 +8,18 @@ Script `removed-replica-serves-deleted-keys`, found by an independent model test
 - **Failed attempt:** waiting until it had caught up. A follower can be the first to commit a batch before that, and the simulator could not read the batch in 6 of 120 seeds.
 - **Test:** `ReplicaTrustTest.replicaThatWasRemovedWhileDownServesNoDeletedKey`, at once and after 10 s.
 - **Cost:** a region that restarts while it is cut off serves no compacted topic.
-- **Remains, by reading** (three runs with a paused broker did not show it; in the two that printed its answer, it refused the Fetch)**:** a running broker that is cut off while its replica moves away can serve its old copy until it reconnects. So does a restarted one, until it learns of its removal, if the topic became compacted while it was down.
+
+## A running broker that is cut off
+
+Found by reading. Such a broker has had a leader, so it kept serving its old copy.
+
+- **Fix:** `ReadLease` replaces the condition on the leader. A replica of a compacted topic returns records, also for a forwarded read, only within 5 s of the start of a successful ReadIndex. A tombstone that it lacks was committed after that start, and the horizon waits 5 s longer, so the consumer has all of `delete.retention.ms`. ListOffsets is confirmed too, so no consumer finds the beginning there, whatever the policy.
+- **Rejected:** "has a leader", which a resumed process still believes; a ReadIndex per fetch, which adds a round trip to each.
+- **Tests:** `ReplicaTrustTest.replicaThatWasRemovedWhileCutOffServesNoDeletedKey` and `cutOffReplicaOfACompactedTopicAnswersNoForwardedRead`; the control of `isolated-replica-misses-compaction`.
+- **Cost:** no compacted topic is readable without a leader. The first read after 5 s waits for a ReadIndex, and a partition that is being read sends one every 2.5 s.
+
+## What remains
+
+Script `isolated-replica-misses-compaction`: the broker has also missed the change of `cleanup.policy`, and the consumer names an offset. The broker's disk and messages equal those of a run without that change, so it would have to refuse every topic.
+
+We tried that, by requiring the lease of every replica without a leader. Seven test cases then failed, in `CatchUpTest`, `PartitionReadTest`, `ReplicaTrustTest`, `GapRecoveryTest` and `MoveTest`, because they read a cut-off or only surviving copy. Its records would be unreadable before `recover-from-single-copy`, which is final. So it was undone. Not tried: a first tombstone mark that waits until every broker has the new setting.
