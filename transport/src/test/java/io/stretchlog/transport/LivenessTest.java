@@ -31,6 +31,20 @@ class LivenessTest {
   }
 
   @Test
+  void sessionsFormAndLastAtARoundTripOf1500Millis() {
+    SimulatedMesh mesh = new SimulatedMesh(1, 3);
+    mesh.network.isolateRegion("b");
+    mesh.scheduler.runForMillis(5_000);
+    List.of("a", "c").forEach(region -> mesh.network.setRoundTripMillis("b", region, 1500));
+    mesh.network.heal();
+    mesh.scheduler.runUntil(mesh::isFullyConnected, 15_000);
+
+    int downCount = mesh.getDownCount();
+    mesh.scheduler.runForMillis(30_000);
+    assertThat(mesh.getDownCount()).isEqualTo(downCount);
+  }
+
+  @Test
   void silentRegionOfThreeNodesIsDetectedInHalfTheTimeout() {
     for (long seed = 0; seed < 30; seed++) {
       SimulatedMesh mesh = new SimulatedMesh(seed, 9);

@@ -39,6 +39,9 @@ final class ChunkWindow {
     minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
     if (roundTripNanos - minRoundTripNanos <= targetDelayNanos) {
       limitBytes += hasExceededTarget ? sizeBytes / 8 : sizeBytes;
+    } else if (limitBytes == MIN_BYTES && targetDelayNanos == NOISY_TARGET_DELAY_NANOS) {
+      // The smallest window has not ended the delay, so it belongs to the path.
+      minRoundTripNanos = roundTripNanos;
     } else if (limitBytes > 4 * MIN_BYTES || targetDelayNanos == NOISY_TARGET_DELAY_NANOS) {
       hasExceededTarget = true;
       limitBytes -= sizeBytes / 4;
