@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -20,6 +21,15 @@ final class DegradationScenario implements Scenario {
 
   /** {@code maxLocalWaitMillis} applies to the region of the node that has the fault. */
   record Fault(Kind kind, long maxLocalWaitMillis) {}
+
+  /** Local and remote refer to the region of the node that has the fault. */
+  enum Bound {
+    LOCAL_WRITE,
+    LOCAL_DELIVERY,
+    REMOTE_WRITE,
+    REMOTE_DELIVERY,
+    REMOTE_P99
+  }
 
   static final List<Fault> FAULTS =
       List.of(
@@ -38,7 +48,8 @@ final class DegradationScenario implements Scenario {
 
   private static final long MAX_REMOTE_WAIT_MILLIS = 1_000;
   private static final long MAX_DELIVERY_DELAY_MILLIS = 5_000;
-  private static final long FAULT_MILLIS = 60_000;
+  private static final long MAX_AVAILABLE_WAIT_MILLIS = 15_000;
+  private static final long DEFAULT_FAULT_MILLIS = 60_000;
   private static final long RECOVERY_MILLIS = 3_000;
   private static final long MAX_RECOVERED_P99_MILLIS = 100;
   private static final int PARTITION_COUNT = 9;
@@ -46,6 +57,8 @@ final class DegradationScenario implements Scenario {
 
   private final FaultCluster cluster;
   private final Fault fault;
+  private final long faultMillis;
+  private final Set<Bound> failingBounds;
   private final ClusterNode faultyNode;
 
   /** The waits in the other regions, from {@link #RECOVERY_MILLIS} into the fault until its end. */
@@ -53,14 +66,31 @@ final class DegradationScenario implements Scenario {
 
   private long faultStartMillis = Long.MAX_VALUE;
 
+  /** Reported at the end of the run, so that a missed bound hides no other invariant. */
+  private Runnable worstWaitCheck = () -> {};
+
+  private long worstExcessMillis;
+
   DegradationScenario(long seed, boolean isTracePrinted) {
+    this(seed, isTracePrinted, DEFAULT_FAULT_MILLIS, Set.of());
+  }
+
+  /** Each of {@code failingBounds} is replaced by the 15 s of the availability guarantee. */
+  DegradationScenario(
+      long seed, boolean isTracePrinted, long faultMillis, Set<Bound> failingBounds) {
+    this.failingBounds = failingBounds;
+    this.faultMillis = faultMillis;
     cluster =
         new FaultCluster(
             seed,
             ClusterOptions.createProductionSized(new SplittableRandom(~seed)),
             isTracePrinted);
-    fault = FAULTS.get((int) (seed % FAULTS.size()));
+    fault = getFault(seed);
     faultyNode = cluster.chooseRandom(cluster.brokers);
+  }
+
+  static Fault getFault(long seed) {
+    return FAULTS.get((int) (seed % FAULTS.size()));
   }
 
   @Override
@@ -86,9 +116,10 @@ final class DegradationScenario implements Scenario {
     }
     cluster.scheduler.runForMillis(cluster.random.nextInt(3_000, 4_000));
     faultStartMillis = cluster.scheduler.getNowMillis();
-    checked.faults.injectFault(fault.kind(), faultyNode, FAULT_MILLIS);
-    cluster.scheduler.runForMillis(FAULT_MILLIS + 15_000);
+    checked.faults.injectFault(fault.kind(), faultyNode, faultMillis);
+    cluster.scheduler.runForMillis(faultMillis + 15_000);
     checked.healAndVerify();
+    worstWaitCheck.run();
     checkRecoveredLatency();
   }
 
@@ -100,13 +131,15 @@ final class DegradationScenario implements Scenario {
             library == Library.JAVA,
             MEAN_MESSAGE_INTERVAL_MILLIS);
     long maxWaitMillis =
-        region.equals(faultyNode.region) ? fault.maxLocalWaitMillis() : MAX_REMOTE_WAIT_MILLIS;
+        region.equals(faultyNode.region)
+            ? getLimitMillis(Bound.LOCAL_WRITE, fault.maxLocalWaitMillis())
+            : getLimitMillis(Bound.REMOTE_WRITE, MAX_REMOTE_WAIT_MILLIS);
     producer.setAcknowledgementListener(sendMillis -> {
       checkWait(producer, sendMillis, maxWaitMillis);
       long faultAgeMillis = sendMillis - faultStartMillis;
       if (!region.equals(faultyNode.region)
           && faultAgeMillis >= RECOVERY_MILLIS
-          && faultAgeMillis < FAULT_MILLIS) {
+          && faultAgeMillis < faultMillis) {
         recoveredWaitMillis.add(cluster.scheduler.getNowMillis() - sendMillis);
       }
     });
@@ -117,8 +150,10 @@ final class DegradationScenario implements Scenario {
     Library library = cluster.chooseRandom(List.of(Library.values()));
     ProtocolConsumer consumer = new ProtocolConsumer(checked, createClient(library, region));
     if (!region.equals(faultyNode.region) || fault.maxLocalWaitMillis() != NO_BOUND) {
+      Bound bound = region.equals(faultyNode.region) ? Bound.LOCAL_DELIVERY : Bound.REMOTE_DELIVERY;
+      long maxDelayMillis = getLimitMillis(bound, MAX_DELIVERY_DELAY_MILLIS);
       consumer.setDeliveryListener(
-          commitMillis -> checkWait(consumer, commitMillis, MAX_DELIVERY_DELAY_MILLIS));
+          commitMillis -> checkWait(consumer, commitMillis, maxDelayMillis));
     }
     return consumer;
   }
@@ -127,11 +162,15 @@ final class DegradationScenario implements Scenario {
     return cluster.createClient(library, region, library.requestTimeoutMillis);
   }
 
+  private long getLimitMillis(Bound bound, long limitMillis) {
+    return failingBounds.contains(bound) ? MAX_AVAILABLE_WAIT_MILLIS : limitMillis;
+  }
+
   private void checkRecoveredLatency() {
     Collections.sort(recoveredWaitMillis);
     long p99Millis = recoveredWaitMillis.get(recoveredWaitMillis.size() * 99 / 100);
     Invariant.BOUNDED_WAIT.check(
-        p99Millis < MAX_RECOVERED_P99_MILLIS,
+        p99Millis < getLimitMillis(Bound.REMOTE_P99, MAX_RECOVERED_P99_MILLIS),
         "%s on %s: the other regions have a p99 of %d ms",
         fault.kind(),
         faultyNode,
@@ -140,14 +179,20 @@ final class DegradationScenario implements Scenario {
 
   private void checkWait(ProtocolClient client, long startMillis, long maxWaitMillis) {
     long waitMillis = cluster.scheduler.getNowMillis() - startMillis;
-    Invariant.BOUNDED_WAIT.check(
-        waitMillis <= maxWaitMillis,
-        "%s on %s: %s waited %d ms from %d; the bound is %d ms",
-        fault.kind(),
-        faultyNode,
-        client,
-        waitMillis,
-        startMillis,
-        maxWaitMillis);
+    if (waitMillis - maxWaitMillis <= worstExcessMillis) {
+      return;
+    }
+    worstExcessMillis = waitMillis - maxWaitMillis;
+    worstWaitCheck =
+        () ->
+            Invariant.BOUNDED_WAIT.check(
+                waitMillis <= maxWaitMillis,
+                "%s on %s: %s waited %d ms from %d; the bound is %d ms",
+                fault.kind(),
+                faultyNode,
+                client,
+                waitMillis,
+                startMillis,
+                maxWaitMillis);
   }
 }
