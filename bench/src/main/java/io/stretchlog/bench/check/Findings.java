@@ -23,7 +23,7 @@ public record Findings(
    *
    * @param newestId the newest message that overtook it, or {@code id} for a copy
    */
-  public record Anomaly(Violation type, long id, long newestId) {}
+  public record Anomaly(Violation type, String partition, long id, long newestId) {}
 
   /** Per shard. Further anomalies still count as violations, and cannot be excused. */
   private static final int MAX_ANOMALY_COUNT = 1_000_000;

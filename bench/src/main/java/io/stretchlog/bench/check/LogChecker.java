@@ -78,12 +78,12 @@ public final class LogChecker {
       } else if (earlierIndex != null) {
         supersededCopies.set(earlierIndex);
         findings.addAnomaly(
-            new Findings.Anomaly(Violation.DUPLICATE_ID, id, id), name + " offset=" + offset);
+            new Findings.Anomaly(Violation.DUPLICATE_ID, name, id, id), name + " offset=" + offset);
       } else {
         long highestId = highestIds.merge(Payload.getProducer(id), id, Math::max);
         if (highestId > id) {
           findings.addAnomaly(
-              new Findings.Anomaly(Violation.PRODUCER_ORDER, id, highestId),
+              new Findings.Anomaly(Violation.PRODUCER_ORDER, name, id, highestId),
               name + " offset=" + offset);
         }
       }

@@ -8,6 +8,7 @@ import io.stretchlog.bench.check.LogChecker;
 import io.stretchlog.bench.check.Payload;
 import io.stretchlog.bench.light.ClientLoop;
 import io.stretchlog.bench.light.LightProducer;
+import io.stretchlog.bench.workload.Fault;
 import io.stretchlog.bench.workload.Key;
 import io.stretchlog.bench.workload.ProducerPlan;
 import io.stretchlog.bench.workload.Topology;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -89,6 +91,7 @@ public final class LoadShard implements AutoCloseable {
     commitMonitor = createThread("commit-monitor", new CommitMonitor(context, groups));
     commitMonitor.start();
     startThreads();
+    recordGateways();
     if (clock.getMicros() > clock.getWindowStartMicros()) {
       addIncompleteReason("started after the end of the warm-up: increase warmup.s");
     }
@@ -155,6 +158,19 @@ public final class LoadShard implements AutoCloseable {
     producers.forEach(ProducerTask::abort);
     // Only its own thread may close a consumer.
     startThreads();
+  }
+
+  /** A silent broker excuses retries only in its own partitions, so the report must know them. */
+  private void recordGateways() throws InterruptedException {
+    if (context.id().index() == 0
+        && context.workload().getFaults().stream()
+            .anyMatch(fault -> fault.action() == Fault.Action.SILENCE_BROKER)) {
+      try (TopicAdmin admin = new TopicAdmin(context.clients())) {
+        context.metrics().recordGatewayIndexes(admin.readGatewayIndexes());
+      } catch (ExecutionException e) {
+        addIncompleteReason("could not read the partitions' leaders: " + e.getCause());
+      }
+    }
   }
 
   private void createConsumers() {

@@ -33,6 +33,7 @@ public final class Metrics {
   private final Map<Long, LongAdder> ackTimes = new ConcurrentHashMap<>();
   private final Map<String, LongAccumulator> maxFirstDeliveryMicros = new ConcurrentHashMap<>();
   private final Map<Integer, SendProgress> sendProgress = new ConcurrentHashMap<>();
+  private final Map<String, Integer> gatewayIndexes = new ConcurrentHashMap<>();
   private final LongAdder recentAckCount = new LongAdder();
   private final LongAdder recentDeliveryCount = new LongAdder();
   private final LongAccumulator recentMaxAckWaitMicros = new LongAccumulator(Math::max, 0);
@@ -91,6 +92,10 @@ public final class Metrics {
     sendProgress.put(producer, progress);
   }
 
+  public void recordGatewayIndexes(Map<String, Integer> indexes) {
+    gatewayIndexes.putAll(indexes);
+  }
+
   void recordPoll(int recordCount) {
     recentDeliveryCount.add(recordCount);
   }
@@ -116,6 +121,7 @@ public final class Metrics {
         copyValues(ackTimes),
         copyValues(maxFirstDeliveryMicros),
         new TreeMap<>(sendProgress),
+        Map.copyOf(gatewayIndexes),
         findings.createCopy(),
         List.copyOf(incompleteReasons));
   }

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param ackTimes counts by {@code IsolationWindow.createAckTimeKey}
  * @param maxFirstDeliveryMicros by the region of the producer
  * @param sendProgress by producer; only of those without idempotence
+ * @param gatewayIndexes see {@link TopicAdmin#readGatewayIndexes}; empty unless a fault needs them
  */
 public record ShardOutput(
     ShardId shard,
@@ -27,6 +28,7 @@ public record ShardOutput(
     Map<Long, Long> ackTimes,
     Map<String, Long> maxFirstDeliveryMicros,
     Map<Integer, SendProgress> sendProgress,
+    Map<String, Integer> gatewayIndexes,
     Findings findings,
     List<String> incompleteReasons) {
 

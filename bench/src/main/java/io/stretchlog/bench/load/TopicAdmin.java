@@ -5,6 +5,7 @@ import io.stretchlog.bench.workload.Topology;
 import io.stretchlog.bench.workload.Workload;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -14,7 +15,10 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.TopicExistsException;
 
 /** Creates and deletes the topics of a workload through the Kafka protocol. */
@@ -69,6 +73,28 @@ public final class TopicAdmin implements AutoCloseable {
     waitUntil(
         "the topics of `bench create-topics`",
         () -> admin.listTopics().names().get().containsAll(listLoadTopics().toList()));
+  }
+
+  /** Returns, by partition name, the index of its leader among this region's brokers. */
+  Map<String, Integer> readGatewayIndexes() throws ExecutionException, InterruptedException {
+    List<Integer> brokerIds =
+        admin.describeCluster().nodes().get().stream()
+            .filter(node -> clients.region().equals(node.rack()))
+            .map(Node::id)
+            .sorted()
+            .toList();
+    Map<String, Integer> indexes = new HashMap<>();
+    for (TopicDescription topic :
+        admin.describeTopics(listLoadTopics().toList()).allTopicNames().get().values()) {
+      for (TopicPartitionInfo partition : topic.partitions()) {
+        if (partition.leader() != null) {
+          indexes.put(
+              new TopicPartition(topic.name(), partition.partition()).toString(),
+              brokerIds.indexOf(partition.leader().id()));
+        }
+      }
+    }
+    return indexes;
   }
 
   public void deleteTopics() throws IOException, InterruptedException {

@@ -44,7 +44,11 @@ public record CheckReport(
     LogChecker.checkUnknownIds(findings);
     Map<Integer, SendProgress> sendProgress = new HashMap<>();
     outputs.forEach(output -> sendProgress.putAll(output.sendProgress()));
-    AnomalyAttribution.attributeAnomalies(findings, faults, sendProgress);
+    Map<String, Map<String, Integer>> gatewayIndexes = new HashMap<>();
+    outputs.stream()
+        .filter(output -> output.shard().index() == 0)
+        .forEach(output -> gatewayIndexes.put(output.shard().region(), output.gatewayIndexes()));
+    AnomalyAttribution.attributeAnomalies(findings, faults, sendProgress, gatewayIndexes);
     for (IsolationWindow window : windows) {
       long ackCount =
           outputs.stream()

@@ -47,6 +47,10 @@ public record Fault(double second, Action action, List<String> arguments) {
       this.parameters = List.of(parameters);
     }
 
+    public boolean targetsBroker() {
+      return parameters.contains("INDEX");
+    }
+
     /** Returns whether the action degrades a broker's machine, or ends that, and so needs root. */
     public boolean isMachineFault() {
       return EnumSet.range(THROTTLE_BROKER, RECOVER_BROKER).contains(this);

@@ -62,7 +62,7 @@ class LogCheckerTest {
     assertThat(findViolations()).contains(Violation.DUPLICATE_ID, Violation.ACK_DIGEST_MISMATCH);
     assertThat(findings.anomalies())
         .containsExactly(
-            new Findings.Anomaly(Violation.DUPLICATE_ID, stored.get(40), stored.get(40)));
+            new Findings.Anomaly(Violation.DUPLICATE_ID, "test", stored.get(40), stored.get(40)));
   }
 
   /** No retry explains this, so it must fail even if the duplicate is excused. */

@@ -143,8 +143,11 @@ class ReportTest {
           5 kill-region a | false | 1 | 15 | 1 | 1
           5 kill-region a | true  | 0 | 15 | 1 | 1
           5 isolate a     | false | 0 | 15 | 1 | 1
+          5 silence-broker a 1 | false | 0 | 15 | 1 | 0
+          5 silence-broker a 0 | false | 0 | 15 | 1 | 1
+          1 kill-broker a 1; 5 silence-broker a 0 | false | 0 | 15 | 1 | 0
           """)
-  void excusesOnlyOneResendOfWhatWasOutstandingInAKilledRegion(
+  void excusesOnlyOneResendOfWhatWasOutstandingAtAFailedGateway(
       String fault,
       boolean isIdempotent,
       int producer,
@@ -153,6 +156,7 @@ class ReportTest {
       long expectedViolationCount)
       throws IOException {
     String region = Workload.REGIONS.get(producer);
+    metricsByRegion.get(region).recordGatewayIndexes(Map.of("test", 1));
     if (!isIdempotent) {
       metricsByRegion.get(region).recordSendProgress(producer, createSendProgress());
     }
