@@ -10,6 +10,7 @@ import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Permit.State;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.GroupStatus;
+import io.stretchlog.replication.agent.BrokerAgent;
 import org.junit.jupiter.api.Test;
 
 /** The gate, the status and the moves count only voters that can commit without the node. */
@@ -96,6 +97,20 @@ class RemainingQuorumTest extends GateFixture {
 
   @Test
   void noReplicaMovesToAFullBroker() {
+    assertNoReplicaMovesToBroker1(() -> fillDisk(1));
+  }
+
+  @Test
+  void noReplicaMovesToABrokerWithoutHeapForIt() {
+    assertNoReplicaMovesToBroker1(() ->
+        cluster
+            .getProcess(1)
+            .broker()
+            .getAgent()
+            .addCounterSource(counters -> counters.put(BrokerAgent.MAX_HEAP_BYTES, 1L)));
+  }
+
+  private void assertNoReplicaMovesToBroker1(Runnable exhaustCapacity) {
     startCluster(2);
     load.stop();
     for (int index = 0; index < 12; index++) {
@@ -103,11 +118,14 @@ class RemainingQuorumTest extends GateFixture {
     }
     cluster.waitUntil(
         "the moves end", () -> cluster.getImage().getMovingGroups().isEmpty(), 30_000);
-    fillDisk(1);
+    exhaustCapacity.run();
     cluster.scheduler.runForMillis(90_000);
     assertThat(admin.listMoves()).as("rebalancing").isEmpty();
     admin.call("POST", "/v1/brokers/4/decommission", null);
     cluster.scheduler.runForMillis(5_000);
     assertThat(admin.listMoves()).as("decommission").isEmpty();
+    for (int index = 0; index < 12; index++) {
+      assertThat(cluster.getPartition("orders", index).hasMemberOn(1)).isFalse();
+    }
   }
 }
