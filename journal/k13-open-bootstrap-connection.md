@@ -27,7 +27,7 @@ The CI case ran on 8 shared cores, with a load average of 90 to 153 on the machi
 - **First version: 4 of 4 runs failed**, with writes of 30.3, 24.3, 25.5 and 25.6 s. In each, the new steps took the ApiVersions request that precedes SASL for a bootstrap connection's. The unit tests have no SASL.
 - **Then 20 of 20 passed.** Longest write in the silence, s: 3.9, 2.7, 3.2, 3.2, 2.6, 3.2, 2.7, 2.8, 3.0, 3.0, 3.2, 3.3, 3.3, 3.0, 3.1, 2.9, 3.3, 3.2, 2.8, 2.9. Longest read, s: 1.6, 0.8, 2.1, 1.6, 1.3, 1.4, 1.6, 1.5, 1.7, 1.6, 1.3, 1.5, 1.6, 1.6, 1.1, 0.7, 1.8, 1.9, 1.7, 1.4. After the resumption, at most 3.7 and 1.4 s.
 
-`ProducerRebootstrapTest` then failed once in CI, because it reported the failure within that second. With 700 ms or less instead of its 750 ms between report and send, it failed 36 of 40 runs, and with 750 to 900 ms none of 40. It now waits until the bootstrap connection has closed, and passed 80 of 80 over the same delays. Its assertions are unchanged.
+`ProducerRebootstrapTest` then failed once in CI, because it reported the failure within that second. With 700 ms or less instead of its 750 ms between report and send, it failed 36 of 40 runs, and with 750 to 900 ms none of 40. It now waits until the bootstrap connection has closed, and passed 80 of 80 over the same delays. Its assertions are unchanged. The cause was [a bug in the steps](rebootstrap-on-open-bootstrap-connection.md).
 
 ## What no broker can fix
 

@@ -10,9 +10,6 @@ import io.stretchlog.replication.partition.PartitionError;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -57,46 +54,6 @@ class ClientFailoverTest {
 
   private Errors produceBatch() {
     return Errors.forCode(client.produceBatch("t", 0, createBatch(1)).errorCode());
-  }
-
-  @ParameterizedTest
-  @CsvSource({"UNRESPONSIVE, 1", "SLOW_PROCESS, 0", "LATE_RESPONSES, 0"})
-  void javaProducerAbandonsItsRequestOnlyToASilentBroker(Reason reason, int expectedRetryCount)
-      throws Exception {
-    try (TestBroker silent = new TestBroker(2, config -> config)) {
-      silent.runOnLoop(() -> {
-        silent.controller.applyChange(delta -> {
-          delta.putTopic(topic);
-          topic
-              .groupIds()
-              .forEach(id -> delta.putPartition(broker.controller.getImage().getPartition(id)));
-        });
-        silent.controller.putBroker(
-            1, "a", broker.address.getHostString(), broker.address.getPort());
-        silent.health.setServing(2);
-        silent.partitions.holdsAppends = true;
-      });
-      broker.runOnLoop(() ->
-          broker.controller.putBroker(
-              2, "a", silent.address.getHostString(), silent.address.getPort()));
-      var producer = broker.createProducer(Map.of("request.timeout.ms", 600_000));
-      try {
-        Future<?> stuckSend = producer.send(new ProducerRecord<>("t", 1, null, "stuck"));
-        silent.waitUntil(() -> !silent.partitions.heldAppends.isEmpty());
-        producer.send(new ProducerRecord<>("t", 0, null, "before")).get();
-        failSecondBroker(reason);
-        producer.send(new ProducerRecord<>("t", 0, null, "after")).get(1, TimeUnit.MINUTES);
-        if (expectedRetryCount > 0) {
-          stuckSend.get(1, TimeUnit.MINUTES);
-        } else {
-          Thread.sleep(2_000);
-        }
-      } finally {
-        producer.close(Duration.ZERO);
-      }
-      assertThat(broker.callOnLoop(() -> broker.partitions.getEndOffset(topic.getGroupId(1))))
-          .isEqualTo(expectedRetryCount);
-    }
   }
 
   @ParameterizedTest

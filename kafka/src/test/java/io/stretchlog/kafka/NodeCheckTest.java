@@ -4,6 +4,7 @@ import static io.stretchlog.kafka.RawClient.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.metadata.NewTopic;
+import io.stretchlog.replication.health.NodeStatus.Reason;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -78,6 +79,33 @@ class NodeCheckTest {
       checkNode(producer, clusterId, 1);
       producer.produceBatch("t", 0, createBatch(1));
 
+      assertThat(client.isClosedByBroker()).isTrue();
+    }
+  }
+
+  private static List<Integer> listBrokerIds(RawClient connection) {
+    return requestMetadata(connection).brokers().stream().map(listed -> listed.nodeId()).toList();
+  }
+
+  @Test
+  void rebootstrapContinuesOnABootstrapConnectionThatPrecedesItsSecondStep() throws Exception {
+    broker.runOnLoop(() -> broker.health.setServing(2));
+    try (RawClient gateway = broker.connect();
+        RawClient temporary = broker.connect()) {
+      checkNode(gateway, clusterId, 1);
+      gateway.produceBatch("t", 0, createBatch(1));
+      broker.runOnLoop(() -> broker.health.setDegraded(Reason.UNRESPONSIVE, 2));
+      int temporaryId = listBrokerIds(gateway).getFirst();
+      bootstrapLate();
+      // Exceeds the lifetime of a bootstrap connection that is not reserved.
+      Thread.sleep(1_200);
+      checkNode(temporary, clusterId, temporaryId);
+
+      assertThat(listBrokerIds(temporary)).containsExactly(-1);
+      assertThat(listBrokerIds(client)).contains(2, temporaryId);
+      assertThat(requestMetadata(temporary).errorCode())
+          .isEqualTo(Errors.REBOOTSTRAP_REQUIRED.code());
+      assertThat(listBrokerIds(client)).containsExactly(1);
       assertThat(client.isClosedByBroker()).isTrue();
     }
   }

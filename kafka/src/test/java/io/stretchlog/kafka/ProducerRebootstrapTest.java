@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -104,8 +105,9 @@ class ProducerRebootstrapTest {
   }
 
   /**
-   * The first report waits until only the producers' gateway connections are open. A failure within
-   * a second of the bootstrap is a known issue: see journal/k13-open-bootstrap-connection.md.
+   * The first report waits until only the producers' gateway connections are open. The refresh that
+   * follows the close of a bootstrap connection can go to the silent broker if the healthy one has
+   * a request too: see k13-metadata-to-idle-connection in the README's known issues.
    */
   private void reportFailure(Reason reason) throws InterruptedException {
     if (!hasReportedFailure) {
@@ -136,6 +138,20 @@ class ProducerRebootstrapTest {
     assertAcknowledged(List.of(sendRecord(producer, 0), heldSend));
 
     assertThat(List.of(getEndOffset(0), getEndOffset(1))).containsExactly(2L, 1L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SLOW_PROCESS", "LATE_RESPONSES"})
+  void keepsItsRequestToADegradedBroker(Reason reason) throws Exception {
+    var producer = startProducer(Map.of());
+    Future<?> heldSend = sendHeldRecord(producer, failing);
+    reportFailure(reason);
+
+    assertAcknowledged(List.of(sendRecord(producer, 0)));
+    Thread.sleep(2_000);
+
+    assertThat(heldSend).isNotDone();
+    assertThat(getEndOffset(1)).isZero();
   }
 
   @Test

@@ -6,8 +6,10 @@ import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.transport.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Closes the bootstrap connections of Java clients of release 4.4 or later. The client keeps them
@@ -21,13 +23,19 @@ final class BootstrapConnections {
   private static final long PRODUCER_RETENTION_MILLIS = 30_000;
   private static final String DEFAULT_PRODUCER_ID_PREFIX = "producer-";
 
+  /**
+   * The connection outlasts the steps that another broker starts for the same failure. If it closed
+   * during their second one, the client would pick any bootstrap address.
+   */
+  private static final long RELEASE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** A client numbers all its requests in one sequence, and can open two bootstrap connections. */
   private static final int MAX_FIRST_ATTEMPT_CORRELATION_ID = 5;
 
   private static final class State implements Connection.Attachment {
     boolean isBootstrapOnly;
     boolean hasProduced;
-    boolean isReserved;
+    @Nullable Long rebootstrapEndNanos;
 
     /**
      * A consumer works only inside {@code poll}. If each of its connections were closed before its
@@ -46,6 +54,8 @@ final class BootstrapConnections {
   /** Counts the connections whose first Produce request is recent. */
   private final Map<ClientKey, Integer> newConnectionCountsByProducer = new HashMap<>();
 
+  private final Map<ClientKey, Long> reservationNanosByProducer = new HashMap<>();
+
   BootstrapConnections(EventLoop loop) {
     this.loop = loop;
   }
@@ -58,9 +68,31 @@ final class BootstrapConnections {
     return getState(connection).hasProduced;
   }
 
-  /** Keeps {@code connection} open while {@code isReserved}. */
-  static void setReserved(Connection connection, boolean isReserved) {
-    getState(connection).isReserved = isReserved;
+  static boolean isBootstrapOnly(Connection connection) {
+    return getState(connection).isBootstrapOnly;
+  }
+
+  /** Keeps the present and future bootstrap connections of {@code client} open for its steps. */
+  void reserveConnections(ClientKey client) {
+    Long nowNanos = loop.nanoTime();
+    reservationNanosByProducer.put(client, nowNanos);
+    loop.scheduleMillis(
+        ProducerRebootstrap.STEP_TIMEOUT_MILLIS,
+        () -> reservationNanosByProducer.remove(client, nowNanos));
+  }
+
+  /** Exempts {@code connection} from the reservations so far, because its steps are complete. */
+  void releaseConnection(Connection connection) {
+    getState(connection).rebootstrapEndNanos = loop.nanoTime();
+  }
+
+  private boolean isReserved(State state, ClientKey client) {
+    Long endNanos = state.rebootstrapEndNanos;
+    if (endNanos != null && loop.nanoTime() - endNanos < RELEASE_DELAY_NANOS) {
+      return true;
+    }
+    Long reservationNanos = reservationNanosByProducer.get(client);
+    return reservationNanos != null && (endNanos == null || reservationNanos - endNanos > 0);
   }
 
   /** Call it for every request, after its handler has started. */
@@ -109,7 +141,7 @@ final class BootstrapConnections {
           if (!state.isBootstrapOnly) {
             return;
           }
-          if (state.isReserved
+          if (isReserved(state, client)
               || (state.mayBeSlowConsumer && !newConnectionCountsByProducer.containsKey(client))) {
             scheduleClose(connection, client);
           } else {

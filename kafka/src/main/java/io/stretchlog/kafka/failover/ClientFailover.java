@@ -43,7 +43,8 @@ public final class ClientFailover {
     failedBrokers = new FailedBrokers(loop, view, health);
     bootstrapConnections = new BootstrapConnections(loop);
     wrongNodeConnections = new WrongNodeConnections(view);
-    rebootstrap = new ProducerRebootstrap(loop, failedBrokers, view.getSelf().id());
+    rebootstrap =
+        new ProducerRebootstrap(loop, failedBrokers, bootstrapConnections, view.getSelf().id());
     refreshTrigger = new MetadataRefreshTrigger(loop, failedBrokers, rebootstrap);
   }
 

@@ -23,7 +23,8 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * <ol>
  *   <li>The first lists only this broker, under a new temporary id.
  *   <li>The second, on that connection, lists it under the id of the first bootstrap address. The
- *       client opens that connection, and prefers it after the rebootstrap because it is ready.
+ *       client opens or reuses that connection, and prefers it after the rebootstrap because it is
+ *       ready.
  *   <li>The third, on the bootstrap connection, lists the silent brokers and the temporary id.
  *   <li>The fourth, on the temporary connection, is REBOOTSTRAP_REQUIRED.
  * </ol>
@@ -34,12 +35,6 @@ import org.apache.kafka.common.requests.MetadataResponse;
  */
 final class ProducerRebootstrap {
   static final long STEP_TIMEOUT_MILLIS = 10_000;
-
-  /**
-   * The bootstrap connection outlasts the steps that another broker starts for the same failure. If
-   * it closed during their second one, the client would pick any bootstrap address.
-   */
-  private static final long RELEASE_DELAY_MILLIS = 2_000;
 
   private static final int FIRST_BOOTSTRAP_NODE_ID = -1;
   private static final int TEMPORARY_ID_COUNT = 1 << 24;
@@ -53,8 +48,7 @@ final class ProducerRebootstrap {
     OTHER,
     /** The client has opened the connection for this broker's id. */
     GATEWAY,
-    TEMPORARY,
-    BOOTSTRAP
+    TEMPORARY
   }
 
   private static final class State implements Connection.Attachment {
@@ -64,18 +58,27 @@ final class ProducerRebootstrap {
     /** Whether a temporary or bootstrap connection has had its first step. */
     boolean hasCompletedStep;
 
+    /** Of the Metadata request that ended the last rebootstrap through this connection. */
+    int lastCorrelationId = -1;
+
     long handledFailureNanos;
   }
 
   private final EventLoop loop;
   private final FailedBrokers failedBrokers;
+  private final BootstrapConnections bootstrapConnections;
   private final int nodeId;
   private final MisroutedMetadataRecovery recovery;
   private final Map<ClientKey, List<PendingProducer>> pendingProducers = new HashMap<>();
 
-  ProducerRebootstrap(EventLoop loop, FailedBrokers failedBrokers, int nodeId) {
+  ProducerRebootstrap(
+      EventLoop loop,
+      FailedBrokers failedBrokers,
+      BootstrapConnections bootstrapConnections,
+      int nodeId) {
     this.loop = loop;
     this.failedBrokers = failedBrokers;
+    this.bootstrapConnections = bootstrapConnections;
     this.nodeId = nodeId;
     this.recovery = new MisroutedMetadataRecovery(loop);
   }
@@ -103,16 +106,7 @@ final class ProducerRebootstrap {
     ApiVersionsRequestData body = ((ApiVersionsRequest) request.getBody()).data();
     Connection connection = request.getConnection();
     State state = getState(connection);
-    if (body.clusterId() == null) {
-      // The ApiVersions request that precedes SASL has version 0, and never has a cluster id.
-      if (request.getVersion() >= BootstrapConnections.FIRST_NODE_CHECK_VERSION
-          && state.role == Role.OTHER
-          && !findPendingProducers(request).isEmpty()) {
-        state.role = Role.BOOTSTRAP;
-        BootstrapConnections.setReserved(connection, true);
-        scheduleRelease(connection, STEP_TIMEOUT_MILLIS);
-      }
-    } else if (body.nodeId() == MisroutedMetadataRecovery.PROBE_ID) {
+    if (body.nodeId() == MisroutedMetadataRecovery.PROBE_ID) {
       recovery.handleProbe(request);
       return;
     } else if (body.nodeId() == nodeId) {
@@ -125,28 +119,28 @@ final class ProducerRebootstrap {
     handler.handle(request);
   }
 
-  private void scheduleRelease(Connection connection, long delayMillis) {
-    loop.scheduleMillis(delayMillis, () -> BootstrapConnections.setReserved(connection, false));
-  }
-
   void rewriteMetadata(KafkaRequest request, MetadataResponseData response) {
     Connection connection = request.getConnection();
     State state = getState(connection);
     if (state.role == Role.TEMPORARY && state.hasCompletedStep) {
       response.setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code()).topics().clear();
-    } else if (state.role == Role.BOOTSTRAP && state.hasCompletedStep) {
-      scheduleRelease(connection, RELEASE_DELAY_MILLIS);
+    } else if (state.hasCompletedStep) {
+      state.hasCompletedStep = false;
+      state.lastCorrelationId = request.getHeader().correlationId();
+      bootstrapConnections.releaseConnection(connection);
     } else if (failedBrokers.isEmpty() || response.brokers().find(nodeId) == null) {
       return;
     } else if (isDue(connection)) {
       state.handledFailureNanos = failedBrokers.getLastFailureNanos();
+      bootstrapConnections.reserveConnections(ClientKey.of(request));
       int temporaryId = MIN_TEMPORARY_ID + loop.getRandom().nextInt(TEMPORARY_ID_COUNT);
       replaceBrokers(response, List.of(temporaryId), MetadataResponse.NO_LEADER_ID);
     } else if (state.role == Role.TEMPORARY) {
       state.hasCompletedStep = true;
+      bootstrapConnections.reserveConnections(ClientKey.of(request));
       addPendingProducer(request, state.expectedNodeId);
       replaceBrokers(response, List.of(FIRST_BOOTSTRAP_NODE_ID), MetadataResponse.NO_LEADER_ID);
-    } else if (state.role == Role.BOOTSTRAP && !state.hasCompletedStep) {
+    } else if (BootstrapConnections.isBootstrapOnly(connection)) {
       listSilentBrokers(request, response);
     }
   }
@@ -183,7 +177,9 @@ final class ProducerRebootstrap {
 
   /** Returns the producers that may have sent {@code request} after their second step. */
   private List<PendingProducer> findPendingProducers(KafkaRequest request) {
+    int lastCorrelationId = getState(request.getConnection()).lastCorrelationId;
     return pendingProducers.getOrDefault(ClientKey.of(request), List.of()).stream()
+        .filter(producer -> producer.correlationId() > lastCorrelationId)
         .filter(producer -> producer.correlationId() - request.getHeader().correlationId() < 0)
         .toList();
   }
