@@ -12,4 +12,4 @@ Reproducer: `rebalance-onto-full-disk`. Found by an independent model tester of 
 
 **Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
-**Cost.** One degraded broker pauses rebalancing in all regions. The heap limit has no test of its own.
+**Cost.** One degraded broker pauses rebalancing in all regions. `RemainingQuorumTest#noReplicaMovesToABrokerWithoutHeapForIt` fails without the heap limit.

@@ -1,6 +1,6 @@
 """A permitted stop must not take a partition's majority. --control leaves broker 2 running.
 
-Like systemd and the kubelet, this script sends SIGKILL if SIGTERM has not ended the process. It waits 10 s, not 60 s.
+Like the kubelet, this script sends SIGKILL if SIGTERM has not ended the process. It waits 10 s, not 60 s.
 """
 
 import contextlib

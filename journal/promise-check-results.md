@@ -1,0 +1,89 @@
+# Results of the history checker on releases 0.1.0 and 0.2.0
+
+## By promise
+
+In two 31-minute runs of `9b17b2b` on one machine.
+
+| Promise | Result |
+| --- | --- |
+| An acknowledged record is fsynced in two regions, and stays at its offset | None of 2,809,719 lost |
+| Offsets never repeat, skip or change their record | Held |
+| A record sent after another was acknowledged gets a higher offset, in any region | Held |
+| Consumers read only committed records, and are never reset or made to skip, even in a gap or a damaged segment | Held for 16,575,638 deliveries |
+| An idempotent producer's records are stored once and in order | Held, but [one producer stopped](#violations) |
+| The cluster itself never duplicates a record | Held |
+| A Java or librdkafka producer without idempotence is stored once and in order | [4 reports](#violations) |
+| `NOT_ENOUGH_REPLICAS` and `NOT_LEADER_OR_FOLLOWER` mean that nothing was written | Held for 14,809 refusals |
+| The latest offset includes every earlier acknowledgement | Held for 376,830 answers |
+| A committed group offset never goes back | Held for 379,380 answers |
+| A group receives every record at least once | Held |
+| Retention keeps records for `retention.ms`; compaction keeps each key's last record | Held |
+| A deleted key does not return | Tests only |
+| An empty, damaged or restored disk catches up before it votes | Held for 7 empty, 10 damaged and 7 restored disks |
+| A failed write or fsync stops the node; a full disk, and any fault elsewhere, does not | Held for 26 errors |
+| An ACL's denial holds during faults | Held for 7,017 sends |
+| With one region down, cut off, slow or full, the other two write and read within 15 s | Up to 6.2 s to write and 2.2 s to read |
+| With one link cut, all three regions write | Held |
+| Writes, reads, elections, new producers, logins and broker restarts need no controller | Held |
+| A returning region serves within 15 s, and counts in quorums whatever its backlog | **Missed** by Java producers without idempotence: [23.9 s](#violations). Up to 10.4 s to read. |
+| The cluster returns to three in-sync copies by itself | Held |
+| An isolated region acknowledges nothing | Held for 758 s of isolation |
+| A silent or degraded region's group members are evicted after about 2 s, and the others take their partitions | Up to 7.4 s from acknowledgement to delivery. |
+| Packet loss of 1% causes no election | None in 11.7 min, on `da73d68` |
+| No permitted stop or move leaves a partition without a majority in two regions that is in sync, can append and is connected | Held for 58 stops of brokers, 2 of which had hung and resumed; 31 requests met a peer that was down |
+| One region is disrupted at a time, even if all ask at once | Held |
+| Every partition has one voter in each region | Held |
+| Errors and missing evidence mean waiting; a grant that its requester has read never expires, and names one process | Tests only |
+
+## Results
+
+Release 0.2.1 has had only the checks of `.ci/run`, which include the short schedule. Release 0.2.0 had the two below. The long runs below are of release 0.1.0 and have not been repeated.
+
+| Check | Faults | Acknowledged | Result |
+| --- | --- | --- | --- |
+| The [short schedule](../docs/guarantees.md#on-one-machine), `5238be8` | An isolated region, an emulated power loss everywhere, a crash, three gated stops | 106,394 | No violation |
+| `tenth` on separate machines, `f4e26c4` | Two real power losses of all nine brokers | 5,198,191 | None lost, duplicated or reordered |
+
+The long runs had round trips of 20, 30 and 40 ms, peer TLS, and messages of about 1 KB on 90 partitions beside
+1,000 idle ones. The clients were Java 4.4 and librdkafka, with and without idempotence.
+
+| Cluster | In each region | Clients |
+| --- | --- | --- |
+| Plain | Two brokers and a controller on two machines; `permit acquire` | No TLS; regional bootstrap addresses |
+| Supervised | A supervisor, three brokers and a controller on one machine; `rolling-restart` | TLS, SCRAM, client certificates, ACLs, `client_cidrs` |
+
+| Cluster | Machines | Commit | Seed | librdkafka | Fault time | Acknowledged | Lost | [Violations](#violations) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Supervised | Emulated, 8 cores | `9b17b2b` | 51 | 2.0.2 | 31 min | 1,316,907 | 0 | **1, 2 and 3** |
+| Plain | Emulated, 6 cores | `9b17b2b` | 52 | 2.13.2 | 31 min | 1,492,812 | 0 | **4** |
+| Supervised | Emulated, 8 cores | `486c15b` | 53 | 2.13.2 | 11.5 min | 566,264 | 0 | **3 and 5** |
+| Plain | Emulated, 6 cores | `486c15b` | 54 | 2.0.2 | 11.5 min | 579,510 | 0 | None |
+| Plain | Separate, with **real power loss** | `7f80919` | 32 | 2.0.2 | 31 min | 4,390,844 | 0 | 21 waits of up to 18.3 s on [slow disks](slow-disks.md), and a hung broker's stop; both fixed since |
+
+The separate machines took 2,400 messages/s. The emulated ones took 780 (`--java-rate 60`), with their disks in
+memory, on one 32-core virtual machine. Only the separate machines had real power losses, and that run predates the
+present recovery of superseded entries.
+
+The two runs of `9b17b2b` had 19 emulated power losses (5 of all machines), 57 cuts, 1% packet loss for 270 s, 23
+pauses, 17 kills and stops, 120 clock jumps, 42 slow or stalled disks, 18 full ones, 111 stops under permits and 504
+move requests. Brokers were added, readdressed and removed. Retention and compaction deleted records. One region was
+unhealthy for 42% of the time, and there was no healthy majority for another 13%.
+
+### Violations
+
+| | What happened | State |
+| --- | --- | --- |
+| 1 | An idempotent librdkafka producer stopped with a fatal error: a batch failed with an unknown outcome, and its successor got a sequence error. | Fixed in `2c43a06` |
+| 2 | After two outages without a majority, 41 sends waited up to 23.9 s. All were from Java producers without idempotence, whose gateway seems to have waited for a batch that another had stored. | The cause is inferred, and its mechanism is not in 0.2.0 or later. |
+| 3 | Four records of those producers were reordered during or just after the same outages, and one in seed 53 after its region had restarted. | Open. They fit the exceptions for failed batches and for `client_cidrs`, which the rule cannot see. |
+| 4 | The checker's read-back failed on a retriable error, so one region's final log was compared for only 54 of 90 partitions. The other two regions' logs were complete. | The checker now retries |
+| 5 | A Java consumer with `group.protocol=consumer` was evicted with its region, and its next OffsetFetch got `UNKNOWN_MEMBER_ID`. `poll` threw `UnknownMemberIdException`, which ended the checker's consumer. The other members read all records. | Fixed after all these runs; `CommittedOffsetsTest.removedMemberCanFetchOffsets` tests the response |
+
+Four runs on four saturated cores lost nothing either, but missed the 15 s: librdkafka producers waited up to 28 s, one
+then [duplicated records](../docs/guarantees.md#client-limits), and one group stalled for three minutes. A run with 20 to 450 ms per write,
+for a minute each on one broker and on a region, had no violation; its longest wait was 10.2 s. The
+[journal](promise-check.md) has every run.
+
+**Not covered:** high load; more than four brokers per region for long; upgrades; the recovery commands; clocks that are
+off by more than an hour. The fixes of violations 1 and 2, and one constant of backfill pacing (`715de14`), came after
+the 31-minute runs; only the two runs of `486c15b` include them. Their longest wait was 10.4 s.
