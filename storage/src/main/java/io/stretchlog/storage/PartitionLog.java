@@ -39,6 +39,9 @@ public interface PartitionLog {
   /** Returns the end of the last covered range, at least the start offset. */
   long getEndOffset();
 
+  /** Returns the end offset that the log would have if no segment had been damaged or lost. */
+  long getUndamagedEndOffset();
+
   /**
    * Returns the ascending ranges between the start offset and {@code toOffset} that are missing.
    */

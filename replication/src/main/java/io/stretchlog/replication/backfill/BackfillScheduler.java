@@ -117,6 +117,12 @@ final class BackfillScheduler {
       task.excludedNodeIds.clear();
       advanceTask(task);
     }
+    if (isDiskFull.getAsBoolean()) {
+      // No transfer starts, which would otherwise end the tasks of deleted ranges.
+      plan.getAllTasks().stream()
+          .filter(task -> task.getRemainingOffsetCount() == 0)
+          .forEach(this::requeueTask);
+    }
     scheduleDispatch();
   }
 

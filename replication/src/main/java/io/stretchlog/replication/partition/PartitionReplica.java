@@ -112,7 +112,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
    * gap.
    */
   private void storeBatch(long baseOffset, byte[] batch) {
-    boolean mayBeCompacted = baseOffset < log.getEndOffset() && mayBeCompacted();
+    boolean mayBeCompacted = baseOffset < log.getUndamagedEndOffset() && mayBeCompacted();
     if (!mayBeCompacted || baseOffset < log.getStartOffset() || log.isCovered(baseOffset)) {
       log.append(baseOffset, batch);
     } else if (!isGapCheckScheduled) {

@@ -210,6 +210,60 @@ class ReplicaTrustTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void replayBeforeASnapshotDoesNotFillALostEndWithDeletedValues(int startCount)
+      throws IOException {
+    fixture.cluster.storageConfig = StorageConfig.DEFAULT;
+    fixture.settings = createCompactSettings();
+    fixture.settingsSource = callback -> callback.accept(false);
+    fixture.start();
+    appendRecord(3, "deleted", "value");
+    fixture.cluster.network.isolateNode(3);
+    appendRecord(1, "deleted", null);
+    for (int index = 0; index < 4; index++) {
+      appendRecord(1, "other", "x".repeat(600_000));
+      fixture.scheduler.runForMillis(3_000);
+    }
+    fixture.cluster.network.heal();
+    fixture.awaitTail(3, 1);
+    fixture.settingsSource = callback -> callback.accept(true);
+    fixture.scheduler.runForMillis(2 * SETTLE_MILLIS);
+    assertThat(listKeys(3, 6)).containsExactly("other");
+
+    fixture.cluster.kill(3);
+    SimulatedDisk disk = fixture.cluster.getDisk(3);
+    for (String path : disk.getPaths("segments/")) {
+      disk.delete(path);
+    }
+    for (int count = 1; count < startCount; count++) {
+      fixture.cluster.start(3);
+      fixture.cluster.kill(3);
+    }
+    fixture.cluster.start(3);
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(listKeys(3, 6)).containsExactly("other");
+  }
+
+  @Test
+  void backfillEndsOnAFullDiskOnceItsGapIsDeleted() {
+    fixture
+        .start()
+        .cluster
+        .getDisk(3)
+        .setFreeBytes(fixture.cluster.storageConfig.minFreeBytes() / 2);
+    fixture.scheduler.runForMillis(5_000);
+    fixture.appendBatches(1, 1_000);
+    fixture.awaitTail(3, 1);
+    assertThat(fixture.getBackfillStats(3).partitionCount()).isOne();
+
+    fixture.deleteRecords(1, 1, 3_000);
+
+    fixture.awaitNoGaps(3);
+    assertThat(fixture.cluster.getNode(3).storage().getWal().isFull()).isTrue();
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void survivorWhoseDiskWasFullKeepsNewRecords(boolean hasLogOfPreviousRelease) {
     fixture.start().appendBatches(3, 2);

@@ -97,6 +97,7 @@ final class LogReader {
     addSlice(index, 0, firstBlock);
     addSlice(index, endBlock, index.getBlockCount());
     state.remove(segment);
+    state.recordLoss(segment.getToOffset());
     context.damagedRangeCount++;
     context.syncer.sync(state, () -> {});
     onDamage.run();

@@ -2,6 +2,7 @@ package io.stretchlog.storage.segment;
 
 import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.proto.LogRecord;
+import io.stretchlog.storage.proto.Mutation;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,7 +19,11 @@ final class LogState {
   private @Nullable SyncPlan removals;
 
   private int segmentBytes;
+  private long lostEndOffset;
+
+  /** Whether the log's record, which also holds {@code lostEndOffset}, has changed. */
   private boolean isStartDirty;
+
   private boolean isSyncing;
   private boolean isSyncingBatches;
   private boolean isDeleted;
@@ -42,6 +47,30 @@ final class LogState {
 
   SegmentMap getMap() {
     return map;
+  }
+
+  void loadRecord(LogRecord record) {
+    map.setStartOffset(record.getStartOffset());
+    lostEndOffset = record.getLostEndOffset();
+  }
+
+  Mutation toMutation() {
+    LogRecord record =
+        LogRecord.newBuilder()
+            .setStartOffset(map.getStartOffset())
+            .setLostEndOffset(lostEndOffset)
+            .build();
+    return CheckpointKey.LOG.put(logId, record.toByteString());
+  }
+
+  /** Notes that all or part of the segment that ended at {@code endOffset} is lost. */
+  void recordLoss(long endOffset) {
+    lostEndOffset = Math.max(lostEndOffset, endOffset);
+    isStartDirty = true;
+  }
+
+  long getLostEndOffset() {
+    return lostEndOffset;
   }
 
   /** Adds a segment that the checkpoint file already has. */
@@ -152,8 +181,7 @@ final class LogState {
       plan.addRemovals(removals);
     }
     if (isStartDirty) {
-      LogRecord record = LogRecord.newBuilder().setStartOffset(map.getStartOffset()).build();
-      plan.mutations.add(CheckpointKey.LOG.put(logId, record.toByteString()));
+      plan.mutations.add(toMutation());
     }
     dirtySegments.clear();
     removals = null;

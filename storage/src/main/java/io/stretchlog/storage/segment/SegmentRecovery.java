@@ -69,8 +69,7 @@ final class SegmentRecovery {
       }
     }
     for (var log : checkpointFile.getValues(CheckpointKey.LOG).entrySet()) {
-      long startOffset = LogRecord.parseFrom(log.getValue()).getStartOffset();
-      logs.apply(Long.parseLong(log.getKey())).getMap().setStartOffset(startOffset);
+      logs.apply(Long.parseLong(log.getKey())).loadRecord(LogRecord.parseFrom(log.getValue()));
     }
     TreeMap<Long, ByteString> records = new TreeMap<>();
     checkpointFile
@@ -103,7 +102,11 @@ final class SegmentRecovery {
     file.setWrittenBytes(Math.max(file.writtenBytes, record.getEndPosition()));
     Segment segment = removeMissingBlocks(new Segment(id, file, record));
     if (segment == null || isUnwritable(segment)) {
+      recordLoss(log, record);
       return false;
+    }
+    if (segment.getToOffset() < record.getToOffset()) {
+      recordLoss(log, record);
     }
     long fromOffset = Math.max(segment.getFromOffset(), log.getMap().getStartOffset());
     if (!log.getMap()
@@ -124,6 +127,11 @@ final class SegmentRecovery {
       isUsedByPath.replace(IndexFiles.getPath(segment), true);
     }
     return true;
+  }
+
+  private void recordLoss(LogState log, SegmentRecord record) {
+    log.recordLoss(record.getToOffset());
+    repairs.add(log.toMutation());
   }
 
   /** A read finds any damaged file, but a write to one would stop the node after every start. */

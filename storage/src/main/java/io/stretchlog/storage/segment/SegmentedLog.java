@@ -155,6 +155,11 @@ final class SegmentedLog implements PartitionLog {
   }
 
   @Override
+  public long getUndamagedEndOffset() {
+    return Math.max(map.getEndOffset(), state.getLostEndOffset());
+  }
+
+  @Override
   public List<OffsetRange> getGaps(long toOffset) {
     List<OffsetRange> ranges = map.findUncovered(0, toOffset);
     ranges.addAll(unsyncedBackfills);
