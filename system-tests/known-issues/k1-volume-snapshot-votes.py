@@ -1,7 +1,7 @@
 """Acknowledged records must survive when region c is rolled back while a is down and b lags.
 
-The rollback keeps the inode of `origin.marker`, as a snapshot of the volume does. With --control
-it copies that file too, so the nodes detect the copy and wait for region a.
+The rollback keeps `origin` matching its marker, as a snapshot of the volume does. With --control
+it copies those files too, so the nodes detect the copy and wait for region a.
 """
 
 import shutil
@@ -12,7 +12,7 @@ from lib.acceptance import Cluster, require
 from lib.scenario import IS_CONTROL, run_scenario
 
 TOPIC = "orders"
-MARKER_NAME = "origin.marker"
+ORIGIN_NAMES = ("origin", "origin.marker")
 
 
 def produce_line(cluster: Cluster, region: str, line: str, timeout_s: float) -> bool:
@@ -26,11 +26,11 @@ def produce_line(cluster: Cluster, region: str, line: str, timeout_s: float) -> 
 
 
 def roll_back_directory(directory: Path, backup: Path) -> None:
-    marker = (directory / MARKER_NAME).rename(backup.with_suffix(".marker"))
-    shutil.rmtree(directory)
+    replaced = directory.rename(backup.with_suffix(".replaced"))
     shutil.copytree(backup, directory)
     if not IS_CONTROL:
-        marker.replace(directory / MARKER_NAME)
+        for name in ORIGIN_NAMES:
+            (replaced / name).replace(directory / name)
 
 
 def find_violation(cluster: Cluster) -> str | None:

@@ -36,18 +36,24 @@ public final class DirectoryOrigin {
     this.disk = disk;
   }
 
-  /** Returns whether the directory is a copy. One without a record counts as an original. */
+  /**
+   * Returns whether the directory is a copy. One without a record counts as an original. An
+   * original gets a new marker, so that the record in an earlier backup matches no file.
+   */
   public boolean detectCopy() throws IOException {
+    if (disk.exists(RECORD_PATH)
+        && disk.exists(MARKER_PATH)
+        && Arrays.equals(AtomicFiles.readFirstIntact(disk, RECORD_PATH), identifyMarker())) {
+      // First, so that a crash cannot leave the old record beside the new marker.
+      disk.delete(RECORD_PATH);
+      disk.syncDirectory("");
+    }
     if (!disk.exists(RECORD_PATH)) {
       try {
         recordAsOriginal();
       } catch (DiskFullException e) {
         LOG.warn("A copy of {} cannot be detected until the next start: {}", disk, e.getMessage());
       }
-      return false;
-    }
-    if (disk.exists(MARKER_PATH)
-        && Arrays.equals(AtomicFiles.readFirstIntact(disk, RECORD_PATH), identifyMarker())) {
       return false;
     }
     LOG.warn(
@@ -60,9 +66,7 @@ public final class DirectoryOrigin {
   }
 
   public void recordAsOriginal() throws IOException {
-    if (!disk.exists(MARKER_PATH)) {
-      AtomicFiles.replace(disk, MARKER_PATH, List.<byte[]>of().iterator());
-    }
+    AtomicFiles.replace(disk, MARKER_PATH, List.<byte[]>of().iterator());
     AtomicFiles.replace(disk, RECORD_PATH, List.of(identifyMarker()).iterator());
   }
 

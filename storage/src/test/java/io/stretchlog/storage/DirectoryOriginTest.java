@@ -36,6 +36,16 @@ class DirectoryOriginTest {
     assertThat(open(copy).detectCopy()).isFalse();
   }
 
+  @Test
+  void backupOfAnEarlierStartIsDetectedIfTheRestoreLeavesTheMarkerAlone() throws IOException {
+    open(root).detectCopy();
+    byte[] backup = Files.readAllBytes(root.resolve("origin"));
+    assertThat(open(root).detectCopy()).isFalse();
+
+    Files.write(root.resolve("origin"), backup);
+    assertThat(open(root).detectCopy()).isTrue();
+  }
+
   private static DirectoryOrigin open(Path directory) throws IOException {
     return new DirectoryOrigin(directory, new FileSystemDisk(directory));
   }
