@@ -44,6 +44,10 @@ for a slow link, and the next leader sent a second snapshot. After a transfer of
 rate, plus the write rate, in a round trip and 20 ms. Waits stay under 100 ms. The cost: at 12 Mbit/s, where the simulated link is only half
 used because it delivers a whole window at once, the catch-up takes about 30 s instead of under 20, so that test's timeout became 40 s.
 
+Restoring the 20 s failed. The snapshot alone takes 12.4 s, where the link needs 5.6 s. With 20, 40 and 80 ms in the window, the catch-up takes
+30.0, 26.4 and 22.6 s, and other writes wait 68, 86 and 128 ms, against a limit of 100 ms. So no such window meets both limits. Not tried:
+spacing chunks and entries in time, or a simulated link that delivers a burst packet by packet.
+
 ## Client input that reaches replicated state
 
 | Input | Before | Now |
