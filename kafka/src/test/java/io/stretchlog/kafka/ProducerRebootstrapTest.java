@@ -1,6 +1,7 @@
 package io.stretchlog.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.Topic;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.network.NetworkReceive;
@@ -45,7 +47,6 @@ class ProducerRebootstrapTest {
       healthy.createTopic(
           new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21), List.of(11, 2, 21)), Map.of()));
   private final List<KafkaProducer<String, String>> producers = new ArrayList<>();
-  private boolean hasReportedFailure;
 
   @BeforeEach
   void joinBrokers() {
@@ -72,8 +73,34 @@ class ProducerRebootstrapTest {
     producers.forEach(producer -> producer.close(Duration.ZERO));
   }
 
-  /** Returns a producer that has written one record to each partition. */
   private KafkaProducer<String, String> startProducer(Map<String, Object> overrides) {
+    var producer = connectProducer(overrides);
+    waitForBootstrapClose();
+    return producer;
+  }
+
+  /**
+   * Also waits for the refresh that the close causes. Later it could go to the silent broker, if
+   * the healthy one had as many requests: see k13-metadata-to-idle-connection in the README.
+   */
+  private void waitForBootstrapClose() {
+    await()
+        .atMost(TestBroker.TIMEOUT)
+        .during(Duration.ofMillis(200))
+        .untilAsserted(() -> {
+          for (var producer : producers) {
+            assertThat(producer.metrics().values())
+                .filteredOn(metric -> metric.metricName().name().equals("connection-count"))
+                .singleElement()
+                .satisfies(metric -> assertThat(metric.metricValue()).isEqualTo(2.0));
+            var metadata = (Metadata) findField(producer, "metadata").get(producer);
+            assertThat(metadata.updateRequested()).isFalse();
+          }
+        });
+  }
+
+  /** Returns a producer that has written one record to each partition. */
+  private KafkaProducer<String, String> connectProducer(Map<String, Object> overrides) {
     Map<String, Object> settings =
         new HashMap<>(Map.of("request.timeout.ms", 600_000, "client.id", "shared"));
     settings.putAll(overrides);
@@ -104,17 +131,7 @@ class ProducerRebootstrapTest {
     });
   }
 
-  /**
-   * The first report waits until only the producers' gateway connections are open. The refresh that
-   * follows the close of a bootstrap connection can go to the silent broker if the healthy one has
-   * a request too: see k13-metadata-to-idle-connection in the README's known issues.
-   */
   private void reportFailure(Reason reason) throws InterruptedException {
-    if (!hasReportedFailure) {
-      hasReportedFailure = true;
-      healthy.waitUntil(
-          () -> healthy.service.getStats().listener().connectionCount() == producers.size());
-    }
     healthy.runOnLoop(() -> healthy.health.setDegraded(reason, 2));
     Thread.sleep(TRIGGER_DELAY);
   }
@@ -138,6 +155,24 @@ class ProducerRebootstrapTest {
     assertAcknowledged(List.of(sendRecord(producer, 0), heldSend));
 
     assertThat(List.of(getEndOffset(0), getEndOffset(1))).containsExactly(2L, 1L);
+  }
+
+  /** With three requests at the silent broker, every refresh goes to the healthy one. */
+  @Test
+  void abandonsItsRequestsWhileItsFirstBootstrapConnectionIsOpen() throws Exception {
+    var producer = connectProducer(Map.of("enable.idempotence", false));
+    List<Future<?>> sends = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      sends.add(sendHeldRecord(producer, failing));
+    }
+    healthy.runOnLoop(() -> healthy.health.setDegraded(Reason.UNRESPONSIVE, 2));
+
+    // A new topic causes a refresh at once.
+    healthy.createTopic("other", 1);
+    sends.add(producer.send(new ProducerRecord<>("other", "value")));
+
+    assertAcknowledged(sends);
+    assertThat(getEndOffset(1)).isEqualTo(3);
   }
 
   @ParameterizedTest
@@ -184,7 +219,9 @@ class ProducerRebootstrapTest {
     runBeforeEachPoll(
         producer,
         () -> {
-          commitOldestAppend(failing);
+          if (failing.callOnLoop(failing.partitions.heldAppends::size) > 1) {
+            commitOldestAppend(failing);
+          }
           LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
         });
 
@@ -201,8 +238,15 @@ class ProducerRebootstrapTest {
       throws Exception {
     List<Future<?>> heldSends = new ArrayList<>();
     for (int i = 0; i < 12; i++) {
-      startProducer(Map.of("retry.backoff.ms", retryBackoffMillis));
+      var producer = connectProducer(Map.of("retry.backoff.ms", retryBackoffMillis));
+      // A broker cannot distinguish producers of one client id whose correlation ids differ by one.
+      for (int requestIndex = 0; requestIndex < 10 * i; requestIndex++) {
+        Future<?> send = sendRecord(producer, 0);
+        producer.flush();
+        assertAcknowledged(List.of(send));
+      }
     }
+    waitForBootstrapClose();
     producers.forEach(producer -> heldSends.add(sendHeldRecord(producer, failing)));
     reportFailure(Reason.UNRESPONSIVE);
     failing.runOnLoop(
