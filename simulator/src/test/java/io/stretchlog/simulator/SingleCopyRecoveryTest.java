@@ -60,6 +60,28 @@ class SingleCopyRecoveryTest extends GateFixture {
   }
 
   @Test
+  void brokerWithANewIdMayReplaceALostOneAfterTheRecovery() {
+    startCluster(1);
+    load.stop();
+    cluster.scheduler.runForMillis(2_000);
+    long groupId = cluster.getPartition("orders", 0).groupId();
+    Map<Long, String> records = load.readPartition(1, groupId);
+    List.of(2, 3).forEach(cluster::kill);
+    cluster.scheduler.runForMillis(5_000);
+    admin.recoverFromSingleCopy(1, true);
+
+    cluster.start(5);
+    cluster.scheduler.runForMillis(10_000);
+    admin.call("POST", "/v1/brokers/2/decommission", null);
+
+    load = new SimulatedLoad(cluster, "orders");
+    load.awaitWritesToAllPartitions(15_000);
+    load.stop();
+    cluster.scheduler.runForMillis(10_000);
+    assertThat(load.readPartition(5, groupId)).isNotEmpty().containsAllEntriesOf(records);
+  }
+
+  @Test
   void secondLossOfTwoDisksNeedsANewPlan() {
     startCluster(1);
     List.of(2, 3).forEach(cluster::kill);

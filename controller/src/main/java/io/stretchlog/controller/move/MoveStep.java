@@ -76,9 +76,9 @@ final class MoveStep {
 
   /**
    * A recovery from a single copy names the last disks of brokers that are down. If one returns
-   * with another disk, no leader can add it, so its replica takes the vote by force. That discards
-   * nothing as long as the recovered voters have never had a leader, which only the survivor can be
-   * at first.
+   * with another disk, or is decommissioned, no leader can add the new replica, so that takes the
+   * vote by force. That discards nothing as long as the recovered voters have never had a leader,
+   * which only the survivor can be at first.
    */
   private static @Nullable Action continueRecovery(
       MetadataImage image, Partition partition, Evidence evidence) {
@@ -88,7 +88,7 @@ final class MoveStep {
             && partition.recoveryGeneration() > 0
             && move.target().generation() == partition.recoveryGeneration() + 1
             && move.phase() == Move.Phase.COPYING
-            && image.isLost(move.source());
+            && RepairPlanner.isUnusable(image, move.source());
     if (!isFirstMove) {
       return null;
     }
