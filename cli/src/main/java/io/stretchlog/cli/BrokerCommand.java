@@ -188,16 +188,6 @@ final class BrokerCommand {
     @Override
     void execute() throws IOException, InterruptedException {
       try (ClusterAdmin admin = cluster.connect()) {
-        if (hasBroker(
-            admin,
-            brokerId,
-            broker -> broker.state() == Node.State.DECOMMISSIONED && !broker.isUp())) {
-          throw new CommandException(
-              "broker "
-                  + brokerId
-                  + " is decommissioned and down, and would get replicas that nothing serves: start"
-                  + " it first");
-        }
         admin.run(client -> client.recommissionBroker(brokerId));
       }
       output.printMessage("Broker " + brokerId + " is active.");

@@ -130,6 +130,19 @@ class PermitExitTest extends GateFixture {
   }
 
   @Test
+  void decommissionedBrokerIsRecommissionedOnlyWhileItRuns() {
+    startWithDecommissionedBroker1();
+    cluster.kill(1);
+    cluster.scheduler.runForMillis(UNTIL_DEAD_MILLIS);
+    assertThat(admin.call("DELETE", "/v1/brokers/1/decommission", null).result().message())
+        .contains("is decommissioned and down");
+    cluster.start(1);
+    cluster.scheduler.runForMillis(10_000);
+    assertThat(admin.call("DELETE", "/v1/brokers/1/decommission", null).error())
+        .isEqualTo(ControllerError.NONE);
+  }
+
+  @Test
   void processThatHasNotSeenItsGrantDoesNotStopWithoutTheLastCheck() {
     startCluster(1);
     long permitId = admin.requestPermit(2);

@@ -137,7 +137,12 @@ final class TaskRunner {
   private void cancelTask(Task task) throws IOException {
     if (task.decommission() == Decommission.REQUESTED
         || task.decommission() == Decommission.STARTED_BY_TASK) {
-      controller.recommissionBroker(task.disruption().nodeId());
+      ClusterStatus.NodeStatus broker = readBroker(task.disruption().nodeId());
+      if (broker.state() == Node.State.DECOMMISSIONED && !broker.isUp()) {
+        setDetail(task, "the broker is down, and stays decommissioned");
+      } else {
+        controller.recommissionBroker(broker.id());
+      }
     }
     setPhase(task, Phase.CANCELLED);
   }

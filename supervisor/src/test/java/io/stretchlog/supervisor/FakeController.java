@@ -52,7 +52,11 @@ final class FakeController implements AutoCloseable {
         "/v1/status",
         exchange ->
             respond(
-                exchange, 200, Map.of("brokers", List.of(Map.of("id", 1, "state", brokerState)))));
+                exchange,
+                200,
+                Map.of(
+                    "brokers",
+                    List.of(Map.of("id", 1, "state", brokerState, "isUp", isBrokerUp)))));
     server.createContext(
         "/v1/brokers/1/decommission",
         exchange -> {

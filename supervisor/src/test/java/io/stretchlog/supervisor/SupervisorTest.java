@@ -293,6 +293,16 @@ class SupervisorTest {
   }
 
   @Test
+  void cancelledRemovalLeavesADeadBrokerDecommissioned() throws Exception {
+    controller.isBrokerUp = false;
+    String requestId = client.send(new Request.Disrupt(Disruption.ofRemoval(BROKER_ID)));
+    awaitDetail(requestId, "region b is down");
+    client.send(new Request.Cancel(requestId));
+    awaitPhase(requestId, Phase.CANCELLED);
+    assertThat(controller.brokerState).isEqualTo(Node.State.DECOMMISSIONED);
+  }
+
+  @Test
   void recommissionedBrokerIsNotRemoved() throws Exception {
     String requestId = client.send(new Request.Disrupt(Disruption.ofRemoval(BROKER_ID)));
     awaitDetail(requestId, "region b is down");

@@ -259,7 +259,7 @@ public final class AdminRouter {
           int brokerId = authorizeNode(call, call.getNumber(0));
           writer.update(
               (image, delta) -> {
-                PermitChanges.requireNoRemoval(image, brokerId);
+                permits.requireNoRemoval(image, brokerId);
                 NodeChanges.recommissionBroker(image, delta, brokerId);
               },
               call.respondAfterCommit(Map::of));

@@ -273,9 +273,16 @@ public final class PermitChanges {
     }
   }
 
-  /** Refuses to return replicas to a decommissioned broker whose removal has a permit. */
-  public static void requireNoRemoval(MetadataImage image, int brokerId) {
+  /** Refuses to return replicas to a decommissioned broker that is down or being removed. */
+  static void requireNoRemoval(MetadataImage image, int brokerId, NodeReports reports) {
     Node broker = requireNode(image, brokerId);
+    if (broker.state() == Node.State.DECOMMISSIONED && !reports.isUp(brokerId)) {
+      throw new RequestException(
+          ControllerError.CONFLICT,
+          BlockerList.formatNode(broker)
+              + " is decommissioned and down, and would get replicas that nothing serves: start it"
+              + " first");
+    }
     Permit open = image.findOpenPermit(brokerId);
     if (broker.state() == Node.State.DECOMMISSIONED && open != null && open.wipesDisk()) {
       throw new RequestException(

@@ -106,6 +106,11 @@ public final class PermitCoordinator {
     return PermitChanges.requestPermit(image, delta, request, reports, loop.currentTimeMillis());
   }
 
+  /** See {@link PermitChanges#requireNoRemoval}. */
+  public void requireNoRemoval(MetadataImage image, int brokerId) {
+    PermitChanges.requireNoRemoval(image, brokerId, reports);
+  }
+
   /** See {@link PermitChanges#revokePermit}. */
   public void revokePermit(long permitId, Consumer<ControllerResult> callback) {
     writer.update(

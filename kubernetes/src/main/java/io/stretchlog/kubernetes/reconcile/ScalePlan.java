@@ -54,7 +54,8 @@ record ScalePlan(
         continue;
       }
       if (index < desired.count()) {
-        if (broker.state() != Node.State.ACTIVE) {
+        if (broker.state() != Node.State.ACTIVE
+            && (broker.state() != Node.State.DECOMMISSIONED || broker.isUp())) {
           recommissionIds.add(broker.id());
         }
       } else if (broker.state() != Node.State.DECOMMISSIONED) {

@@ -71,8 +71,15 @@ class ScalePlanTest {
   void scaleUpRecommissions() {
     assertThat(
             computePlan(
-                3, 1, List.of(), createUpNode(101), createNode(102, State.DECOMMISSIONED, false)))
+                3, 1, List.of(), createUpNode(101), createNode(102, State.DECOMMISSIONED, true)))
         .isEqualTo(new ScalePlan(3, List.of(), List.of(102), List.of()));
+  }
+
+  @Test
+  void brokerWithoutAProcessIsNotRecommissioned() {
+    NodeStatus absent = createNode(102, State.DECOMMISSIONED, false);
+    assertThat(computePlan(2, 1, List.of(), createUpNode(101), absent))
+        .isEqualTo(new ScalePlan(2, List.of(), List.of(), List.of()));
   }
 
   @Test
