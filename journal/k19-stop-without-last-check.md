@@ -12,4 +12,6 @@ K19, known from the documents. It is narrowed: the second way below remains.
 
 **Cost.** Without a leader, a draining process needs SIGKILL.
 
-**Remains.** systemd and the kubelet send SIGKILL after 60 s, which no process can refuse. Without that limit, they could never restart a hung process or shut its machine down. `system-tests/known-issues/k19-sigkill-after-blocked-last-check.py` shows it.
+**systemd.** The unit sent SIGKILL after 60 s, which no process can refuse. It now has `TimeoutStopSec=infinity`, so a hung process needs `systemctl kill`. `systemd-analyze verify` parses the unit; it has not been run since.
+
+**Remains.** The kubelet sends SIGKILL when the pod's grace period ends. Every grace period is finite and a deletion can shorten it, so no value excludes this. Not tried: a very long period, which the operator shortens after a new confirmation. `system-tests/known-issues/k19-sigkill-after-blocked-last-check.py` shows it.

@@ -15,3 +15,5 @@ Reproducer: `restart-hung-controller`. Found by an independent model tester of g
 **Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 
 **Cost.** It needs that machine, and the token of another region. Elsewhere the command still waits until its timeout, but leaves no permit. The supervisor's own tasks wait until the controller is back.
+
+**Why the remote case stays open** (`hung-controller-remote-restart`). A supervisor's only inputs are local files and its own controller, because a controller accepts only its own region's tokens. While that controller hangs, these inputs are the same with and without a remote request. A supervisor that kills it in one case therefore also kills it without a permit in the other, where it may still vote and only its admin port is stuck. A fix needs a new channel: a listener in the supervisor, or tokens that other regions accept, which the admin API promises not to have.
