@@ -18,7 +18,9 @@ By reading, a second rebootstrap through one connection failed in the same way, 
 
 ## Fix
 
-Any bootstrap connection can carry the third step, whenever it was opened. From the first step on, `BootstrapConnections` closes none of that client's.
+Any bootstrap connection can carry the third step, whenever it was opened. From the first step on, `BootstrapConnections` closes none of that client's, except those whose rebootstrap is complete.
+
+The first version lacked that exception. An independent model tester of this fix found `shared-client-id-keeps-bootstrap-connection`: a later producer of the same address and client id kept the others' connections open for 10 s. If that broker then went silent too, 4 of 5 producers waited for its whole pause of 20 s.
 
 ## Tests
 

@@ -2,11 +2,13 @@ package io.stretchlog.kafka;
 
 import static io.stretchlog.kafka.RawClient.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.replication.health.NodeStatus.Reason;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -106,8 +108,23 @@ class NodeCheckTest {
       assertThat(requestMetadata(temporary).errorCode())
           .isEqualTo(Errors.REBOOTSTRAP_REQUIRED.code());
       assertThat(listBrokerIds(client)).containsExactly(1);
-      assertThat(client.isClosedByBroker()).isTrue();
+      assertClosedWhileOtherProducersRebootstrap(temporaryId);
     }
+  }
+
+  private void assertClosedWhileOtherProducersRebootstrap(int temporaryId) throws Exception {
+    var isClosed = new FutureTask<>(client::isClosedByBroker);
+    Thread.startVirtualThread(isClosed);
+    await()
+        .atMost(TestBroker.TIMEOUT)
+        .until(() -> {
+          try (RawClient other = broker.connect()) {
+            checkNode(other, clusterId, temporaryId);
+            requestMetadata(other);
+          }
+          return isClosed.isDone();
+        });
+    assertThat(isClosed.get()).isTrue();
   }
 
   @Test

@@ -72,8 +72,10 @@ final class BootstrapConnections {
     return getState(connection).isBootstrapOnly;
   }
 
-  /** Keeps the present and future bootstrap connections of {@code client} open for its steps. */
-  void reserveConnections(ClientKey client) {
+  /** Keeps the sender's present and future bootstrap connections open for its steps. */
+  void reserveConnections(KafkaRequest request) {
+    getState(request.getConnection()).rebootstrapEndNanos = null;
+    ClientKey client = ClientKey.of(request);
     Long nowNanos = loop.nanoTime();
     reservationNanosByProducer.put(client, nowNanos);
     loop.scheduleMillis(
@@ -81,18 +83,16 @@ final class BootstrapConnections {
         () -> reservationNanosByProducer.remove(client, nowNanos));
   }
 
-  /** Exempts {@code connection} from the reservations so far, because its steps are complete. */
+  /** Exempts {@code connection} from reservations, which other producers of its key can renew. */
   void releaseConnection(Connection connection) {
     getState(connection).rebootstrapEndNanos = loop.nanoTime();
   }
 
   private boolean isReserved(State state, ClientKey client) {
     Long endNanos = state.rebootstrapEndNanos;
-    if (endNanos != null && loop.nanoTime() - endNanos < RELEASE_DELAY_NANOS) {
-      return true;
-    }
-    Long reservationNanos = reservationNanosByProducer.get(client);
-    return reservationNanos != null && (endNanos == null || reservationNanos - endNanos > 0);
+    return endNanos == null
+        ? reservationNanosByProducer.containsKey(client)
+        : loop.nanoTime() - endNanos < RELEASE_DELAY_NANOS;
   }
 
   /** Call it for every request, after its handler has started. */

@@ -132,12 +132,12 @@ final class ProducerRebootstrap {
       return;
     } else if (isDue(connection)) {
       state.handledFailureNanos = failedBrokers.getLastFailureNanos();
-      bootstrapConnections.reserveConnections(ClientKey.of(request));
+      bootstrapConnections.reserveConnections(request);
       int temporaryId = MIN_TEMPORARY_ID + loop.getRandom().nextInt(TEMPORARY_ID_COUNT);
       replaceBrokers(response, List.of(temporaryId), MetadataResponse.NO_LEADER_ID);
     } else if (state.role == Role.TEMPORARY) {
       state.hasCompletedStep = true;
-      bootstrapConnections.reserveConnections(ClientKey.of(request));
+      bootstrapConnections.reserveConnections(request);
       addPendingProducer(request, state.expectedNodeId);
       replaceBrokers(response, List.of(FIRST_BOOTSTRAP_NODE_ID), MetadataResponse.NO_LEADER_ID);
     } else if (BootstrapConnections.isBootstrapOnly(connection)) {
@@ -151,6 +151,7 @@ final class ProducerRebootstrap {
       return;
     }
     getState(request.getConnection()).hasCompletedStep = true;
+    bootstrapConnections.reserveConnections(request);
     List<Integer> nodeIds = new ArrayList<>(failedBrokers.listSilentNodeIds());
     // The client prefers its own temporary id, because only that connection is ready.
     producers.forEach(producer -> nodeIds.add(producer.temporaryId()));
