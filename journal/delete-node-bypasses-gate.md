@@ -13,3 +13,11 @@ With region c down, a broker and the controller were deleted without a permit.
 **Test.** `AdmissionReviewerTest.runningContainerOfAFailedPodNeedsAPermitUnlessItIsASilentController`, `KubernetesIT.webhookFailsClosedWithoutBlockingTheOperatorsOwnPods`. The script exits with 0 ("broker 101 kept running"). With `--control` it exits with 0.
 
 **Cost.** An ended pod is replaced only while an operator replica runs.
+
+## The controller of a deleted Node
+
+**Fix.** A `Failed` controller pod whose container was last seen running counts as ready while its admin port accepts connections at the pod's own address (`AdminPortProbe`). Neither the webhook nor the reconciler then takes it for dead. Once its machine or process has stopped, it is replaced as before.
+
+**Test.** `AdmissionReviewerTest.controllerOfAFailedPodNeedsAPermitWhileItListensAtThePodsAddress`.
+
+**Cost.** The operator reaches the admin API only through the Service, whose name the certificate has, so the region gets no permits until that pod is gone. A controller whose pod network went with the Node cannot be told from a dead one, and does not reach its peers either.

@@ -34,7 +34,10 @@ public record NodePod(
     @Nullable String ownerUid) {
   public static final String CONTAINER_NAME = "stretchlog";
 
-  /** Returns nothing for a pod that is neither a broker nor a controller. */
+  /**
+   * Returns nothing for a pod that is neither a broker nor a controller. Blocks on {@link
+   * AdminPortProbe} for a controller that was last seen running in a {@code Failed} pod.
+   */
   public static Optional<NodePod> convertPod(Pod pod) {
     ObjectMeta metadata = pod.getMetadata();
     OptionalInt nodeId = Role.parseNodeId(metadata.getName());
@@ -49,7 +52,9 @@ public record NodePod(
             .findFirst()
             .orElse("Running".equals(status.getPhase()));
     boolean isReady =
-        !"Failed".equals(status.getPhase()) && "True".equals(findCondition(status, "Ready"));
+        "Failed".equals(status.getPhase())
+            ? isRunning && AdminPortProbe.isListening(pod)
+            : "True".equals(findCondition(status, "Ready"));
     // Kubernetes resets the condition to False if the pod is not deleted within two minutes.
     String disruption = findCondition(status, "DisruptionTarget");
     boolean isDisrupted = "True".equals(disruption) || (disruption != null && !isReady);

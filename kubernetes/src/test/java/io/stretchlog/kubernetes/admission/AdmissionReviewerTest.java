@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fabric8.kubernetes.api.model.ContainerPortBuilder;
 import io.fabric8.kubernetes.api.model.HasMetadata;
 import io.fabric8.kubernetes.api.model.PersistentVolumeClaim;
 import io.fabric8.kubernetes.api.model.PersistentVolumeClaimBuilder;
@@ -20,6 +21,7 @@ import io.stretchlog.kubernetes.resource.PermitReasons;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -224,22 +226,43 @@ class AdmissionReviewerTest {
   void runningContainerOfAFailedPodNeedsAPermitUnlessItIsASilentController() {
     controller.behaviour = Behaviour.DROP_CONNECTION;
     for (String name : List.of("stretchlog-broker-101", "stretchlog-controller-1001")) {
-      pod =
-          createPod(name, "Failed", true)
-              .edit()
-              .editStatus()
-              .addNewContainerStatus()
-              .withName("stretchlog")
-              .withNewState()
-              .withNewRunning()
-              .endRunning()
-              .endState()
-              .endContainerStatus()
-              .endStatus()
-              .build();
+      pod = createPodOfDeletedNode(name);
       assertThat(review(createRequest(Stop.DELETION)).isAllowed())
           .isEqualTo(name.contains("controller"));
     }
+  }
+
+  @Test
+  void controllerOfAFailedPodNeedsAPermitWhileItListensAtThePodsAddress() {
+    controller.behaviour = Behaviour.DROP_CONNECTION;
+    pod = createPodOfDeletedNode("stretchlog-controller-1001");
+    pod.getStatus().setPodIP(InetAddress.getLoopbackAddress().getHostAddress());
+    pod.getSpec()
+        .getContainers()
+        .getFirst()
+        .setPorts(
+            List.of(
+                new ContainerPortBuilder()
+                    .withName("admin")
+                    .withContainerPort(controller.getUri().getPort())
+                    .build()));
+
+    assertThat(review(createRequest(Stop.DELETION)).code()).isEqualTo(429);
+  }
+
+  private static Pod createPodOfDeletedNode(String name) {
+    return createPod(name, "Failed", true)
+        .edit()
+        .editStatus()
+        .addNewContainerStatus()
+        .withName("stretchlog")
+        .withNewState()
+        .withNewRunning()
+        .endRunning()
+        .endState()
+        .endContainerStatus()
+        .endStatus()
+        .build();
   }
 
   @Test
