@@ -1,7 +1,7 @@
 // The @platformatic/kafka driver; ClientDriver in the tests defines the commands.
 const { once } = require("node:events");
 const readline = require("node:readline");
-const { Consumer, Producer, stringSerializers } = require("@platformatic/kafka");
+const { Consumer, Producer, findErrorBy, stringSerializers } = require("@platformatic/kafka");
 
 const [command, servers, topic, offset] = process.argv.slice(2);
 const options = { clientId: topic, bootstrapBrokers: servers.split(",") };
@@ -33,13 +33,21 @@ async function printValues(consumer) {
   });
 }
 
+// A rebalance can refuse the stream's last commit.
+function ignoreRejoinError(error) {
+  if (!findErrorBy(error, "needsRejoin", true)) {
+    throw error;
+  }
+  console.error(error);
+}
+
 async function consumeValues() {
   const consumer = new Consumer({ ...options, groupId: topic });
   await printValues(consumer);
   await once(process.stdin.resume(), "end");
   // A refused commit makes the client rejoin, which throws once the consumer is closing.
   isClosing = true;
-  await (await currentStream).close().catch(console.error);
+  await (await currentStream).close().catch(ignoreRejoinError);
   await consumer.close(true);
 }
 
