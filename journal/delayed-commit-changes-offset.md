@@ -13,3 +13,13 @@ A commit of an abandoned connection undid a seek, or was merged over a newer com
 **Test.** `CommitOrderTest.delayedCommitIsNotMergedWithThoseOfAnotherConnection`, `commitThatArrivesWithItsConnectionsCloseDoesNotUndoASeek`. The script exits with 0 ("the last acknowledged commit was 10, and the offset is 10"). With `--merge` it exits with 0 ("the last acknowledged commit was 40, and the offset is 40"). With `--control` it exits with 0.
 
 **Cost.** Every commit takes 10 ms longer. One that its client does not wait for before closing may be dropped.
+
+## Members whose close is lost
+
+The argument above holds only without a member id. Two connections with one member id belong to one client, which has left the older.
+
+**Fix.** The gateway sends the identity and age of the connection with each commit, and the coordinator keeps each member's newest (`CommitConnection`). It refuses a commit of an older one that lowers an offset, or any such commit once the member has sought back. The gateway answers `NOT_COORDINATOR` and closes that connection, so a client that really uses it succeeds on a new one. Ages need no synchronized clocks. Refusing every commit of an older connection was rejected, because a client can return to one after its gateway has moved back.
+
+**Test.** `CommitOrderTest.delayedCommitDoesNotUndoOneOfItsMembersNewerConnection`.
+
+**What remains.** `k4-commit-with-lost-close` has no member id. In one history, a client commits 10 on connection A, abandons it, and commits 100 on B, and A's request arrives last. In another, a client commits 100 on B, and a tool on the same host then resets the group to 10 on A. Every broker receives the same bytes at the same times, and the right offsets are 100 and 10. For members, the order of the connections is only in the coordinator's memory, so a change of the coordinator between the member's last commit and the delayed one loses it. Replicating it was not attempted.

@@ -13,3 +13,15 @@ A Java admin client got 172 of 200 groups, without an error.
 **Test.** `ListGroupsTest`. The script exits with 0 ("0 of 11886 successful listings omitted some of the 200 groups: []"). With `--control` it exits with 0.
 
 **Cost.** A Java listing reads each shard once per broker of the region. Clients that do not remove duplicates, such as librdkafka, can see a group more than once in those 10 s.
+
+## The overlap's duplicates
+
+Script: `librdkafka-lists-groups-twice`.
+
+**Fix.** A broker's answer now has all groups, none, or an error, never a share. An overwritten error is then harmless: `rd_kafka_ListGroups_resp_cb` returns before it clears the error if the answer is empty, so only a complete answer clears one. For each request, a broker asks its region's other advertised brokers since when they have served. The longest-serving one lists. A broker that gets no response, or that redirects its clients, returns `COORDINATOR_NOT_AVAILABLE`. The 10 s overlap is gone.
+
+**Alternatives and limits.** The lowest node id needs no request, but librdkafka asks only the brokers of its cached metadata, so it would get nothing for minutes after that broker's restart. As with Kafka's coordinators, a client's requests to two brokers are not atomic: a drain that starts between them makes both list. Beside an earlier release, the shards are divided as that release does.
+
+**Test.** `ListGroupsTest`. Its test of the overlap required the duplicates, and was replaced by one that requires each group exactly once for 15 s after either broker's restart.
+
+**Cost.** One round trip within the region per request.

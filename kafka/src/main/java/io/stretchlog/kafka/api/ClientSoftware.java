@@ -21,6 +21,7 @@ public final class ClientSoftware implements Connection.Attachment {
   private Library library = Library.OTHER;
   private int majorVersion;
   private int minorVersion;
+  private int firstCorrelationId = -1;
 
   public static ClientSoftware of(Connection connection) {
     return connection.getAttachment(ClientSoftware.class, ClientSoftware::new);
@@ -42,6 +43,21 @@ public final class ClientSoftware implements Connection.Attachment {
       majorVersion = Integer.parseInt(matcher.group(1));
       minorVersion = Integer.parseInt(matcher.group(2));
     }
+  }
+
+  /** Records the correlation id of an ApiVersions request, with which a connection starts. */
+  public void recordCorrelationId(int correlationId) {
+    if (firstCorrelationId < 0) {
+      firstCorrelationId = correlationId;
+    }
+  }
+
+  /**
+   * Returns whether this connection replaces an earlier one of librdkafka, which numbers the
+   * requests to a broker or to its group's coordinator from 1, across connections.
+   */
+  public boolean isLibrdkafkaReconnection() {
+    return library == Library.LIBRDKAFKA && firstCorrelationId > 1;
   }
 
   public Library getLibrary() {

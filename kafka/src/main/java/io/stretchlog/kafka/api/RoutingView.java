@@ -13,6 +13,9 @@ public interface RoutingView {
    */
   @Nullable Node findGateway(String clientRegion, long groupId, List<Integer> replicaNodeIds);
 
+  /** Returns the brokers that a client may connect to. */
+  List<Node> getAdvertisedBrokers(String clientRegion);
+
   /**
    * Returns whether this broker should send the client elsewhere, with NOT_LEADER_OR_FOLLOWER or
    * NOT_COORDINATOR, instead of serving it: this broker is draining, is cut off or is outside the

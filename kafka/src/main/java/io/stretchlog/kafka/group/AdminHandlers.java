@@ -150,8 +150,23 @@ final class AdminHandlers {
       throw Errors.INVALID_REQUEST.exception(
           "the filters of ListGroups exceed " + MAX_LIST_REQUEST_BYTES + " bytes");
     }
+    ListGroupsResponseData failure =
+        new ListGroupsResponseData().setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code());
+    GroupGateway.respondWhenDone(
+        client,
+        listedShards
+            .selectShards(client)
+            .handle((shards, error) ->
+                error == null
+                    ? listShardGroups(client, shards, failure)
+                    : CompletableFuture.completedFuture(failure))
+            .thenCompose(Function.identity()));
+  }
+
+  private CompletableFuture<ListGroupsResponseData> listShardGroups(
+      KafkaRequest client, List<Long> shards, ListGroupsResponseData failure) {
     List<CompletableFuture<List<ListGroupsResponseData>>> parts = new ArrayList<>();
-    for (long shard : listedShards.selectShards(client)) {
+    for (long shard : shards) {
       parts.add(
           gateway
               .forward(
@@ -159,14 +174,10 @@ final class AdminHandlers {
                   shard,
                   client.getBody().data(),
                   new ListGroupsResponseData(),
-                  error ->
-                      new ListGroupsResponseData()
-                          .setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()))
+                  _ -> failure)
               .thenApply(List::of));
     }
-    GroupGateway.respondWhenDone(
-        client,
-        GroupGateway.concatenate(parts).thenApply(listings -> mergeListings(client, listings)));
+    return GroupGateway.concatenate(parts).thenApply(listings -> mergeListings(client, listings));
   }
 
   void deleteOffsets(KafkaRequest client) {

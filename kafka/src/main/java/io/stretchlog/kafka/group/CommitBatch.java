@@ -100,7 +100,12 @@ final class CommitBatch {
     return isAwaited() && !routing.mayBeAbandoned(getFirstRequest().getConnection());
   }
 
-  ShardRequest buildRequest() {
+  void recordError(Errors error, long nowNanos) {
+    CommitResends resends = CommitResends.of(getFirstRequest());
+    commits.forEach(commit -> resends.recordError(commit.client(), error, nowNanos));
+  }
+
+  ShardRequest buildRequest(long nowNanos) {
     Map<String, Uuid> topicIds = new HashMap<>();
     Map<String, Map<Integer, OffsetCommitRequestPartition>> partitionsByTopic =
         new LinkedHashMap<>();
@@ -135,7 +140,8 @@ final class CommitBatch {
     merged
         .topics()
         .forEach(topic -> request.addTopicIds(String.valueOf(topicIds.get(topic.name()))));
-    return request.build();
+    long openNanos = first.client().getConnection().getOpenNanos();
+    return request.setConnectionId(openNanos).setConnectionAgeNanos(nowNanos - openNanos).build();
   }
 
   /**

@@ -29,7 +29,7 @@ import org.apache.kafka.common.protocol.Errors;
  * unless the client may have resent it: see {@link CommitResends}.
  *
  * <p>A delayed commit can also raise an offset that its client has lowered since, so the commits of
- * a closed connection are not sent at all.
+ * a closed connection are not sent at all. If the close is lost, {@link CommitConnection} applies.
  */
 final class CommitQueue {
 
@@ -90,7 +90,7 @@ final class CommitQueue {
     }
     ShardRequest request;
     try {
-      request = batch.buildRequest();
+      request = batch.buildRequest(loop.nanoTime());
     } catch (RecordTooLargeException e) {
       complete(member, batch, Errors.INVALID_COMMIT_OFFSET_SIZE);
       return;
@@ -100,7 +100,7 @@ final class CommitQueue {
         batch::isAwaited,
         response -> {
           if (response.getStatus() != ShardStatus.SHARD_STATUS_REWIND_UNCONFIRMED) {
-            complete(member, batch, getError(response));
+            complete(member, batch, response);
           } else if (batch.mayContainResend()) {
             // librdkafka neither retries this error nor treats it as fatal.
             complete(member, batch, Errors.REBALANCE_IN_PROGRESS);
@@ -114,24 +114,31 @@ final class CommitQueue {
   private void confirmRewind(
       MemberKey member, CommitBatch batch, ShardRequest request, ShardResponse refusal) {
     if (!batch.isCertainlyAwaited(routing)) {
-      complete(member, batch, getError(refusal));
+      complete(member, batch, refusal);
       return;
     }
     router.send(
         request.toBuilder().addAllReplacedOffsets(refusal.getReplacedOffsetsList()).build(),
         () -> batch.isCertainlyAwaited(routing),
-        response -> complete(member, batch, getError(response)));
+        response -> complete(member, batch, response));
   }
 
-  private static Errors getError(ShardResponse response) {
-    return response.getStatus() == ShardStatus.SHARD_STATUS_OK
-        ? Errors.NONE
-        : GroupGateway.getError(response).error();
+  private void complete(MemberKey member, CommitBatch batch, ShardResponse response) {
+    if (response.getStatus() == ShardStatus.SHARD_STATUS_CONNECTION_SUPERSEDED) {
+      // A client that still uses this connection retries on a new one, which supersedes all others.
+      batch.getFirstRequest().getConnection().closeWhenIdle();
+    }
+    complete(
+        member,
+        batch,
+        response.getStatus() == ShardStatus.SHARD_STATUS_OK
+            ? Errors.NONE
+            : GroupGateway.getError(response).error());
   }
 
   private void complete(MemberKey member, CommitBatch batch, Errors error) {
     KafkaRequest client = batch.getFirstRequest();
-    CommitResends.of(client).recordError(error, loop.nanoTime());
+    batch.recordError(error, loop.nanoTime());
     // Responding can start the connection's next commit, which must queue behind the waiting ones.
     batch.respond(error);
     Map<MemberKey, Deque<CommitBatch>> waitingBatches = getWaitingBatches(client);

@@ -90,7 +90,8 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     router = new ShardRouter(loop, transport, groups, metadata, host);
     commits = new CommitQueue(loop, router, routing);
     gateway = new GroupGateway(metadata, routing, router);
-    listedShards = new ListedShards(loop, gateway, transport.getLocalNode());
+    listedShards = new ListedShards(gateway, routing, router, transport.getLocalNode(), loop);
+    router.servePeers(listedShards::createRankReport);
     pollTimer = loop.scheduleAligned(POLL_INTERVAL_MILLIS, this::pollPeers);
     metadata.addListener(host::updateTopics);
     var reporter =
@@ -166,6 +167,6 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
   private void pollPeers() {
     pollTimer = loop.scheduleAligned(POLL_INTERVAL_MILLIS, this::pollPeers);
     replicaQuotas.requestReports(router::sendToNode);
-    listedShards.sampleGateways();
+    listedShards.sampleAvailability();
   }
 }

@@ -33,7 +33,7 @@ final class OffsetCommitHandler implements RequestHandler {
     try {
       queueCommit(client, resends);
     } catch (ApiException e) {
-      resends.recordError(Errors.forException(e), loop.nanoTime());
+      resends.recordError(client, Errors.forException(e), loop.nanoTime());
       throw e;
     }
   }
@@ -73,16 +73,20 @@ final class OffsetCommitHandler implements RequestHandler {
     if (acceptedTopics.isEmpty()) {
       // librdkafka resends only a commit all of whose partitions have failed.
       OffsetCommitResponse refusal = response.build();
-      refusal.errorCounts().keySet().forEach(error -> resends.recordError(error, loop.nanoTime()));
+      refusal
+          .errorCounts()
+          .keySet()
+          .forEach(error -> resends.recordError(client, error, loop.nanoTime()));
       client.respond(refusal.data());
     } else {
+      OffsetCommitRequestData accepted = request.duplicate().setTopics(acceptedTopics);
       queue.add(
           gateway.getShard(request.groupId()),
           new CommitBatch.Commit(
               client,
-              request.duplicate().setTopics(acceptedTopics),
+              accepted,
               response,
-              resends.mayBeResend(request, loop.nanoTime())));
+              resends.recordArrival(client, accepted, loop.nanoTime())));
     }
   }
 

@@ -48,8 +48,14 @@ final class OffsetOperations {
     }
 
     List<Long> committedOffsets = listCommittedOffsets(runtime, request);
-    if (isRewind(request, committedOffsets)
-        && !committedOffsets.equals(call.getRequest().getReplacedOffsetsList())) {
+    boolean isRewind = isRewind(request, committedOffsets);
+    MemberKey member = new MemberKey(request.groupId(), request.memberId());
+    if (!runtime.getMemberRegions().tryAdmitCommit(member, call, isRewind)) {
+      call.complete(
+          ShardResponse.newBuilder().setStatus(ShardStatus.SHARD_STATUS_CONNECTION_SUPERSEDED));
+      return;
+    }
+    if (isRewind && !committedOffsets.equals(call.getRequest().getReplacedOffsetsList())) {
       call.complete(
           ShardResponse.newBuilder()
               .setStatus(ShardStatus.SHARD_STATUS_REWIND_UNCONFIRMED)

@@ -15,14 +15,17 @@ import io.stretchlog.transport.RpcCallback;
 import io.stretchlog.transport.RpcFailure;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -85,7 +88,17 @@ final class ShardRouter {
             Service.GROUP_FORWARDING,
             ShardRequest.parser(),
             ShardResponse.parser());
-    rpc.setHandler((peer, request, responder) -> host.execute(request, peer.region(), responder));
+  }
+
+  /** Starts to answer the requests of other brokers. */
+  void servePeers(Supplier<ShardResponse> listingRankReporter) {
+    rpc.setHandler((peer, request, responder) -> {
+      if (request.getRequestsListingRank()) {
+        responder.accept(listingRankReporter.get());
+      } else {
+        host.execute(request, peer.region(), responder);
+      }
+    });
   }
 
   /**
@@ -99,6 +112,14 @@ final class ShardRouter {
 
   /** Sends {@code request} once to {@code nodeId}, and passes on only a response. */
   void sendToNode(int nodeId, ShardRequest request, Consumer<ShardResponse> callback) {
+    sendToNode(nodeId, request, callback, _ -> {});
+  }
+
+  private void sendToNode(
+      int nodeId,
+      ShardRequest request,
+      Consumer<ShardResponse> callback,
+      Consumer<RpcFailure> failureCallback) {
     rpc.call(
         nodeId,
         Channel.LIVE,
@@ -111,8 +132,23 @@ final class ShardRouter {
           }
 
           @Override
-          public void onFailure(RpcFailure failure) {}
+          public void onFailure(RpcFailure failure) {
+            failureCallback.accept(failure);
+          }
         });
+  }
+
+  /** Sends {@code request} once to {@code nodeId}. The result fails if it does not respond. */
+  CompletableFuture<ShardResponse> callNode(int nodeId, ShardRequest request) {
+    CompletableFuture<ShardResponse> response = new CompletableFuture<>();
+    sendToNode(
+        nodeId,
+        request,
+        response::complete,
+        failure ->
+            response.completeExceptionally(
+                new IOException("the call to node " + nodeId + " failed: " + failure)));
+    return response;
   }
 
   long getResentRequestCount() {

@@ -26,8 +26,9 @@ record ApiVersionsHandler(ApiRegistry registry, String clusterId) implements Req
       request.respondWithError(Errors.REBOOTSTRAP_REQUIRED);
       return;
     }
-    ClientSoftware.of(request.getConnection())
-        .setIdentity(body.data().clientSoftwareName(), body.data().clientSoftwareVersion());
+    ClientSoftware software = ClientSoftware.of(request.getConnection());
+    software.setIdentity(body.data().clientSoftwareName(), body.data().clientSoftwareVersion());
+    software.recordCorrelationId(request.getHeader().correlationId());
     ApiVersionsResponseData response = new ApiVersionsResponseData();
     for (ApiRegistry.Api api : registry.getApis()) {
       // Older librdkafka releases disable compression unless Produce version 0 is listed.

@@ -177,7 +177,7 @@ public final class ClusterView implements RoutingView {
     return nodeIds.isEmpty() ? List.of(self.id()) : nodeIds;
   }
 
-  /** Returns the brokers that a client may connect to. */
+  @Override
   public List<Node> getAdvertisedBrokers(String clientRegion) {
     List<Node> gateways = getGatewayIds(clientRegion).stream().map(this::describeBroker).toList();
     // An isolated broker only guesses that the others are up, so clients must be able to return.

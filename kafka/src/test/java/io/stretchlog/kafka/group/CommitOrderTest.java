@@ -2,6 +2,7 @@ package io.stretchlog.kafka.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.group.TestMember.Protocol;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.stream.LongStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A commit that its client has resent or abandoned does not replace a newer one. */
@@ -102,5 +104,52 @@ class CommitOrderTest {
 
     assertThat(connection.await(connection.sendCommit(member, 3))).isEqualTo(Errors.NONE);
     assertThat(connection.fetchOffset(GROUP_ID)).isEqualTo(3);
+  }
+
+  @Test
+  void librdkafkaResendOfAFailedCommitIsRefusedAfterAnyDelay() {
+    TestConnection connection = cluster.connect(1).identifyAs("librdkafka");
+    cluster.network.isolateRegion("b");
+    assertThat(connection.await(connection.sendCommit(GROUP_ID, 14)))
+        .isEqualTo(Errors.NOT_COORDINATOR);
+    cluster.network.heal();
+    connection.commit(GROUP_ID, 20);
+    cluster.scheduler.runForMillis(60_000);
+    connection.commit(GROUP_ID, 15);
+
+    assertThat(connection.await(connection.sendCommit(GROUP_ID, 14)))
+        .isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(connection.fetchOffset(GROUP_ID)).isEqualTo(15);
+    connection.commit(GROUP_ID, 14);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, NONE, 14", "40, REBALANCE_IN_PROGRESS, 15"})
+  void librdkafkaCommitWithoutAMemberIdIsAResendOnlyBehindANewerOneOnAReconnection(
+      int firstCorrelationId, Errors expectedError, long expectedOffset) {
+    cluster.connect(1).commit(GROUP_ID, 100);
+    TestConnection connection = cluster.connect(4).identifyAs("librdkafka");
+    ClientSoftware.of(connection).recordCorrelationId(firstCorrelationId);
+    connection.commit(GROUP_ID, 15);
+
+    assertThat(connection.await(connection.sendCommit(GROUP_ID, 14))).isEqualTo(expectedError);
+    assertThat(connection.fetchOffset(GROUP_ID)).isEqualTo(expectedOffset);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CLASSIC, 100", "CONSUMER, 100", "CLASSIC, 1", "CONSUMER, 1"})
+  void delayedCommitDoesNotUndoOneOfItsMembersNewerConnection(Protocol protocol, long newOffset) {
+    TestMember member = cluster.startMembers(protocol, GROUP_ID, 1).getFirst();
+    TestConnection abandoned = cluster.connect(1);
+    assertThat(abandoned.await(abandoned.sendCommit(member, 5))).isEqualTo(Errors.NONE);
+    cluster.scheduler.runForMillis(2_000);
+    TestConnection current = cluster.connect(4);
+    assertThat(current.await(current.sendCommit(member, newOffset))).isEqualTo(Errors.NONE);
+
+    assertThat(abandoned.await(abandoned.sendCommit(member, 10))).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(current.fetchOffset(GROUP_ID)).isEqualTo(newOffset);
+    assertThat(abandoned.isOpen()).isFalse();
+    TestConnection reopened = cluster.connect(1);
+    assertThat(reopened.await(reopened.sendCommit(member, 10))).isEqualTo(Errors.NONE);
   }
 }

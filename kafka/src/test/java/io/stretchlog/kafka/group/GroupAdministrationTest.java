@@ -66,6 +66,7 @@ class GroupAdministrationTest {
 
   @Test
   void brokersOfOneRegionListEveryGroupOnce() {
+    cluster.openRegionSessions();
     GROUP_IDS.forEach(groupId -> cluster.connect(0).commit(groupId, 1));
     for (int version : ApiKeys.LIST_GROUPS.allVersions()) {
       assertThat(
@@ -78,6 +79,7 @@ class GroupAdministrationTest {
 
   @Test
   void listingIsAnErrorAndNotPartialWhileAShardIsUnavailable() {
+    cluster.openRegionSessions();
     cluster.network.isolateRegion("c");
     ListGroupsResponseData response = cluster.connect(2).call(new ListGroupsRequestData(), 5);
     assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
@@ -165,6 +167,7 @@ class GroupAdministrationTest {
 
   @Test
   void deniedGroupsAndTopicsAreRefusedOrHidden() {
+    cluster.openRegionSessions();
     String groupId = GROUP_IDS.getFirst();
     GROUP_IDS.forEach(id -> cluster.connect(0).commit(id, 1));
     TestConnection noGroup = cluster.connect(1).deny(groupId).deny(Resource.CLUSTER_NAME);

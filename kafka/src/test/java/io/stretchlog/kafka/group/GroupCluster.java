@@ -64,6 +64,7 @@ final class GroupCluster {
   final SimulatedNetwork network;
   boolean haveGatewaysBeenSilent;
   boolean areGatewaysDraining;
+  boolean advertisesDeadBrokers;
   long workerDelayMillis;
   boolean hasControllerLeader = true;
   IntFunction<Tuning> tuningByBrokerIndex;
@@ -193,6 +194,18 @@ final class GroupCluster {
     nodes.start(brokerIndex + 1);
   }
 
+  /** Connects the two brokers of each region, as their agents do in a real cluster. */
+  void openRegionSessions() {
+    for (int brokerIndex = 0; brokerIndex < REGIONS.size(); brokerIndex++) {
+      SimulatedNode node = brokers[brokerIndex].node();
+      int peerNodeId = brokerIndex + 4;
+      node.getLoop()
+          .execute(() ->
+              node.getTransport().setInterest(Service.METADATA, peerNodeId, PeerInterest.SLOW));
+    }
+    scheduler.runForMillis(3_000);
+  }
+
   void kill(int brokerIndex) {
     nodes.kill(brokerIndex + 1);
   }
@@ -301,6 +314,15 @@ final class GroupCluster {
           brokers[brokerIndex].node().isAlive() ? brokerIndex + 1 : brokerIndex + 4,
           clientRegion,
           9092);
+    }
+
+    @Override
+    public List<Node> getAdvertisedBrokers(String clientRegion) {
+      int brokerIndex = REGIONS.indexOf(clientRegion);
+      return IntStream.of(brokerIndex, brokerIndex + 3)
+          .filter(index -> advertisesDeadBrokers || brokers[index].node().isAlive())
+          .mapToObj(index -> new Node(index + 1, clientRegion, 9092))
+          .toList();
     }
 
     @Override
