@@ -9,3 +9,5 @@ With a region cut off for 20 s, up to 287 of 10,000 records were never delivered
 **Fix.** None in the server. A consumer that has returned those records from `poll` sends the same Fetch and OffsetCommit requests as one that has purged them. Ignoring the commit would break the first one's acknowledged offset.
 
 **Alternatives and limits.** Exempting librdkafka 2.0 from eviction would remove only the rebalances of short outages, and would stall all its groups for 45 s in every long one, including those that use `poll`. Use `poll`, or a newer librdkafka.
+
+Refusing the commit that such a member sends when its partitions are revoked would be a legal answer, but is no fix either. The automatic commit's timer also fires while `consume` fills its batch. That commit covers the same records, and is acknowledged in a stable group before any fault, when nothing distinguishes it from that of a consumer that has processed them.

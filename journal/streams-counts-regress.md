@@ -13,3 +13,14 @@ After a 35 s cut, every key of the evicted instance's tasks was undercounted for
 **Test.** `EvictionTest.streamsMemberKeepsItsTasksUntilItsSessionTimeout`. The script exits with 0 ("0 of 40 keys are undercounted, by 0 records"). With `--control` it exits with 0.
 
 **Cost.** The tasks of a lost region wait for `session.timeout.ms`, 45 s by default, instead of 2 s, and those of a degraded region stay there. With a full disk they then produce nothing (`streams-stall-in-impaired-region`), which an independent model tester of this fix found; evicting that instance would bring the loss back.
+
+## Why eviction and correct counts exclude each other
+
+Four ways to have both were checked against the source of Streams. None was built.
+
+- **Refuse the producer's writes from the eviction until the member joins again.** The client ids of a thread's consumer and producer have a common prefix, so a broker could pair them. This is right only if the producer's queue is empty at the join. `closeRunningTasksDirty` does call `StreamTask.flush`, but that runs `stateMgr.flushCache()` first, whose sends throw the stored refusal, and `recordCollector.flush()` is then skipped. `closeDirty` does not flush. So queued records of the lost task can follow the join, where they equal those of the new task.
+- **Refuse them until the member's next commit**, which does prove a flush. The new tasks' writes are then refused too, each refusal loses the tasks before they commit, and the instance never works again.
+- **Acknowledge and discard them until that commit, and fail it.** The counts would be right, but acknowledged records would not be stored.
+- **Evict at a commit**, when the queue is empty. An instance in a cut-off or full region cannot flush, and so never commits.
+
+So a broker must accept a write of the lost task, or refuse one of the new task, unless the task has not moved. Only `exactly_once_v2` replaces the producer, and it needs transactions. The first way would narrow `streams-long-outage-regresses` without closing it, at the price of a membership check on the produce path.

@@ -1,31 +1,15 @@
 """The webhook's token must not be in its URL, which a failed call prints. --control looks for another value."""
 
 import base64
-import os
 import re
-import subprocess
-from pathlib import Path
 
 from lib.acceptance import require
+from lib.helm import render_chart
 from lib.scenario import run_main
 
 
 def run_case(is_control: bool) -> tuple[bool, str]:
-    helm = os.path.join(os.environ.get("KUBERNETES_TOOLS", ""), "helm")
-    manifests = subprocess.check_output(
-        [
-            helm,
-            "template",
-            "stretchlog",
-            "deploy/helm/stretchlog",
-            "--set",
-            "region=east",
-            "--set-file",
-            "clusterConfig=/dev/stdin",
-        ],
-        input=Path("docs/examples/cluster.yaml").read_text() + "identity: {cluster_id: test}\n",
-        text=True,
-    )
+    manifests = render_chart()
     secret = next(
         text
         for text in manifests.split("\n---")
