@@ -18,8 +18,12 @@ After a broker's kill, OffsetFetch went back by up to 6 records in 8 of 12 group
 
 Script: `assigned-consumer-resends-commit`. The claim above that such a resend has the bytes of a tool's reset was wrong. librdkafka never resets the correlation id of a broker handle (`rkb_corrid`, read in 2.0.2 and the newest source), and its handle for the coordinator outlives a change of the coordinator. A connection whose ApiVersions request has an id above 1 is therefore a reconnection.
 
-**Fix.** For 5 s after such a reconnection, a commit without a member id cannot lower an offset of a partition that the connection has committed before. A tool's first commit of a partition passes, as does everything on a first connection. A commit that failed retriably on a connection is also remembered by its offsets (the last 1,024), so its resend there is refused after any delay, once per failure.
+**Fix.** For 5 s after such a reconnection, a commit without a member id cannot lower an offset. On a first connection, such as a tool's, it can. A commit that failed retriably on a connection is also remembered by its offsets (the last 1,024), so its resend there is refused after any delay, once per failure.
 
-**Test.** `CommitOrderTest.librdkafkaCommitWithoutAMemberIdIsAResendOnlyBehindANewerOneOnAReconnection`, `librdkafkaResendOfAFailedCommitIsRefusedAfterAnyDelay`.
+**Test.** `CommitOrderTest.librdkafkaCommitWithoutAMemberIdIsAResendOnlyOnAReconnection`, `librdkafkaResendOfAFailedCommitIsRefusedAfterAnyDelay`.
 
-**What remains.** `late-resend-lowers-offset`: a commit that a broker took into its crash is resent more than 5 s after the reconnection, as with `retry.backoff.ms=7000`. No surviving process has seen its first attempt, and a client that seeks to that offset at that time sends the same bytes. Refusing both would make every seek fail after a broker's restart, until the next rebalance, and for good with `assign`. The same holds for a resend without a member id that is the first commit after a second disconnection.
+**Failed attempt.** To spare admin clients, a connection's first commit of each partition was exempt, on the guess that a resend lowers an offset only behind a newer commit on its connection. The script still failed (143 to 140). The likely reason is that the killed gateway had stored later commits without answering them.
+
+**Cost.** A long-lived librdkafka admin client cannot set a group back for 5 s after it has reconnected.
+
+**What remains.** `late-resend-lowers-offset`: a commit that a broker took into its crash is resent more than 5 s after the reconnection, as with `retry.backoff.ms=7000`. No surviving process has seen its first attempt, and a client that seeks to that offset at that time sends the same bytes. Refusing both would make every seek fail after a broker's restart, until the next rebalance, and for good with `assign`.

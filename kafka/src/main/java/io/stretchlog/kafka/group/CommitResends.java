@@ -4,13 +4,10 @@ import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.ClientSoftware.Library;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
@@ -33,10 +30,6 @@ final class CommitResends implements Connection.Attachment {
   /** By the hash code of a commit's topics: its retriable failures, less its refused resends. */
   private final SequencedMap<Integer, Integer> failureCounts = new LinkedHashMap<>();
 
-  /** The partitions of {@link #assignedGroupId} that were committed without a member id. */
-  private final Set<TopicPartition> assignedPartitions = new HashSet<>();
-
-  private String assignedGroupId = "";
   private OptionalLong lastErrorNanos = OptionalLong.empty();
 
   /** No commit of this or a later generation or epoch can come from an earlier connection. */
@@ -75,12 +68,9 @@ final class CommitResends implements Connection.Attachment {
     return ((OffsetCommitRequest) commit.getBody()).data().topics().hashCode();
   }
 
-  /**
-   * Records the arrival of {@code commit}, and returns whether it may be a resend.
-   *
-   * @param accepted its body without the partitions that the gateway has refused
-   */
-  boolean recordArrival(KafkaRequest commit, OffsetCommitRequestData accepted, long nowNanos) {
+  /** A commit without a member id is exempt on its client's first connection, as a tool's is. */
+  boolean mayBeResend(KafkaRequest commit, long nowNanos) {
+    OffsetCommitRequestData body = ((OffsetCommitRequest) commit.getBody()).data();
     ClientSoftware software = ClientSoftware.of(connection);
     if (software.getLibrary() != Library.LIBRDKAFKA) {
       return false;
@@ -89,28 +79,9 @@ final class CommitResends implements Connection.Attachment {
         lastErrorNanos.isPresent() && nowNanos - lastErrorNanos.getAsLong() < RESEND_PERIOD_NANOS;
     boolean followsDisconnection =
         nowNanos - connection.getOpenNanos() < RESEND_PERIOD_NANOS
-            && (accepted.memberId().isEmpty()
-                ? software.isLibrdkafkaReconnection() && !addAssignedPartitions(accepted)
-                : accepted.generationIdOrMemberEpoch() < firstJoinedGeneration);
+            && (body.memberId().isEmpty()
+                ? software.isLibrdkafkaReconnection()
+                : body.generationIdOrMemberEpoch() < firstJoinedGeneration);
     return followsError || followsDisconnection || failureCounts.containsKey(hashOffsets(commit));
-  }
-
-  /**
-   * Returns whether all partitions of {@code commit} are new, as in a tool's reset. A resend lowers
-   * an offset only behind a newer commit of the same partition.
-   */
-  private boolean addAssignedPartitions(OffsetCommitRequestData commit) {
-    if (!commit.groupId().equals(assignedGroupId)) {
-      assignedGroupId = commit.groupId();
-      assignedPartitions.clear();
-    }
-    boolean areNew = true;
-    for (var topic : commit.topics()) {
-      for (var partition : topic.partitions()) {
-        areNew &=
-            assignedPartitions.add(new TopicPartition(topic.name(), partition.partitionIndex()));
-      }
-    }
-    return areNew;
   }
 }

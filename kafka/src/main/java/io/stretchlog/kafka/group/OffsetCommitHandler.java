@@ -83,10 +83,7 @@ final class OffsetCommitHandler implements RequestHandler {
       queue.add(
           gateway.getShard(request.groupId()),
           new CommitBatch.Commit(
-              client,
-              accepted,
-              response,
-              resends.recordArrival(client, accepted, loop.nanoTime())));
+              client, accepted, response, resends.mayBeResend(client, loop.nanoTime())));
     }
   }
 

@@ -125,12 +125,11 @@ class CommitOrderTest {
 
   @ParameterizedTest
   @CsvSource({"1, NONE, 14", "40, REBALANCE_IN_PROGRESS, 15"})
-  void librdkafkaCommitWithoutAMemberIdIsAResendOnlyBehindANewerOneOnAReconnection(
+  void librdkafkaCommitWithoutAMemberIdIsAResendOnlyOnAReconnection(
       int firstCorrelationId, Errors expectedError, long expectedOffset) {
-    cluster.connect(1).commit(GROUP_ID, 100);
+    cluster.connect(1).commit(GROUP_ID, 15);
     TestConnection connection = cluster.connect(4).identifyAs("librdkafka");
     ClientSoftware.of(connection).recordCorrelationId(firstCorrelationId);
-    connection.commit(GROUP_ID, 15);
 
     assertThat(connection.await(connection.sendCommit(GROUP_ID, 14))).isEqualTo(expectedError);
     assertThat(connection.fetchOffset(GROUP_ID)).isEqualTo(expectedOffset);
