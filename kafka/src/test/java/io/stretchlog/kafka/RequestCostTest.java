@@ -213,6 +213,18 @@ class RequestCostTest {
   }
 
   @Test
+  void creationOfTopicsWithConsecutiveNamesIsAnswered() throws Exception {
+    var request = new CreateTopicsRequestData().setValidateOnly(true).setTimeoutMs(60_000);
+    for (int index = 0; index < 10_000; index++) {
+      request.topics().add(new CreatableTopic().setName("group-%04x".formatted(index)));
+    }
+    try (var broker = new TestBroker();
+        var client = broker.connect()) {
+      assertThat(client.<CreateTopicsResponseData>exchange(request, 4).topics()).hasSize(10_000);
+    }
+  }
+
+  @Test
   void deletionOfRecordsInFifteenThousandPartitionsIsAnswered() throws Exception {
     Schema schema = ApiKeys.DELETE_RECORDS.messageType.requestSchemas()[2];
     Struct request =

@@ -254,6 +254,27 @@ class SecurityTest {
   }
 
   @Test
+  void deletesAStoredCredentialUnderTheBootstrapUsersName() throws Exception {
+    try (var broker = startBroker(true, true);
+        Admin root = broker.createAdmin(configureScram("root", "root-secret"))) {
+      setPassword(root, "alice", "old");
+      broker.runOnLoop(
+          () -> {
+            String credential =
+                broker.controller.getImage().getSettings().get("scram/SCRAM-SHA-512/alice");
+            broker.controller.updateSettings(
+                Map.of("scram/SCRAM-SHA-512/root", credential), List.of(), _ -> {});
+          });
+      assertThat(root.describeUserScramCredentials().users().get()).contains("root");
+
+      var deletion = new UserScramCredentialDeletion("root", ScramMechanism.SCRAM_SHA_512);
+      root.alterUserScramCredentials(List.of(deletion)).all().get();
+
+      assertThat(root.describeUserScramCredentials().users().get()).containsExactly("alice");
+    }
+  }
+
+  @Test
   void parsesOnlyTheLoginsRequestsUntilItIsComplete() throws Exception {
     try (var broker = startBroker(false, true);
         var client = broker.connect()) {

@@ -131,7 +131,10 @@ public final class UserHandlers {
       throw new UnacceptableCredentialException(
           "A user name has 1 to " + MAX_FIELD_LENGTH + " characters");
     }
-    if (security.isBootstrapUser(name)) {
+    // A stored credential under that name would be valid once bootstrap_user is removed.
+    if (security.isBootstrapUser(name)
+        && (!upsertions.isEmpty()
+            || !ScramCredentials.listUserNames(view.getImage()).contains(name))) {
       throw new UnacceptableCredentialException(
           "The password of the bootstrap user '"
               + name

@@ -1,5 +1,7 @@
 package io.stretchlog.kafka.group;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,9 +26,24 @@ final class RegexLimits {
   private static final Pattern CASE_FOLDING = Pattern.compile("\\(\\?[a-zA-Z-]*i");
   private static final Pattern UNICODE = Pattern.compile("[^\\p{ASCII}]|\\\\(?:[pP]|x\\{)");
 
-  /** A repetition can contain another only if it follows a group. */
-  private static final Pattern REPETITION =
-      Pattern.compile("(?<outer>\\))?\\{(?:\\d+,)?(?<count>\\d{1,4}),?}");
+  private static final String CHARACTER =
+      "(?>\\\\(?:x\\{\\p{XDigit}+}|x\\p{XDigit}{2}|[0-7]{1,3}|.)|.)";
+  private static final String CLASS_ESCAPE = "\\\\(?:[pP](?:\\{[^}]*}|.)|[dDsSwW])";
+  private static final String CLASS_ITEM =
+      "(?>\\[:\\^?[a-z]+:]|%s|%s(?:-(?!])%s)?)".formatted(CLASS_ESCAPE, CHARACTER, CHARACTER);
+
+  /** The tokens of RE2's syntax. A repetition after a modifier applies to the operand before it. */
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          String.join(
+              "|",
+              "\\{(?:\\d+,)?(?<count>\\d{1,4}),?}",
+              "(?<modifier>[*+?]|\\(\\?[a-zA-Z-]*\\))",
+              "\\\\Q.*?(?:\\\\E|\\z)",
+              "\\[\\^?+%s(?:(?!])%s)*+]?".formatted(CLASS_ITEM, CLASS_ITEM),
+              CLASS_ESCAPE,
+              CHARACTER),
+          Pattern.DOTALL);
 
   private RegexLimits() {}
 
@@ -47,14 +64,13 @@ final class RegexLimits {
             + groupRegexes.stream().mapToDouble(RegexLimits::getExpandedLength).sum();
     if (groupRegexes.size() >= MAX_EXPRESSION_COUNT || totalLength > MAX_TOTAL_EXPANDED_LENGTH) {
       throw Errors.INVALID_REGULAR_EXPRESSION.exception(
-          "a group can have %d distinct regular expressions, whose lengths times their repetition counts total %d"
+          "a group can have %d distinct regular expressions, whose expanded lengths total %d"
               .formatted(MAX_EXPRESSION_COUNT, MAX_TOTAL_EXPANDED_LENGTH));
     }
   }
 
   /** Returns the limit that {@code regex} exceeds by itself, or null. */
   static @Nullable String findExceededLimit(String regex) {
-
     if (regex.length() > MAX_LENGTH) {
       return "the regular expression has more than " + MAX_LENGTH + " characters";
     }
@@ -69,22 +85,38 @@ final class RegexLimits {
       return "an empty \\Q\\E is not supported, because it nests repetitions without a group";
     }
     return getExpandedLength(regex) > MAX_EXPANDED_LENGTH
-        ? "the regular expression's length times its groups' repetition counts exceeds "
+        ? "the regular expression's length with its repetitions expanded exceeds "
             + MAX_EXPANDED_LENGTH
         : null;
   }
 
+  /** Returns the length of {@code regex} with each repetition's operand written out. */
   private static double getExpandedLength(String regex) {
-    double length = regex.length();
-    double factor = 1;
-    for (Matcher repetition = REPETITION.matcher(regex); repetition.find(); ) {
-      int count = Math.max(1, Integer.parseInt(repetition.group("count")));
-      if (repetition.group("outer") == null) {
-        length += count;
+    Deque<Double> outerLengths = new ArrayDeque<>();
+    double length = 0;
+    double operandLength = 0;
+    for (Matcher token = TOKEN.matcher(regex); token.find(); ) {
+      String text = token.group();
+      if (text.equals("(")) {
+        outerLengths.push(length);
+        length = 0;
+      }
+      length += text.length();
+      if (token.group("count") != null) {
+        int count = Integer.parseInt(token.group("count"));
+        if (count > 1) {
+          length += operandLength * (count - 1);
+          operandLength *= count;
+        }
+      } else if (text.equals(")") && !outerLengths.isEmpty()) {
+        operandLength = length;
+        length += outerLengths.pop();
+      } else if (token.group("modifier") != null) {
+        operandLength += text.length();
       } else {
-        factor *= count;
+        operandLength = text.startsWith("[") ? 1 : text.length();
       }
     }
-    return length * factor;
+    return length + outerLengths.stream().mapToDouble(Double::doubleValue).sum();
   }
 }

@@ -20,8 +20,8 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
  * them. The client chooses the hash codes, and n colliding keys cost up to n^3 steps.
  */
 final class KeyCollisionGuard {
-  /** Admits 15,000 consecutive partition indexes, which form one run in a table. */
-  private static final long MAX_STEP_COUNT = 120_000_000;
+  /** Admits 10,000 names with consecutive hexadecimal suffixes. A step takes about 1 ns. */
+  private static final long MAX_STEP_COUNT = 500_000_000;
 
   /** A table of at most this many keys is fast whatever their hash codes. */
   private static final int SMALL_KEY_COUNT = 16;

@@ -43,6 +43,13 @@ class GroupRequestLimitsTest {
     for (String regex :
         List.of(
             "(a{1000}){1000}",
+            "a{1000}(?i){1000}",
+            "(a{1000}[(]){1000}",
+            "(a{1000}[](]){1000}",
+            "(a{1000}[[:alpha:](]){1000}",
+            "[+-[:alpha:](a{1000}){1000}]",
+            "(a{1000}\\(){1000}",
+            "(a{1000}\\Q(\\E){1000}",
             "a{1000}\\Q\\E{1,1000}",
             "a" + "\\Q\\E*".repeat(800),
             "(".repeat(2_000) + "a" + ")".repeat(2_000),
@@ -56,6 +63,17 @@ class GroupRequestLimitsTest {
     // The parser recurses once for each element that two alternatives have in common.
     assertThat(joinWithRegex("member", ".".repeat(2_046) + "x|" + ".".repeat(2_046) + "y"))
         .isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "([0-9a-f]){8}-([0-9a-f]){4}-([0-9a-f]){4}-([0-9a-f]){4}-([0-9a-f]){12}",
+        "([a-z]|-){1,64}\\.([a-z]|-){1,64}",
+        "(\\w+\\.){1,10}(v\\d+-){0,10}[a-zA-Z0-9._-]{1,249}"
+      })
+  void acceptsConsecutiveRepetitions(String regex) {
+    assertThat(joinWithRegex("member", regex)).isEqualTo(Errors.NONE);
   }
 
   @Test
