@@ -258,13 +258,12 @@ class SecurityTest {
     try (var broker = startBroker(true, true);
         Admin root = broker.createAdmin(configureScram("root", "root-secret"))) {
       setPassword(root, "alice", "old");
-      broker.runOnLoop(
-          () -> {
-            String credential =
-                broker.controller.getImage().getSettings().get("scram/SCRAM-SHA-512/alice");
-            broker.controller.updateSettings(
-                Map.of("scram/SCRAM-SHA-512/root", credential), List.of(), _ -> {});
-          });
+      broker.runOnLoop(() -> {
+        String credential =
+            broker.controller.getImage().getSettings().get("scram/SCRAM-SHA-512/alice");
+        broker.controller.updateSettings(
+            Map.of("scram/SCRAM-SHA-512/root", credential), List.of(), _ -> {});
+      });
       assertThat(root.describeUserScramCredentials().users().get()).contains("root");
 
       var deletion = new UserScramCredentialDeletion("root", ScramMechanism.SCRAM_SHA_512);
