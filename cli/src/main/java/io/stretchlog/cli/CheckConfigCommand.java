@@ -35,6 +35,7 @@ final class CheckConfigCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterConfig config = configOption.read();
+    config.checkClusterWideSettings();
     checkCredentials(config);
     for (NodeConfig node : config.getNodes()) {
       if (config.getRegion(config.getRegionOf(node.id())).supervisor() != null) {

@@ -51,9 +51,6 @@ public record ClusterConfig(
               + " trusted network");
     }
     RegionChecks.checkRegions(regions);
-    for (Setting<?> setting : CLUSTER_WIDE_SETTINGS) {
-      requireSameValue(setting, regions, tuning);
-    }
     for (RegionConfig region : regions.values()) {
       String leaderRegion =
           tuning.withOverrides(region.tuning()).get(Settings.CONTROLLER_LEADER_REGION);
@@ -75,8 +72,15 @@ public record ClusterConfig(
     this(identity, insecure, peerTls, adminTokenFile, null, regions, tuning);
   }
 
-  private static void requireSameValue(
-      Setting<?> setting, Map<String, RegionConfig> regions, Tuning tuning) {
+  /**
+   * Throws {@link ConfigException} if the regions differ in a cluster-wide setting. Nodes do not
+   * check this, because they must start with every file that an earlier release accepted.
+   */
+  public void checkClusterWideSettings() {
+    CLUSTER_WIDE_SETTINGS.forEach(this::requireSameValue);
+  }
+
+  private void requireSameValue(Setting<?> setting) {
     long valueCount =
         regions.values().stream()
             .map(region -> tuning.withOverrides(region.tuning()).get(setting))
@@ -85,8 +89,9 @@ public record ClusterConfig(
     regions.forEach((name, region) -> {
       if (valueCount > 1 && region.tuning().findOverride(setting).isPresent()) {
         throw new ConfigException(
-            "/regions/" + name + "/tuning/" + setting.name().replace('.', '/'),
-            "setting "
+            "regions."
+                + name
+                + ".tuning."
                 + setting.name()
                 + " applies to the whole cluster: move it to the top-level tuning section");
       }

@@ -70,7 +70,8 @@ class ConfigFileTest {
     String override = "tuning: {controller: {max_stopped_percent: 100, client_drain_ms: 5}}\n";
     String text = example + "    " + override;
 
-    assertThatThrownBy(() -> ConfigFile.parse(text, FILE))
+    ClusterConfig differing = ConfigFile.parse(text, FILE);
+    assertThatThrownBy(differing::checkClusterWideSettings)
         .hasMessageContaining("regions.west.tuning.controller.max_stopped_percent")
         .hasMessageContaining("applies to the whole cluster");
     ClusterConfig config =
