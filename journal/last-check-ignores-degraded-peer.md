@@ -12,4 +12,6 @@ Found by a model's review of the code.
 
 **Test.** `RemainingQuorumTest#replacementPermitOfAResumedBrokerWaitsForADegradedPeer`, which fails without the fix.
 
+**Regression.** An independent model tester showed that the grant and the degraded peer's own restart then waited for each other (`grant-blocks-degraded-peer-restart`). A peer with an open permit no longer blocks an active one. `RemainingQuorumTest#grantDoesNotWaitForADegradedPeerWhoseRestartWaitsForIt` fails without that.
+
 **Cost.** A drained node waits if a peer becomes degraded before the confirmation.

@@ -50,6 +50,29 @@ class RemainingQuorumTest extends GateFixture {
   }
 
   @Test
+  void grantDoesNotWaitForADegradedPeerWhoseRestartWaitsForIt() {
+    startCluster(1);
+    long permitId = admin.requestPermit(1);
+    awaitState(permitId, State.GRANTED);
+    cluster.maxIoNanos = nodeId -> nodeId == 3 ? 900_000_000 : 1_500_000;
+    cluster.scheduler.runForMillis(5_000);
+    assertThat(admin.confirmPermit(permitId).result().message()).contains("is degraded");
+
+    long peerPermitId = admin.requestPermit(3);
+
+    // The slow peer is in sync only at times, so the scheduler repeats its confirmation.
+    for (int count = 0; count < 60 && getState(permitId) == State.GRANTED; count++) {
+      admin.getPermit(peerPermitId);
+      admin.confirmPermit(permitId);
+      cluster.scheduler.runForMillis(500);
+    }
+    assertThat(getState(permitId)).isEqualTo(State.STOPPING);
+    cluster.kill(1);
+    cluster.start(1);
+    awaitState(peerPermitId, State.GRANTED);
+  }
+
+  @Test
   void lastRelayIsNotStopped() {
     startCluster(1);
     cluster.network.cut("b", "c");

@@ -191,7 +191,7 @@ public final class PermitCoordinator {
       PlacementIndex.NodeGroups nodeGroups =
           pendingPlacements.getNodeGroups(image, permit.nodeId());
       gate.checkEvidence(image, permit, nodeGroups.groups(), evidence, blockers);
-      gate.checkDegradedPeers(permit, nodeGroups, blockers);
+      gate.checkDegradedPeers(image, permit, nodeGroups, blockers);
     }
     blockersByPermitId.put(permit.permitId(), blockers.toList());
     blockers.throwIfBlocked();
@@ -317,7 +317,7 @@ public final class PermitCoordinator {
     PlacementIndex.NodeGroups nodeGroups =
         committedPlacements.getNodeGroups(image, permit.nodeId());
     gate.checkReachability(image, permit, nodeGroups, blockers);
-    gate.checkDegradedPeers(permit, nodeGroups, blockers);
+    gate.checkDegradedPeers(image, permit, nodeGroups, blockers);
     if (!blockers.isEmpty()) {
       blockersByPermitId.put(permit.permitId(), blockers.toList());
     }

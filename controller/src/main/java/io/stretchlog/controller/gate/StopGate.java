@@ -166,14 +166,19 @@ final class StopGate {
    * states, as a replacement or while its node hangs, so this applies until a last check passes.
    */
   void checkDegradedPeers(
-      Permit permit, PlacementIndex.NodeGroups nodeGroups, BlockerList blockers) {
+      MetadataImage image,
+      Permit permit,
+      PlacementIndex.NodeGroups nodeGroups,
+      BlockerList blockers) {
     if (hasPassedGate(permit)) {
       return;
     }
     nodeGroups
         .groupsByPeerId()
         .forEach((peerId, groups) -> {
-          if (isMoreDegraded(peerId, permit)) {
+          // The peer's own permit waits for an active one, which then must not wait for its repair.
+          boolean blocksRepair = permit.state().isActive() && image.findOpenPermit(peerId) != null;
+          if (isMoreDegraded(peerId, permit) && !blocksRepair) {
             String reason = reports.getStatus(peerId).reason().getDescription();
             blockers.addNodeForAll(peerId, "is degraded (" + reason + ")", groups);
           }
