@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +37,16 @@ public final class ElectionGuard {
   private static final Comparator<LogEnd> LOG_ORDER =
       Comparator.comparingLong(LogEnd::getTerm).thenComparingLong(LogEnd::getIndex);
 
+  /** Selects the voters for which the guard has no timeout. */
+  public interface RequiredVoters {
+    boolean contains(int nodeId, boolean hasOtherDisk);
+  }
+
   private record HeldMessage(ReplicaId sender, Message message) {}
 
   private final Replica replica;
   private final HostContext context;
-  private final IntPredicate isRequiredVoter;
+  private final RequiredVoters requiredVoters;
 
   /** By node id. No voter holds a later entry that this replica had before it was opened. */
   private final Map<Integer, LogEnd> voterLogEnds = new TreeMap<>();
@@ -58,9 +62,9 @@ public final class ElectionGuard {
   private @Nullable Timer timer;
   private boolean hasTimedOut;
 
-  ElectionGuard(Replica replica, HostContext context, IntPredicate isRequiredVoter) {
+  ElectionGuard(Replica replica, HostContext context, RequiredVoters requiredVoters) {
     this.replica = replica;
-    this.isRequiredVoter = isRequiredVoter;
+    this.requiredVoters = requiredVoters;
     this.context = context;
   }
 
@@ -151,10 +155,9 @@ public final class ElectionGuard {
     return !nodeIds.isEmpty();
   }
 
-  /** A voter whose node runs on another disk will never answer. */
   private boolean isAwaitedWithoutTimeout(int nodeId) {
-    return isRequiredVoter.test(nodeId)
-        && (replica.isPeerConnected(nodeId) || !context.links().isConnected(nodeId));
+    return requiredVoters.contains(
+        nodeId, context.links().isConnected(nodeId) && !replica.isPeerConnected(nodeId));
   }
 
   /** Returns the voters that may expose a rollback, or have a later log than the sender's. */
