@@ -210,7 +210,7 @@ public final class ReplicationHost implements Groups {
             preferredLeaderNodeId,
             stateMachine,
             unopenedGroups.remove(groupId),
-            (nodeId, hasOtherDisk) -> isRequiredVoter(groupId, nodeId, hasOtherDisk),
+            nodeId -> isRequiredVoter(groupId, nodeId),
             context,
             forwarder);
     replicas.put(groupId, replica);
@@ -222,12 +222,11 @@ public final class ReplicationHost implements Groups {
   }
 
   /**
-   * A copied directory may lack entries that only the absent voter has, unless its disk is gone.
-   * Stored placements may name a group that was deleted since, or that was recovered from the
-   * absent voter alone.
+   * A copied directory may lack entries that only the absent voter has. Stored placements may name
+   * a group that was deleted since, or that was recovered from the absent voter alone.
    */
-  private boolean isRequiredVoter(long groupId, int nodeId, boolean hasOtherDisk) {
-    return ((copiedGroupIds.contains(groupId) && !hasOtherDisk) || !locator.isCurrent())
+  private boolean isRequiredVoter(long groupId, int nodeId) {
+    return (copiedGroupIds.contains(groupId) || !locator.isCurrent())
         && locator.getReplicaNodeIds(groupId).contains(nodeId);
   }
 

@@ -7,7 +7,6 @@ import io.stretchlog.raft.ReplicaId;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The two copies that a single-copy recovery left out return while no controller runs. */
@@ -58,11 +57,9 @@ class AbandonedCopiesTest extends GateFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "false, true"})
-  void theyElectNoLeaderAfterARestartWithoutTheSurvivor(
-      boolean isOneOnlyPaused, boolean isSurvivorWiped) {
-    // A second broker would know of the recovery.
-    startCluster(isSurvivorWiped ? 1 : 2);
+  @ValueSource(booleans = {false, true})
+  void theyElectNoLeaderAfterARestartWithoutTheSurvivor(boolean isOneOnlyPaused) {
+    startCluster(2);
     load.stop();
     Partition partition = cluster.getPartition("orders", 0);
     List<Integer> nodeIds = partition.replicas().stream().map(ReplicaId::nodeId).toList();
@@ -82,13 +79,7 @@ class AbandonedCopiesTest extends GateFixture {
     cluster.scheduler.runForMillis(10_000);
 
     CONTROLLER_IDS.forEach(cluster::kill);
-    if (isSurvivorWiped) {
-      cluster.kill(nodeIds.getFirst());
-      cluster.wipeDisk(nodeIds.getFirst());
-      cluster.start(nodeIds.getFirst());
-    } else {
-      cluster.network.isolateRegion("a");
-    }
+    cluster.network.isolateRegion("a");
     killedIds.forEach(cluster::start);
     if (isOneOnlyPaused) {
       cluster.getProcess(nodeIds.get(1)).node().resume();

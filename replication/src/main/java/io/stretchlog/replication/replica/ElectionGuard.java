@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,16 +38,11 @@ public final class ElectionGuard {
   private static final Comparator<LogEnd> LOG_ORDER =
       Comparator.comparingLong(LogEnd::getTerm).thenComparingLong(LogEnd::getIndex);
 
-  /** Selects the voters for which the guard has no timeout. */
-  public interface RequiredVoters {
-    boolean contains(int nodeId, boolean hasOtherDisk);
-  }
-
   private record HeldMessage(ReplicaId sender, Message message) {}
 
   private final Replica replica;
   private final HostContext context;
-  private final RequiredVoters requiredVoters;
+  private final IntPredicate isRequiredVoter;
 
   /** By node id. No voter holds a later entry that this replica had before it was opened. */
   private final Map<Integer, LogEnd> voterLogEnds = new TreeMap<>();
@@ -62,9 +58,9 @@ public final class ElectionGuard {
   private @Nullable Timer timer;
   private boolean hasTimedOut;
 
-  ElectionGuard(Replica replica, HostContext context, RequiredVoters requiredVoters) {
+  ElectionGuard(Replica replica, HostContext context, IntPredicate isRequiredVoter) {
     this.replica = replica;
-    this.requiredVoters = requiredVoters;
+    this.isRequiredVoter = isRequiredVoter;
     this.context = context;
   }
 
@@ -155,9 +151,10 @@ public final class ElectionGuard {
     return !nodeIds.isEmpty();
   }
 
+  /** A voter whose node runs on another disk will never answer. */
   private boolean isAwaitedWithoutTimeout(int nodeId) {
-    return requiredVoters.contains(
-        nodeId, context.links().isConnected(nodeId) && !replica.isPeerConnected(nodeId));
+    return isRequiredVoter.test(nodeId)
+        && (replica.isPeerConnected(nodeId) || !context.links().isConnected(nodeId));
   }
 
   /** Returns the voters that may expose a rollback, or have a later log than the sender's. */
