@@ -8,5 +8,5 @@ Id: `full-follower-deletes-by-uncompacted-size`. Found by a model code review, a
 - **Wrong guess:** that the replicas of a topic without `compact` hold equal bytes. An independent model tester changed the policy to `delete`, and lost the key again (script `full-follower-deletes-after-policy-change`).
 - **Rejected:** letting it propose while the leader is full too, which only narrows. Suspending the leader's retention while its own pass is due would never free a full disk; as in Kafka, its log counts whether compacted or not.
 - **Test:** `ExpirationTest.fullFollowerThatHasNotCompactedDeletesNoKeyBySize`.
-- **Cost:** while all three disks are full, the bytes in the leader's gap do not count towards `retention.bytes`. Retention by time and DeleteRecords still free them.
-- **Remains, by reading:** a follower that has missed a compaction can become the leader after a change to `delete`, and then applies its own size. This was not run.
+- **Side effect:** while all three disks were full, the bytes in the leader's gap no longer counted towards `retention.bytes`.
+- **Incomplete:** such a follower could become the leader. [`uncompacted-leader-deletes-by-size`](uncompacted-leader-deletes-by-size.md) fixes both.

@@ -8,3 +8,4 @@ Script `full-follower-kafkajs-high-watermark`, found by an independent model tes
 - **Not sufficient alone:** 12 of 107 batches kept -1. A read that reaches the follower's own end is now repeated at another replica, and its local result is used only if none answers.
 - **Test:** `FetchTest.kafkaJsGetsTheCurrentEndWithRecordsThatArrivedBetweenItsRequests`, with a replica.
 - **Cost:** those records are read twice.
+- **Refuted lead:** that silent peers delay the second read beyond 15 s. A call fails with its session. With either peer, both or the follower itself isolated, 24 simulated reads took at most 744 ms.

@@ -29,6 +29,12 @@ final class TransferClient {
   private static final int MIN_TRANSFER_BYTES = 64 << 10;
   private static final int MIN_UNCAPPED_TRANSFER_BYTES = 256 << 10;
 
+  /**
+   * A response has at least one batch. Compaction can expand a batch to its decompressed size, by
+   * default at most 64 MiB, plus its codec's overhead, which is at most a sixth.
+   */
+  private static final int MAX_RESPONSE_BYTES = 80 << 20;
+
   /** The transfers from one source. */
   private final class Flow {
     final TransferWindow window = new TransferWindow((long) (config.targetDelayMillis() * 1e6));
@@ -93,7 +99,7 @@ final class TransferClient {
           if (header == null
               || !transport.isUp(nodeId)
               || header.getSize() < 0
-              || header.getSize() > Transport.MAX_MESSAGE_BYTES) {
+              || header.getSize() > MAX_RESPONSE_BYTES) {
             callback.accept(null);
             return;
           }

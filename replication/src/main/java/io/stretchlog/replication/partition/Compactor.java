@@ -138,18 +138,37 @@ final class Compactor {
     }
     Candidate candidate = candidates.pollFirstEntry().getValue();
     PartitionSettings settings = candidate.settings();
-    findOffsetByLag(
+    findOffsetByAge(
         candidate,
         settings.maxCompactionLagMillis(),
         overdueOffset -> {
           boolean isOverdue = overdueOffset > getDirtyOffset(candidate.replica());
           // Stopping at overdueOffset would make another pass overdue at every sweep.
-          long lagMillis =
-              Math.max(
-                  settings.minCompactionLagMillis(),
-                  isOverdue ? settings.maxCompactionLagMillis() / 2 : 0);
-          findOffsetByLag(candidate, lagMillis, offset -> startPass(candidate, offset, isOverdue));
+          findOffsetByAge(
+              candidate,
+              isOverdue ? settings.maxCompactionLagMillis() / 2 : 0,
+              maxOffset ->
+                  findOffsetByLag(
+                      candidate,
+                      settings.minCompactionLagMillis(),
+                      offset -> startPass(candidate, Math.min(offset, maxOffset), isOverdue)));
         });
+  }
+
+  /**
+   * As {@link #findOffsetByLag}, but the time since the append counts too: one timestamp in the
+   * future would hide the age of all later records.
+   */
+  private static void findOffsetByAge(Candidate candidate, long ageMillis, LongConsumer callback) {
+    long appendedOffset =
+        Math.min(
+            candidate.endOffset(),
+            candidate
+                .replica()
+                .getTimeline()
+                .findOffsetOlderThan(ageMillis, candidate.confirmedTimeMillis()));
+    findOffsetByLag(
+        candidate, ageMillis, offset -> callback.accept(Math.max(offset, appendedOffset)));
   }
 
   /** Passes the offset below which all timestamps are at least {@code lagMillis} old. */

@@ -47,7 +47,7 @@ final class MaintenanceSweep {
     this.replicas = replicas;
     this.isDiskFull = isDiskFull;
     confirmer = new SettingsConfirmer(settingsSource);
-    retention = new Retention(groups, confirmer, isDiskFull);
+    retention = new Retention(groups, client, confirmer, isDiskFull);
     compactor = new Compactor(loop, worker, confirmer, isDiskFull);
     horizon = new TombstoneHorizon(clock, groups, locator, client, confirmer);
     evictor = new ProducerEvictor(groups, maxProducerCount);

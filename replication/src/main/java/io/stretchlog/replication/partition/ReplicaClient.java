@@ -16,7 +16,9 @@ import io.stretchlog.transport.OnDemandSessions;
 import io.stretchlog.transport.Rpc;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -153,6 +155,40 @@ final class ReplicaClient {
                   && response.getGeneration() == replica.generation();
           callback.accept(response != null && isSameReplica ? response.getOffset() : 0);
         });
+  }
+
+  /**
+   * Passes the lowest of the offsets that {@code maxBytes} follow in the logs of {@code nodeIds}
+   * that are complete up to {@code endOffset}, or {@code Long.MAX_VALUE} if none is. The callback
+   * does not run if there are nodes and none of them answers.
+   */
+  void findOversizeOffset(
+      long groupId, List<Integer> nodeIds, long maxBytes, long endOffset, LongConsumer callback) {
+    if (nodeIds.isEmpty()) {
+      callback.accept(Long.MAX_VALUE);
+      return;
+    }
+    ReplicaRequest.Builder request = ReplicaRequest.newBuilder().setGroupId(groupId);
+    request.getFindOversizeOffsetBuilder().setMaxBytes(maxBytes).setEndOffset(endOffset);
+    List<@Nullable ReplicaResponse> responses = new ArrayList<>();
+    for (int nodeId : nodeIds) {
+      rpc.call(
+          nodeId,
+          Channel.LIVE,
+          request.setMinGeneration(generations.getGeneration(groupId, nodeId)).build(),
+          RESPONSE_TIMEOUT_MILLIS,
+          new NullOnFailure<>(response -> {
+            responses.add(response);
+            if (responses.size() == nodeIds.size()) {
+              responses.stream()
+                  .filter(Objects::nonNull)
+                  .mapToLong(each ->
+                      getError(each) == PartitionError.NONE ? each.getOffset() : Long.MAX_VALUE)
+                  .min()
+                  .ifPresent(callback);
+            }
+          }));
+    }
   }
 
   /** Runs {@code onConfirmed} only if each of {@code nodeIds} answers that it has no replica. */

@@ -64,6 +64,8 @@ final class ReplicaServer implements RpcHandler<ReplicaRequest, ReplicaResponse>
                   .setDiskId(replica.getSelf().diskId())
                   .setGeneration(replica.getSelf().generation())
                   .build());
+      case FIND_OVERSIZE_OFFSET ->
+          serveOversizeOffset(replica, request.getFindOversizeOffset(), responder);
       case REQUEST_NOT_SET -> responder.accept(createResponse(PartitionError.UNAVAILABLE).build());
     }
   }
@@ -80,6 +82,26 @@ final class ReplicaServer implements RpcHandler<ReplicaRequest, ReplicaResponse>
       }
     }
     return response.build();
+  }
+
+  private void serveOversizeOffset(
+      PartitionReplica replica,
+      ReplicaRequest.SizeLimit limit,
+      Consumer<ReplicaResponse> responder) {
+    Runnable sendResponse =
+        () -> {
+          if (replica.isDeleted() || replica.getGapFreeOffset() < limit.getEndOffset()) {
+            responder.accept(createResponse(PartitionError.UNAVAILABLE).build());
+          } else {
+            long offset = replica.getLog().findRetentionOffset(-1, limit.getMaxBytes());
+            responder.accept(createResponse(PartitionError.NONE).setOffset(offset).build());
+          }
+        };
+    if (replica.getEndOffset() >= limit.getEndOffset() || replica.isFullFollower()) {
+      sendResponse.run();
+    } else {
+      groups.confirmRead(replica.getGroupId(), _ -> sendResponse.run());
+    }
   }
 
   private void serveRead(

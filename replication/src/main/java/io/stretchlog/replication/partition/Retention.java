@@ -1,17 +1,27 @@
 package io.stretchlog.replication.partition;
 
+import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.replication.GroupStatus;
 import io.stretchlog.replication.Groups;
 import io.stretchlog.replication.partition.PartitionProto.ControlCommand;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Advances a partition's log start by {@code retention.ms} and {@code retention.bytes}. */
 final class Retention {
   private final Groups groups;
+  private final ReplicaClient client;
   private final SettingsConfirmer confirmer;
   private final BooleanSupplier isDiskFull;
 
-  Retention(Groups groups, SettingsConfirmer confirmer, BooleanSupplier isDiskFull) {
+  Retention(
+      Groups groups,
+      ReplicaClient client,
+      SettingsConfirmer confirmer,
+      BooleanSupplier isDiskFull) {
     this.groups = groups;
+    this.client = client;
     this.confirmer = confirmer;
     this.isDiskFull = isDiskFull;
   }
@@ -23,15 +33,50 @@ final class Retention {
     PartitionSettings settings = replica.getSettings();
     long minTimestamp =
         settings.retentionMillis() < 0 ? -1 : confirmedTimeMillis - settings.retentionMillis();
-    // A full follower may have missed a compaction, also one under an earlier cleanup.policy.
-    boolean isLeader = replica.getLeaderTerm() != PartitionReplica.NO_TERM;
-    long maxBytes = isLeader ? settings.retentionBytes() : -1;
-    long offset = replica.getLog().findRetentionOffset(minTimestamp, maxBytes);
+    long offset = replica.getLog().findRetentionOffset(minTimestamp, -1);
     if (offset > replica.getState().getLogStartOffset()) {
       requestLogStart(replica, settings, offset);
     } else if (minTimestamp > 0) {
       deleteFromFirstBlock(replica, minTimestamp);
     }
+    if (settings.retentionBytes() >= 0 && replica.getLeaderTerm() != PartitionReplica.NO_TERM) {
+      deleteBySize(replica);
+    }
+  }
+
+  /**
+   * A replica that has missed a compaction, also one under an earlier {@code cleanup.policy}, is
+   * larger than the others. So a record stays while any complete log has it within the limit.
+   */
+  private void deleteBySize(PartitionReplica leader) {
+    PartitionSettings settings = leader.getSettings();
+    long localOffset = leader.getLog().findRetentionOffset(-1, settings.retentionBytes());
+    // A full disk fills no gap, so only the other replicas can count its bytes.
+    long maxOffset = leader.hasGaps() && isDiskFull.getAsBoolean() ? Long.MAX_VALUE : localOffset;
+    if (maxOffset <= leader.getState().getLogStartOffset()) {
+      return;
+    }
+    client.findOversizeOffset(
+        leader.getGroupId(),
+        listOtherVoters(leader),
+        settings.retentionBytes(),
+        leader.getEndOffset(),
+        offset ->
+            requestLogStart(
+                leader,
+                settings,
+                offset == Long.MAX_VALUE ? localOffset : Math.min(offset, maxOffset)));
+  }
+
+  private List<Integer> listOtherVoters(PartitionReplica leader) {
+    GroupStatus status = groups.getStatus(leader.getGroupId());
+    return status == null
+        ? List.of()
+        : Stream.concat(status.voters().stream(), status.outgoingVoters().stream())
+            .map(ReplicaId::nodeId)
+            .filter(nodeId -> nodeId != leader.getSelf().nodeId())
+            .distinct()
+            .toList();
   }
 
   /**

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.stretchlog.replication.partition.TestBatches.DecodedRecord;
+import io.stretchlog.transport.Transport;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
@@ -149,6 +151,46 @@ class CompactionTest {
 
     assertThat(getValuesOfKey(2, "k")).hasSizeBetween(29, 66);
     assertThat(fixture.getHost(2).getStats().compactionPassCount()).isBetween(3L, 5L);
+  }
+
+  @Test
+  void futureTimestampDoesNotSuspendTheMaximumLagOfLaterRecords() {
+    startCluster(Map.of("segment.ms", "604800000", "max.compaction.lag.ms", "60000"));
+    long futureMillis = fixture.getWallClockMillis() + 3_600_000;
+    fixture.append(1, 1, createBatch(createRecord(futureMillis, "future", "1")));
+    appendRecord("k", "1");
+    appendRecord("k", "2");
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    assertThat(getValuesOfKey(2, "k")).containsExactly("1", "2");
+
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(getValuesOfKey(2, "k")).containsExactly("2");
+  }
+
+  @Test
+  void backfillCopiesABatchThatRecompressionHasMadeLargerThanAMessage() {
+    startCluster(Map.of());
+    fixture.cluster.kill(3);
+    // The default level's window finds no repetition. The records total just under 64 MiB.
+    byte[] value = new byte[(4 << 20) - 32];
+    new Random(1).nextBytes(value);
+    SimpleRecord[] records = new SimpleRecord[17];
+    Arrays.setAll(
+        records,
+        index ->
+            new SimpleRecord(
+                1, new byte[] {(byte) (index % 16)}, index == 0 ? new byte[1] : value));
+    fixture.append(1, 1, createBatch(Compression.zstd().level(17).build(), records));
+    fixture.scheduler.runForMillis(2 * SETTLE_MILLIS);
+    long sizeBytes = fixture.getHost(1).getSizeBytes(1);
+    assertThat(sizeBytes).isGreaterThan(Transport.MAX_MESSAGE_BYTES);
+
+    fixture.cluster.start(3);
+    fixture.awaitTail(3, 1);
+    fixture.awaitNoGaps(3);
+
+    assertThat(fixture.getHost(3).getSizeBytes(1)).isEqualTo(sizeBytes);
   }
 
   @Test

@@ -112,6 +112,101 @@ class ExpirationTest {
   @Test
   void retentionPassesTheGapOfALeaderWhenAllDisksAreFull() {
     startCluster(Map.of("retention.ms", "120000"));
+    fillDisksWithAGapAtTheLeader();
+
+    fixture.scheduler.runForMillis(4 * SETTLE_MILLIS);
+
+    assertThat(fixture.getHost(2).getLogStartOffset(1)).isEqualTo(3_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"compact,delete", "delete"})
+  void fullFollowerThatHasNotCompactedDeletesNoKeyBySize(String policy) {
+    limitSizeAfterAFullFollowerMissedCompaction(policy);
+
+    assertThat(listOffsets()).containsExactly(0L, 100L);
+  }
+
+  @Test
+  void leaderThatMissedCompactionUnderAnEarlierPolicyDeletesNoKeyBySize() {
+    limitSizeAfterAFullFollowerMissedCompaction("delete");
+    fixture.cluster.getDisk(3).setFreeBytes(1L << 40);
+    fixture.scheduler.runForMillis(4 * SETTLE_MILLIS);
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      fixture.cluster.getNode(nodeId).host().setPreferredLeader(1, 3);
+    }
+    fixture.scheduler.runForMillis(2 * SETTLE_MILLIS);
+
+    assertThat(fixture.cluster.awaitLeader(1).nodeId()).isEqualTo(3);
+    assertThat(listOffsets()).containsExactly(0L, 100L);
+
+    fixture.appendBatches(3, 100);
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    assertThat(fixture.getHost(3).getSizeBytes(1)).isBetween(50_000L, 55_000L);
+  }
+
+  @Test
+  void leaderThatReturnsWithSupersededValuesDeletesNoKeyBySize() {
+    startCluster(
+        Map.of(
+            "cleanup.policy", "compact,delete",
+            "retention.bytes", "60000",
+            "min.cleanable.dirty.ratio", "0.1",
+            "segment.ms", "1"));
+    appendRecord("unchanged", "1");
+    List<String> keys = List.of("a", "b", "c", "d");
+    String value = "x".repeat(10_000);
+    keys.forEach(key -> appendRecord(key, value));
+    fixture.cluster.kill(1);
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    for (String key : keys) {
+      fixture.append(2, 1, createBatch(createRecord(fixture.getWallClockMillis(), key, value)));
+      fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    }
+    // Like a queue of other partitions, this delays its pass until it leads again.
+    fixture.settingsSource = callback -> callback.accept(false);
+    fixture.cluster.start(1);
+    fixture.scheduler.runForMillis(4 * SETTLE_MILLIS);
+    assertThat(fixture.cluster.awaitLeader(1).nodeId()).isOne();
+    assertThat(fixture.getHost(1).getSizeBytes(1)).isGreaterThan(80_000);
+
+    fixture.settingsSource = callback -> callback.accept(true);
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(listOffsets()).containsExactly(0L, 5L, 6L, 7L, 8L);
+  }
+
+  @Test
+  void sizeLimitCountsTheGapOfALeaderWhenAllDisksAreFull() {
+    startCluster(Map.of());
+    fillDisksWithAGapAtTheLeader();
+
+    PartitionSettings limited =
+        PartitionSettings.parseTopicConfig(Map.of("retention.bytes", "500000"));
+    List.of(1, 2, 3).forEach(nodeId -> fixture.getHost(nodeId).updateSettings(1, limited));
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(fixture.getHost(2).getSizeBytes(1)).isBetween(500_000L, 505_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"killed", "isolated", "full"})
+  void failedFollowerDoesNotStopRetentionBySize(String fault) {
+    startCluster(Map.of("retention.bytes", "50000"));
+    fixture.appendBatches(1, 10);
+    switch (fault) {
+      case "killed" -> fixture.cluster.kill(3);
+      case "isolated" -> fixture.cluster.network.isolateNode(3);
+      default -> fixture.cluster.getDisk(3).setFreeBytes(0);
+    }
+    fixture.appendBatches(1, 100);
+
+    fixture.scheduler.runForMillis(10_000);
+
+    assertThat(fixture.getHost(1).getSizeBytes(1)).isBetween(50_000L, 55_000L);
+  }
+
+  private void fillDisksWithAGapAtTheLeader() {
     long freeBytes = fixture.cluster.storageConfig.minFreeBytes() / 2;
     fixture.cluster.getDisk(1).setFreeBytes(freeBytes);
     fixture.scheduler.runForMillis(5_000);
@@ -124,15 +219,9 @@ class ExpirationTest {
     assertThat(fixture.cluster.awaitLeader(1).nodeId()).isOne();
     assertThat(fixture.getBackfillStats(1).partitionCount()).isOne();
     assertThat(fixture.getHost(2).getLogStartOffset(1)).isZero();
-
-    fixture.scheduler.runForMillis(4 * SETTLE_MILLIS);
-
-    assertThat(fixture.getHost(2).getLogStartOffset(1)).isEqualTo(3_000);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"compact,delete", "delete"})
-  void fullFollowerThatHasNotCompactedDeletesNoKeyBySize(String policy) {
+  private void limitSizeAfterAFullFollowerMissedCompaction(String policy) {
     startCluster(Map.of());
     appendRecord("unchanged", "1");
     for (int index = 0; index < 100; index++) {
@@ -153,8 +242,6 @@ class ExpirationTest {
             Map.of("cleanup.policy", policy, "retention.bytes", "50000"));
     nodeIds.forEach(nodeId -> fixture.getHost(nodeId).updateSettings(1, limited));
     fixture.scheduler.runForMillis(SETTLE_MILLIS);
-
-    assertThat(listOffsets()).containsExactly(0L, 100L);
   }
 
   private void assertExpirationNeedsTwoClocks(List<Long> offsetsBefore, List<Long> offsetsAfter) {
