@@ -8,4 +8,4 @@ Id: `repeated-crash-pins-blocked-upgrade`. An independent model tester found tha
 
 **Test.** `SupervisorTest#exemptPermitDoesNotApplyAnUpgradeDuringTheBackoff` fails without the fix.
 
-**Limit.** By reading, not run: if the task is cancelled or the supervisor restarts when the latest start was from the requested release, the node keeps that release. Another `supervisor upgrade` changes it.
+**Limit.** A cancellation or a restart of the supervisor [still kept the requested release](cancelled-upgrade-keeps-broken-release.md).

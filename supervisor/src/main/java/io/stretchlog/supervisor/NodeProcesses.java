@@ -44,9 +44,6 @@ final class NodeProcesses {
   private static final long INITIAL_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_BACKOFF_NS = TimeUnit.SECONDS.toNanos(5);
 
-  /** A start from the release of a task that had not stopped the node. */
-  private record UnpermittedStart(long taskId, SupervisorState.@Nullable Upgrade previousUpgrade) {}
-
   private static final class NodeProcess {
     @Nullable ProcessHandle handle;
 
@@ -61,8 +58,6 @@ final class NodeProcesses {
 
     /** The newest task whose release the last start omitted for lack of a permit, or 0. */
     long skippedTaskId;
-
-    @Nullable UnpermittedStart unpermittedStart;
 
     long confirmationExpiryNs;
     long startTimeNs = System.nanoTime() - START_TIMEOUT_NS;
@@ -306,13 +301,11 @@ final class NodeProcesses {
       throws IOException {
     NodeProcess process = getProcess(nodeId);
     List<Task> tasks = state.listUpgradeTasks(nodeId);
-    UnpermittedStart lastStart = process.unpermittedStart;
-    SupervisorState.Upgrade upgrade =
-        lastStart != null && tasks.stream().anyMatch(task -> task.taskId() == lastStart.taskId())
-            ? lastStart.previousUpgrade()
-            : state.upgradesByNodeId.get(nodeId);
+    SupervisorState.Upgrade upgrade = state.upgradesByNodeId.get(nodeId);
+    if (upgrade != null && upgrade.unpermittedStart() != null) {
+      upgrade = upgrade.unpermittedStart().previousUpgrade();
+    }
     long skippedTaskId = process.skippedTaskId;
-    process.unpermittedStart = null;
     process.skippedTaskId = 0;
     for (Task task : tasks) {
       String lib = Objects.requireNonNull(task.libDirectory());
@@ -320,11 +313,11 @@ final class NodeProcesses {
         continue;
       }
       if (task.phase().hasStoppedNode()) {
-        return new SupervisorState.Upgrade(getOwnLib(), lib);
+        return new SupervisorState.Upgrade(getOwnLib(), lib, null);
       }
       if (task.taskId() == skippedTaskId) {
-        process.unpermittedStart = new UnpermittedStart(task.taskId(), upgrade);
-        return new SupervisorState.Upgrade(getOwnLib(), lib);
+        return new SupervisorState.Upgrade(
+            getOwnLib(), lib, new SupervisorState.UnpermittedStart(task.taskId(), upgrade));
       }
       process.skippedTaskId = Math.max(process.skippedTaskId, task.taskId());
       process.taskIdAtStart = task.taskId() - 1;

@@ -45,8 +45,14 @@ public final class SupervisorState {
 
   /**
    * A node runs {@code nodeLib} until the supervisor itself no longer runs {@code supervisorLib}.
+   *
+   * @param unpermittedStart set while {@code nodeLib} applies only to the node's latest process
    */
-  record Upgrade(String supervisorLib, String nodeLib) {}
+  record Upgrade(
+      String supervisorLib, String nodeLib, @Nullable UnpermittedStart unpermittedStart) {}
+
+  /** A start from the release of a task that had not stopped the node. */
+  record UnpermittedStart(long taskId, @Nullable Upgrade previousUpgrade) {}
 
   int version = FORMAT_VERSION;
   Policy policy = Policy.DEFAULT;

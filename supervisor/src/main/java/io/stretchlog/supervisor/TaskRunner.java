@@ -50,6 +50,13 @@ final class TaskRunner {
   }
 
   void advanceTasks() throws IOException {
+    for (NodeConfig node : store.getNodes()) {
+      try {
+        confirmUpgrade(node);
+      } catch (IOException e) {
+        LOG.debug("Cannot confirm the release of node {}: {}", node.id(), e.getMessage());
+      }
+    }
     SupervisorState state = store.getState();
     for (Task task : state.getOpenTasks()) {
       if (mayAdvance(state, task)) {
@@ -62,6 +69,36 @@ final class TaskRunner {
     }
     addChurnTask();
     addRequestedRestarts();
+  }
+
+  /**
+   * Makes the release of an unpermitted start the node's own, once that start counts as the task's
+   * restart or, if the task was cancelled, once the process is up.
+   */
+  private void confirmUpgrade(NodeConfig node) throws IOException {
+    SupervisorState state = store.getState();
+    SupervisorState.Upgrade upgrade = state.upgradesByNodeId.get(node.id());
+    if (upgrade == null || upgrade.unpermittedStart() == null) {
+      return;
+    }
+    long taskId = upgrade.unpermittedStart().taskId();
+    Optional<Task> task =
+        state.listUpgradeTasks(node.id()).stream()
+            .filter(open -> open.taskId() == taskId)
+            .findAny();
+    boolean isConfirmed =
+        task.isPresent()
+            ? task.get().phase().hasStoppedNode()
+            : isListening(node) && controller.getNodeLiveness(node.id()).isUp();
+    if (isConfirmed) {
+      SupervisorState.Upgrade confirmed =
+          new SupervisorState.Upgrade(upgrade.supervisorLib(), upgrade.nodeLib(), null);
+      store.update(changed -> changed.upgradesByNodeId.replace(node.id(), upgrade, confirmed));
+    }
+  }
+
+  private boolean isListening(NodeConfig node) {
+    return processes.isRunning(node.id()) && FreePorts.isListening(node.host(), node.peerPort());
   }
 
   private boolean mayAdvance(SupervisorState state, Task task) {
@@ -364,7 +401,7 @@ final class TaskRunner {
 
   private void checkRecovery(Task task, NodeConfig node) throws IOException {
     if (task.permitId() == 0) {
-      if (processes.isRunning(node.id()) && FreePorts.isListening(node.host(), node.peerPort())) {
+      if (isListening(node)) {
         setPhase(task, Phase.COMPLETED);
       }
       return;

@@ -17,6 +17,7 @@ import io.stretchlog.supervisor.process.FreePorts;
 import io.stretchlog.supervisor.process.ProcessTag;
 import io.stretchlog.supervisor.process.Processes;
 import io.stretchlog.supervisor.process.StateFiles;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -33,7 +34,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +50,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs a supervisor with real child processes against a scripted controller. */
 class SupervisorTest {
   private static final int BROKER_ID = 1;
+  private static final String OTHER_RELEASE = "other-release";
 
   private final FakeController controller = new FakeController();
 
@@ -320,7 +326,7 @@ class SupervisorTest {
 
   @Test
   void cancelledUpgradeDoesNotApplyToTheNextCrash() throws Exception {
-    Path lib = Files.createDirectory(directory.resolve("other-release"));
+    Path lib = Files.createDirectory(directory.resolve(OTHER_RELEASE));
     Files.createFile(lib.resolve("server.options"));
     String requestId = client.send(new Request.RestartAll(lib.toString()));
     client.send(new Request.Cancel(requestId));
@@ -349,6 +355,38 @@ class SupervisorTest {
     assertThat(client.getLogDirectory().resolve("broker-" + BROKER_ID + ".log"))
         .content()
         .containsOnlyOnce("ClassNotFoundException");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releaseThatNeverCameUpIsRevertedAfterACancellationOrASupervisorRestart(boolean isCancelled)
+      throws Exception {
+    String requestId = client.send(new Request.RestartAll(createOtherRelease().toString()));
+    controller.isBrokerUp = false;
+    assertThat(crashBroker()).doesNotContain(OTHER_RELEASE);
+    assertThat(crashBroker()).contains(OTHER_RELEASE);
+
+    if (isCancelled) {
+      client.send(new Request.Cancel(requestId));
+      waitUntil(() -> client.readState().getOpenTasks().isEmpty());
+    } else {
+      restartSupervisor();
+    }
+
+    assertThat(crashBroker()).doesNotContain(OTHER_RELEASE);
+  }
+
+  @Test
+  void releaseThatCameUpWithoutAPermitStaysAfterACancellation() throws Exception {
+    String requestId = client.send(new Request.RestartAll(createOtherRelease().toString()));
+    crashBroker();
+    assertThat(crashBroker()).contains(OTHER_RELEASE);
+
+    client.send(new Request.Cancel(requestId));
+    waitUntil(() -> client.readState().getOpenTasks().isEmpty());
+    awaitPolls();
+
+    assertThat(crashBroker()).contains(OTHER_RELEASE);
   }
 
   @Test
@@ -588,6 +626,31 @@ class SupervisorTest {
     assertThat(draw.apply(new Policy.Churn(1, 0, false))).noneMatch(Disruption::wipesDisk);
     assertThat(draw.apply(new Policy(true, new Policy.Churn(1, 0, true)).getEffectiveChurn()))
         .noneMatch(Disruption::wipesDisk);
+  }
+
+  /** Returns a lib directory whose only jar refers to the class path of this test. */
+  private Path createOtherRelease() throws IOException {
+    Path lib = Files.createDirectory(directory.resolve(OTHER_RELEASE));
+    Files.createFile(lib.resolve("server.options"));
+    Manifest manifest = new Manifest();
+    manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
+    String classPath =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .map(entry -> Path.of(entry).toUri().toString())
+            .collect(Collectors.joining(" "));
+    manifest.getMainAttributes().putValue("Class-Path", classPath);
+    new JarOutputStream(Files.newOutputStream(lib.resolve("classes.jar")), manifest).close();
+    return lib;
+  }
+
+  /** Kills the broker, and returns the command line of its successor once that listens. */
+  private String crashBroker() throws Exception {
+    int peerPort = client.readRegion().brokers().getFirst().peerPort();
+    ProcessHandle previous = awaitProcessOtherThan(null);
+    Processes.kill(List.of(previous));
+    ProcessHandle successor = awaitProcessOtherThan(previous);
+    waitUntil(() -> FreePorts.isListening("127.0.0.1", peerPort));
+    return successor.info().commandLine().orElseThrow();
   }
 
   private void makeProcessIgnoreSigterm() throws IOException {
