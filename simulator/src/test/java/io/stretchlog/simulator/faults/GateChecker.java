@@ -72,6 +72,7 @@ final class GateChecker {
     Permit permit =
         cluster.getImage().getPermits().stream()
             .filter(other -> other.nodeId() == node.id && other.state() == Permit.State.STOPPING)
+            .filter(other -> other.incarnation() == node.getLastIncarnation())
             .findAny()
             .orElseGet(() -> cluster.getImage().findPermit(permitId));
     if (exemptedPermitIds.contains(permitId)) {
