@@ -1,6 +1,6 @@
 # A restored copy can still reach its original
 
-Scripts: `old-release-copy-joins-original` and `partial-copy-trusts-original`. Found by an independent model tester of [the fix](restore-drill-joins-original.md). **Open.**
+Script: `old-release-copy-joins-original`. Found by an independent model tester of [the fix](restore-drill-joins-original.md). **Open.**
 
 - **With a release before 0.2.1:** region c of a backup ran on 0.2.0, replaced the original's stopped region c, and wrote a record into the original. Its hello has no controller addresses, so it equals that of a region that is rebuilt during an upgrade. Guessing them [refused a real cluster's own nodes](rollback-refused-after-address-change.md). The script's control is the fixed case, with both on 0.2.1.
-- **With a region missing:** a copy of two regions still has the original's third controller in its metadata. When one of its own two moves, `PeerDirectory` trusts all registered addresses, and the copy opens sessions with the original. No effect on records was seen. Not built: trusting only addresses that changed while the process ran. After a restart, a broker with an outdated configuration would then refuse its own cluster.
+- **With a region missing:** see [partial-copy-trusts-original](partial-copy-trusts-original.md).

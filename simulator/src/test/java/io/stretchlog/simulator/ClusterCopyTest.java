@@ -4,6 +4,7 @@ import static io.stretchlog.simulator.SimulatedCluster.CONTROLLER_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.storage.SimulatedDisk;
+import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.PeerAddress;
 import java.io.IOException;
 import java.util.List;
@@ -66,6 +67,23 @@ class ClusterCopyTest {
     startCopies(nodeIds);
 
     assertSessionsOnlyBetweenCopies();
+  }
+
+  @Test
+  void copyOfTwoRegionsStaysApartAfterOneOfItsControllersMoves() throws IOException {
+    startCopies(List.of(1001, 1002, 1, 2));
+    List.of(1001, 1).forEach(cluster::kill);
+    copies.get(1002).node().kill();
+    backup.get(1002).killProcess();
+    PeerAddress movedAddress = new PeerAddress(1002, "b", "moved-1002", 9093);
+    configureController(movedAddress);
+
+    cluster.startProcess(movedAddress, backup.get(1002));
+    cluster.scheduler.runForMillis(30_000);
+
+    assertThat(copies.get(1001).node().getTransport().getPeers())
+        .extracting(NodeInfo::address)
+        .containsExactlyInAnyOrder(movedAddress, createCopyAddress(1), createCopyAddress(2));
   }
 
   @Test

@@ -32,6 +32,9 @@ final class PeerDirectory {
   /** Whether the metadata is known to describe this cluster, and not the original of a copy. */
   private boolean isMetadataVerified;
 
+  /** The registered addresses when most were first the configured ones; empty until then. */
+  private List<PeerAddress> initialControllers = List.of();
+
   PeerDirectory(
       Transport transport,
       MetadataSource metadata,
@@ -101,7 +104,8 @@ final class PeerDirectory {
 
   /**
    * The registered addresses are trusted only once most controllers have left the configured ones.
-   * In a restored copy, a controller that has not started yet still has the original's address.
+   * In a restored copy, a controller that has not started yet still has the original's address, so
+   * an address that has been registered since the configuration first matched is never added.
    */
   private void publishControllerAddresses(MetadataImage image) {
     List<PeerAddress> registered = listControllerAddresses(image);
@@ -109,9 +113,14 @@ final class PeerDirectory {
         registered.stream().filter(configuredControllers::contains).count()
             > configuredControllers.size() / 2;
     isMetadataVerified |= isConfigurationCurrent;
+    if (isConfigurationCurrent && initialControllers.isEmpty()) {
+      initialControllers = registered;
+    }
     List<PeerAddress> trusted = new ArrayList<>(configuredControllers);
     if (isMetadataVerified && !isConfigurationCurrent) {
-      trusted.addAll(registered);
+      registered.stream()
+          .filter(address -> !initialControllers.contains(address))
+          .forEach(trusted::add);
     }
     transport.setControllerAddresses(new ControllerAddresses(trusted, registered));
   }
