@@ -1,6 +1,6 @@
 # A copied directory stayed leaderless after a single-copy recovery
 
-Script: `moved-directory-blocks-partitions`.
+Scripts: `moved-directory-blocks-partitions`, and `copied-directory-waits-for-region` for what remains.
 
 The recovery is fixed. The wait of a moved directory during a region's outage remains, and has no fix.
 
