@@ -100,11 +100,11 @@ class ClientFailoverTest {
   }
 
   @Test
-  void drainingBrokerIsNotListedWithoutTopicsOrOnceItIsSilent() {
+  void drainingBrokerIsListedWithoutTopicsUntilItIsSilent() {
     client.identifyAs("librdkafka", "2.13.2");
     broker.runOnLoop(() -> broker.health.setDraining(2));
     MetadataResponseData withoutTopics = client.exchange(new MetadataRequestData(), 12);
-    assertThat(withoutTopics.brokers()).hasSize(1);
+    assertThat(withoutTopics.brokers()).hasSize(2);
 
     broker.runOnLoop(() -> broker.health.setDegraded(Reason.UNRESPONSIVE, 2));
     assertThat(requestMetadata().brokers()).hasSize(1);

@@ -16,6 +16,19 @@ public interface RoutingView {
   /** Returns the brokers that a client may connect to. */
   List<Node> getAdvertisedBrokers(String clientRegion);
 
+  /** Returns the draining brokers that may still answer a client's requests in flight. */
+  List<Node> listDrainingBrokers(String clientRegion);
+
+  /**
+   * Returns the draining brokers that Metadata lists to the client of {@code request}, because it
+   * would otherwise disconnect from them, and resend the batches that they are storing.
+   */
+  default List<Node> listVisibleDrainingBrokers(KafkaRequest request) {
+    return ClientSoftware.of(request.getConnection()).disconnectsFromUnlistedBrokers()
+        ? listDrainingBrokers(request.getClientRegion())
+        : List.of();
+  }
+
   /**
    * Returns whether this broker should send the client elsewhere, with NOT_LEADER_OR_FOLLOWER or
    * NOT_COORDINATOR, instead of serving it: this broker is draining, is cut off or is outside the

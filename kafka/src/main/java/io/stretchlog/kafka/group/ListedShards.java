@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -93,16 +94,39 @@ final class ListedShards {
     if (removesDuplicates(client)) {
       return CompletableFuture.completedFuture(gateway.listShards());
     }
-    List<CompletableFuture<List<Candidate>>> peers = new ArrayList<>();
-    for (Node broker : routing.getAdvertisedBrokers(localNode.region())) {
-      if (broker.id() != localNode.nodeId()) {
-        peers.add(
-            router
-                .callNode(broker.id(), RANK_REQUEST)
-                .thenApply(report -> List.of(new Candidate(broker.id(), report))));
-      }
-    }
-    return GroupGateway.concatenate(peers).thenCompose(reports -> selectByRank(client, reports));
+    List<Integer> drainingIds =
+        routing.listVisibleDrainingBrokers(client).stream()
+            .filter(broker -> localNode.region().equals(broker.rack()))
+            .map(Node::id)
+            .toList();
+    List<CompletableFuture<List<Candidate>>> peers =
+        Stream.concat(
+                routing.getAdvertisedBrokers(localNode.region()).stream().map(Node::id),
+                drainingIds.stream())
+            .distinct()
+            .filter(nodeId -> nodeId != localNode.nodeId())
+            .map(nodeId ->
+                drainingIds.contains(nodeId) ? requestOptionalRank(nodeId) : requestRank(nodeId))
+            .toList();
+    boolean isDraining = drainingIds.contains(localNode.nodeId());
+    return GroupGateway.concatenate(peers)
+        .thenCompose(reports -> selectByRank(client, reports, isDraining));
+  }
+
+  private CompletableFuture<List<Candidate>> requestRank(int nodeId) {
+    return router
+        .callNode(nodeId, RANK_REQUEST)
+        .thenApply(report -> List.of(new Candidate(nodeId, report)));
+  }
+
+  /** The result is empty if the broker has stopped, or runs a release before 0.2.1. */
+  private CompletableFuture<List<Candidate>> requestOptionalRank(int nodeId) {
+    return requestRank(nodeId)
+        .handle((peers, error) -> error == null && haveRanks(peers) ? peers : List.of());
+  }
+
+  private static boolean haveRanks(List<Candidate> peers) {
+    return peers.stream().allMatch(peer -> peer.report().hasListingRank());
   }
 
   /** Most versions of sarama and kafka-python name themselves only in their default client ids. */
@@ -113,11 +137,16 @@ final class ListedShards {
         || clientId.startsWith("kafka-python-");
   }
 
-  private CompletableFuture<List<Long>> selectByRank(KafkaRequest client, List<Candidate> peers) {
-    if (gateway.shouldRedirect(client)) {
-      throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
+  /**
+   * If {@code isDraining}, Metadata lists this broker to the client although it may redirect. It
+   * then answers a notified request with no groups, and fails any other.
+   */
+  private CompletableFuture<List<Long>> selectByRank(
+      KafkaRequest client, List<Candidate> peers, boolean isDraining) {
+    if (!isDraining || !haveRanks(peers)) {
+      requireServing(client);
     }
-    if (peers.stream().anyMatch(peer -> !peer.report().hasListingRank())) {
+    if (!haveRanks(peers)) {
       return CompletableFuture.completedFuture(selectGatewayShards(client));
     }
     List<Candidate> candidates = new ArrayList<>(peers);
@@ -132,11 +161,23 @@ final class ListedShards {
     if (first.nodeId() != localNode.nodeId()) {
       return notices
           .takeNotice(notice)
-          .thenApply(hasNotice -> hasNotice ? List.of() : gateway.listShards());
+          .thenApply(hasNotice -> hasNotice ? List.of() : selectAllShards(client));
     }
+    List<Long> shards = selectAllShards(client);
     ShardRequest request = RANK_REQUEST.toBuilder().setListingNotice(notice).build();
     peers.forEach(peer -> router.sendToNode(peer.nodeId(), request, _ -> {}));
-    return CompletableFuture.completedFuture(gateway.listShards());
+    return CompletableFuture.completedFuture(shards);
+  }
+
+  private List<Long> selectAllShards(KafkaRequest client) {
+    requireServing(client);
+    return gateway.listShards();
+  }
+
+  private void requireServing(KafkaRequest client) {
+    if (gateway.shouldRedirect(client)) {
+      throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
+    }
   }
 
   /** KafkaJS asks one broker after another by node id, so only the lowest can notify in time. */

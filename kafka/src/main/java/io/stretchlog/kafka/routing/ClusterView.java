@@ -212,7 +212,7 @@ public final class ClusterView implements RoutingView {
         : gateways;
   }
 
-  /** Returns the draining brokers that may still answer a client's requests in flight. */
+  @Override
   public List<Node> listDrainingBrokers(String clientRegion) {
     return getImage().getBrokers(clientRegion).stream()
         .map(broker -> broker.nodeId())

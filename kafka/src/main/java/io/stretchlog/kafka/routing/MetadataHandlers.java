@@ -2,7 +2,6 @@ package io.stretchlog.kafka.routing;
 
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.ApiRegistry.Ordering;
-import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.KeyedResults;
 import io.stretchlog.kafka.security.AuthorizedOperations;
@@ -119,20 +118,10 @@ public final class MetadataHandlers {
     request.respond(response);
   }
 
-  /**
-   * Includes the draining brokers for a client that would otherwise disconnect from them, and
-   * resend the batches that they are storing. A request without topics is not a producer's, and can
-   * precede a listing of groups at each broker, which a draining one refuses.
-   */
   private List<Node> listMetadataBrokers(KafkaRequest request) {
     List<Node> brokers = aliases.listBrokers(request);
-    MetadataRequest body = (MetadataRequest) request.getBody();
-    if (!ClientSoftware.of(request.getConnection()).disconnectsFromUnlistedBrokers()
-        || (!body.isAllTopics() && body.data().topics().isEmpty())) {
-      return brokers;
-    }
     Stream<Node> drainingBrokers =
-        view.listDrainingBrokers(request.getClientRegion()).stream()
+        view.listVisibleDrainingBrokers(request).stream()
             .filter(draining -> brokers.stream().noneMatch(listed -> listed.id() == draining.id()));
     return Stream.concat(brokers.stream(), drainingBrokers).toList();
   }

@@ -30,8 +30,10 @@ import io.stretchlog.transport.SimulatedNode;
 import io.stretchlog.transport.SimulatedScheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -62,6 +64,11 @@ final class GroupCluster {
 
   final SimulatedScheduler scheduler;
   final SimulatedNetwork network;
+  final Set<Integer> drainingIndexes = new HashSet<>();
+
+  /** The draining brokers that are in the second half of their drain. */
+  final Set<Integer> redirectingIndexes = new HashSet<>();
+
   boolean haveGatewaysBeenSilent;
   boolean areGatewaysDraining;
   boolean advertisesDeadBrokers;
@@ -262,7 +269,7 @@ final class GroupCluster {
                         callback.accept(ControllerResult.SUCCESS);
                       }
                     }),
-            new LiveBrokerRouting(),
+            new LiveBrokerRouting(brokerIndex),
             tuningByBrokerIndex.apply(brokerIndex),
             null);
     ApiRegistry apis = new ApiRegistry();
@@ -307,6 +314,12 @@ final class GroupCluster {
 
   /** Names the region's replica while it is alive, and otherwise the region's other broker. */
   private final class LiveBrokerRouting implements RoutingView {
+    private final int localIndex;
+
+    LiveBrokerRouting(int localIndex) {
+      this.localIndex = localIndex;
+    }
+
     @Override
     public Node findGateway(String clientRegion, long groupId, List<Integer> replicaNodeIds) {
       int brokerIndex = REGIONS.indexOf(clientRegion);
@@ -321,7 +334,17 @@ final class GroupCluster {
       int brokerIndex = REGIONS.indexOf(clientRegion);
       return IntStream.of(brokerIndex, brokerIndex + 3)
           .filter(index -> advertisesDeadBrokers || brokers[index].node().isAlive())
+          .filter(index ->
+              !(index == localIndex ? redirectingIndexes : drainingIndexes).contains(index))
           .mapToObj(index -> new Node(index + 1, clientRegion, 9092))
+          .toList();
+    }
+
+    @Override
+    public List<Node> listDrainingBrokers(String clientRegion) {
+      return drainingIndexes.stream()
+          .filter(index -> REGIONS.get(index % 3).equals(clientRegion))
+          .map(index -> new Node(index + 1, clientRegion, 9092, clientRegion))
           .toList();
     }
 
@@ -332,7 +355,7 @@ final class GroupCluster {
 
     @Override
     public boolean shouldRedirect(String clientRegion) {
-      return areGatewaysDraining;
+      return areGatewaysDraining || redirectingIndexes.contains(localIndex);
     }
   }
 }

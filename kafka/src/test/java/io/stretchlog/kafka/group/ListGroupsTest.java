@@ -154,6 +154,54 @@ class ListGroupsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false, 1", "1, true, 4", "4, false, 1", "4, true, 1"})
+  void clientThatAsksADrainingBrokerGetsEachGroupOnce(
+      int drainingIndex, boolean isRedirecting, int listingIndex) {
+    startDrain(drainingIndex, isRedirecting);
+
+    assertThat(listGroups(connectLibrdkafka(listingIndex, "2.13.2"))).containsExactly(GROUP_ID);
+    assertThat(listGroups(connectLibrdkafka(5 - listingIndex, "2.13.2"))).isEmpty();
+  }
+
+  @Test
+  void clientThatAsksOnlyARedirectingBrokerGetsAnError() {
+    startDrain(1, true);
+
+    ListGroupsResponseData response =
+        connectLibrdkafka(1, "2.13.2").call(new ListGroupsRequestData(), 4);
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+  }
+
+  @Test
+  void drainingBrokerIsNotNotifiedForAClientWhoseMetadataOmitsIt() {
+    startDrain(4, false);
+
+    assertThat(listGroups(connectLibrdkafka(1, "2.0.2"))).containsExactly(GROUP_ID);
+    assertThat(listGroups(connectLibrdkafka(4, "2.0.2"))).containsExactly(GROUP_ID);
+  }
+
+  @Test
+  void listingSucceedsAfterTheDrainingBrokerHasStopped() {
+    startDrain(4, true);
+    cluster.kill(4);
+
+    assertThat(listGroups(connectLibrdkafka(1, "2.13.2"))).containsExactly(GROUP_ID);
+  }
+
+  private void startDrain(int brokerIndex, boolean isRedirecting) {
+    cluster.connect(0).commit(GROUP_ID, 1);
+    cluster.openRegionSessions();
+    cluster.drainingIndexes.add(brokerIndex);
+    if (isRedirecting) {
+      cluster.redirectingIndexes.add(brokerIndex);
+    }
+  }
+
+  private TestConnection connectLibrdkafka(int brokerIndex, String version) {
+    return cluster.connect(brokerIndex).identifyAs("librdkafka", version);
+  }
+
   private static List<String> listGroups(TestConnection connection) {
     return listGroups(connection, 4);
   }

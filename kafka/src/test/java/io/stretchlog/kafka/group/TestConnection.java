@@ -107,7 +107,11 @@ final class TestConnection implements Connection {
   }
 
   TestConnection identifyAs(String softwareName) {
-    ClientSoftware.of(this).setIdentity(softwareName, "4.4.0");
+    return identifyAs(softwareName, "4.4.0");
+  }
+
+  TestConnection identifyAs(String softwareName, String softwareVersion) {
+    ClientSoftware.of(this).setIdentity(softwareName, softwareVersion);
     return this;
   }
 
