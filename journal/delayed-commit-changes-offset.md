@@ -39,3 +39,15 @@ Script: `k4-commit-with-lost-close`. An independent model tester of the fixes fo
 **Failed attempt.** After `NOT_COORDINATOR`, a `commit` of librdkafka 2.0.2 took 0.6 to 10.6 s: it marks its coordinator dead, and each reconnection fails the queued resend and marks it dead again. It now gets `COORDINATOR_LOAD_IN_PROGRESS` with the close, and took 0.23 to 1.0 s in six turns with kafka-python.
 
 **What remains.** `delayed-commit-of-newer-connection`: the client has returned to an older connection, and the delayed commit is the first of the newer one. The same holds for a delayed commit without a member id that outlasts the whole membership of later consumers; refusing it would fail the usual reset by a long-lived admin client. For the first commit of a connection at another gateway, the order is only as exact as the forwarding delay and the agreement of two successive coordinators' clocks.
+
+## Failed attempt at the remaining case
+
+`CommitOrder` refused every other connection that was opened before the partition's last commit. It was run once on the simulated brokers of `CommitOrderTest`, and reverted.
+
+- The delayed commit of `delayed-commit-of-newer-connection` was refused.
+- A live client without a member id reconnected for each of 20 commits, while another committed the partition during each connection's set-up. 19 were refused. The coordinator cannot tell them from the delayed commit: each is the first of a connection that was opened before the last commit.
+- A member that moved to a connection that was already open at another gateway had its next, higher commit refused, and that connection closed. By reading, that also interrupts the other requests of a client that shares one connection per broker.
+
+## A delayed commit of another member
+
+A model code review suspected that [exempting other members](platformatic-commits-fail-after-rebalance.md) from the order lets a former owner's delayed commit replace its successor's. It does not: a partition changes its owner only with the former owner's generation or epoch, so the coordinator library refuses that commit. `CommitOrderTest.delayedCommitOfAFormerOwnerDoesNotReplaceThatOfAnotherMember` shows it for both protocols, with dynamic and static members. A member that commits another's partition with the current generation is accepted, delayed or not, as with Kafka.

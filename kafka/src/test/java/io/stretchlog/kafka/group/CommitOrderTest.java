@@ -142,6 +142,30 @@ class CommitOrderTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"CLASSIC", "CLASSIC_STATIC", "CONSUMER", "CONSUMER_STATIC"})
+  void delayedCommitOfAFormerOwnerDoesNotReplaceThatOfAnotherMember(Protocol protocol) {
+    TestMember formerOwner = cluster.startMembers(protocol, GROUP_ID, 1).getFirst();
+    int formerEpoch = formerOwner.epoch;
+    TestConnection abandoned = cluster.connect(1);
+    TestMember owner = TestMember.start(cluster, protocol, 1, GROUP_ID);
+    cluster.awaitBalance(List.of(formerOwner, owner), 15_000);
+    abandoned.partitionIndex = owner.partitions.getFirst();
+    owner.connection.partitionIndex = owner.partitions.getFirst();
+    assertThat(owner.connection.await(owner.connection.sendCommit(owner, 20)))
+        .isEqualTo(Errors.NONE);
+
+    int currentEpoch = formerOwner.epoch;
+    for (long offset : List.of(10L, 30L)) {
+      formerOwner.epoch = formerEpoch;
+      var delayed = abandoned.sendCommit(formerOwner, offset);
+      formerOwner.epoch = currentEpoch;
+      assertThat(abandoned.await(delayed))
+          .isIn(Errors.ILLEGAL_GENERATION, Errors.STALE_MEMBER_EPOCH);
+    }
+    assertThat(owner.connection.fetchOffset(GROUP_ID)).isEqualTo(20);
+  }
+
   @Test
   void lowerCommitSucceedsWhileAnotherMemberCommitsItsPartition() {
     List<TestMember> members = cluster.startMembers(Protocol.CLASSIC, GROUP_ID, 1, 0);

@@ -47,6 +47,7 @@ final class TestConnection implements Connection {
   private Consumer<ApiKeys> nextRequestListener = _ -> {};
   private final long openNanos;
   private boolean isOpen = true;
+  int partitionIndex;
   String clientId = "test-client";
   InetAddress clientAddress = InetAddress.ofLiteral("127.0.0.9");
   String clientRegion;
@@ -153,7 +154,7 @@ final class TestConnection implements Connection {
     return response.join();
   }
 
-  /** Commits an offset of partition 0 without group membership. */
+  /** Commits an offset of {@link #partitionIndex} without group membership. */
   CompletableFuture<Errors> sendCommit(String groupId, long offset) {
     return sendCommit(groupId, offset, 9);
   }
@@ -192,6 +193,7 @@ final class TestConnection implements Connection {
                 .setPartitions(
                     List.of(
                         new OffsetCommitRequestPartition()
+                            .setPartitionIndex(partitionIndex)
                             .setCommittedOffset(offset)
                             .setCommittedMetadata(metadata))));
     return this.<OffsetCommitResponseData>send(request, version)
@@ -203,7 +205,7 @@ final class TestConnection implements Connection {
     assertThat(await(sendCommit(groupId, offset))).isEqualTo(Errors.NONE);
   }
 
-  /** Fetches the offset of partition 0. */
+  /** Fetches the offset of {@link #partitionIndex}. */
   CompletableFuture<OffsetFetchResponseGroup> sendFetch(String groupId, int version) {
     OffsetFetchRequestGroup group = new OffsetFetchRequestGroup().setGroupId(groupId);
     group
@@ -212,7 +214,7 @@ final class TestConnection implements Connection {
             new OffsetFetchRequestTopics()
                 .setName(GroupCluster.TOPIC)
                 .setTopicId(cluster.getTopicId(GroupCluster.TOPIC))
-                .setPartitionIndexes(List.of(0)));
+                .setPartitionIndexes(List.of(partitionIndex)));
     return sendFetch(group, version);
   }
 
