@@ -10,4 +10,9 @@ Id: `invalid-config-breaks-operator`. An independent model tester of Kubernetes 
 
 **Test.** `KubernetesIT.chartRefusesAConfigurationWithoutAKeyThatTheOperatorNeeds` and `invalidConfigurationChangesNothingAndMissingImageStopsOneBroker`.
 
-**Limit.** By reading: if one edit changes the controller's ports or removes credentials on purpose, and has an error elsewhere, Helm still applies that change to the operator and the Services. It cannot run the validator.
+**What remains.** `invalid-config-changes-services`: if one edit changes the controller's ports or removes credentials on purpose, and has an error elsewhere, Helm still applies that change to the operator and the Services. It cannot run the validator.
+
+The script shows that in the rendered manifests, and passes with `--control`; its effect on a running cluster was not measured. Two fixes were rejected by reasoning, and not built:
+
+- A pre-upgrade hook that runs the validator makes each upgrade depend on a schedulable pod of the new image, and does nothing for manifests that are applied without Helm's hooks.
+- Rendering from the last valid file, by `lookup`, leaves the Services and the operator behind after a valid change, until a second upgrade.

@@ -4,8 +4,10 @@ import os
 import subprocess
 from pathlib import Path
 
+EXAMPLE_CONFIG = Path("docs/examples/cluster.yaml").read_text()
 
-def render_chart(*assignments: str) -> str:
+
+def render_chart(*assignments: str, config: str = EXAMPLE_CONFIG) -> str:
     """Returns the manifests of the example's region east. Each assignment is NAME=VALUE."""
     return subprocess.check_output(
         [
@@ -18,6 +20,6 @@ def render_chart(*assignments: str) -> str:
             "--set-file",
             "clusterConfig=/dev/stdin",
         ],
-        input=Path("docs/examples/cluster.yaml").read_text() + "identity: {cluster_id: test}\n",
+        input=config + "identity: {cluster_id: test}\n",
         text=True,
     )
