@@ -117,14 +117,10 @@ final class NodeProcesses {
         && !Processes.isPaused(process.handle);
   }
 
-  /**
-   * Returns whether the task's node {@link #mayBeStarting}. For a task with a release, the backoff
-   * counts too: a stop would cancel the next start from the node's own release.
-   */
-  synchronized boolean isRestarting(Task task) {
-    int nodeId = task.disruption().nodeId();
+  /** Returns whether the node {@link #mayBeStarting} or, if {@code includesBackoff}, will start. */
+  synchronized boolean isRestarting(int nodeId, boolean includesBackoff) {
     return mayBeStarting(nodeId)
-        || (task.libDirectory() != null
+        || (includesBackoff
             && !isRunning(nodeId)
             && !store.getState().heldNodeIds.contains(nodeId));
   }

@@ -327,12 +327,33 @@ final class TaskRunner {
     int nodeId = task.disruption().nodeId();
     // The permit of a dead process is granted without the gate, so it must not stop the successor.
     if (task.disruption().equals(Disruption.ofRestart(nodeId))
-        && processes.isRestarting(task)
+        && isRestarting(task)
         && !controller.getNodeLiveness(nodeId).isUp()) {
       setDetail(task, "node " + nodeId + " is already restarting");
       return;
     }
     processes.stopProcess(task, controller.confirmPermit(task.permitId()).isExempt());
+  }
+
+  /**
+   * Returns whether the task's node may be starting. For a task with a release, the backoff counts
+   * too while the node's data is needed: a stop would cancel the next start from its own release.
+   */
+  private boolean isRestarting(Task task) throws IOException {
+    int nodeId = task.disruption().nodeId();
+    boolean includesBackoff =
+        task.libDirectory() != null && (processes.isRunning(nodeId) || !isDataDiscarded(nodeId));
+    return processes.isRestarting(nodeId, includesBackoff);
+  }
+
+  /** Returns whether the node is decommissioned, or a task waits to wipe or remove it. */
+  private boolean isDataDiscarded(int nodeId) throws IOException {
+    return store.getState().getOpenTasks().stream()
+            .map(Task::disruption)
+            .anyMatch(
+                other -> other.nodeId() == nodeId && (other.wipesDisk() || other.removesNode()))
+        || (store.findNode(nodeId).orElse(null) instanceof BrokerConfig
+            && readBroker(nodeId).state() == Node.State.DECOMMISSIONED);
   }
 
   /**

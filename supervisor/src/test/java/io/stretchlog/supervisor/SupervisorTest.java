@@ -395,15 +395,7 @@ class SupervisorTest {
     Files.createFile(lib.resolve("server.options"));
     int peerPort = client.readRegion().brokers().getFirst().peerPort();
     Path logFile = client.getLogDirectory().resolve("broker-" + BROKER_ID + ".log");
-    supervisor.close();
-    Processes.kill(List.of(firstProcess));
-    new StateStore(SupervisorFiles.open(ConfigFile.read(configFile), "a"), configFile)
-        .update(
-            state -> state.addTask("upgrade", Disruption.ofRestart(BROKER_ID), 0, lib.toString()));
-    controller.state = Permit.State.GRANTED;
-    controller.isExempt = true;
-    controller.isBrokerUp = false;
-    waitUntil(() -> FreePorts.isFree("127.0.0.1", peerPort));
+    grantUpgradeOfDeadBroker(lib, peerPort);
 
     try (ServerSocket _ = new ServerSocket(peerPort, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       supervisor = new Supervisor(configFile, "a", FakeNode.class.getName());
@@ -419,6 +411,29 @@ class SupervisorTest {
 
     waitUntil(() -> FreePorts.isListening("127.0.0.1", peerPort));
     assertThat(client.readState().upgradesByNodeId).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"decommission", "remove", "replace-disk"})
+  void upgradeDoesNotWaitForACrashingBrokerWhoseDataIsDiscarded(String command) throws Exception {
+    Path lib = Files.createDirectory(directory.resolve("release-without-classes"));
+    Files.createFile(lib.resolve("server.options"));
+    int peerPort = client.readRegion().brokers().getFirst().peerPort();
+    grantUpgradeOfDeadBroker(lib, peerPort);
+
+    try (ServerSocket _ = new ServerSocket(peerPort, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      supervisor = new Supervisor(configFile, "a", FakeNode.class.getName());
+      awaitDetail("upgrade", "node 1 is already restarting");
+      switch (command) {
+        case "decommission" -> controller.brokerState = Node.State.DECOMMISSIONED;
+        case "remove" -> client.send(new Request.Disrupt(Disruption.ofRemoval(BROKER_ID)));
+        default -> client.send(new Request.Disrupt(new Disruption(BROKER_ID, false, true, false)));
+      }
+
+      awaitPhase("upgrade", Phase.RECOVERING);
+      waitUntil(() ->
+          controller.brokerState == Node.State.DECOMMISSIONED || controller.request.wipesDisk());
+    }
   }
 
   @ParameterizedTest
@@ -626,6 +641,19 @@ class SupervisorTest {
     assertThat(draw.apply(new Policy.Churn(1, 0, false))).noneMatch(Disruption::wipesDisk);
     assertThat(draw.apply(new Policy(true, new Policy.Churn(1, 0, true)).getEffectiveChurn()))
         .noneMatch(Disruption::wipesDisk);
+  }
+
+  /** Leaves the supervisor closed. */
+  private void grantUpgradeOfDeadBroker(Path lib, int peerPort) throws Exception {
+    supervisor.close();
+    Processes.kill(List.of(firstProcess));
+    new StateStore(SupervisorFiles.open(ConfigFile.read(configFile), "a"), configFile)
+        .update(
+            state -> state.addTask("upgrade", Disruption.ofRestart(BROKER_ID), 0, lib.toString()));
+    controller.state = Permit.State.GRANTED;
+    controller.isExempt = true;
+    controller.isBrokerUp = false;
+    waitUntil(() -> FreePorts.isFree("127.0.0.1", peerPort));
   }
 
   /** Returns a lib directory whose only jar refers to the class path of this test. */
