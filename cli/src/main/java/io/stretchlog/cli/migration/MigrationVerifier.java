@@ -34,6 +34,10 @@ public final class MigrationVerifier {
   /** About 130 MB of heap. */
   private static final int MAX_KEY_COUNT = 500_000;
 
+  private static final String OFFSET_REMEDY =
+      "let it reach the end in Kafka, or stop MirrorMaker and run kafka-consumer-groups"
+          + " --reset-offsets --to-offset OFFSET --execute --group GROUP --topic TOPIC:PARTITION";
+
   private final Clients source;
   private final Consumer<byte[], byte[]> uncommittedSource;
   private final Clients target;
@@ -50,6 +54,9 @@ public final class MigrationVerifier {
 
   /** For each complete partition, the translations of its groups' offsets in Kafka. */
   private final Map<TopicPartition, Map<Long, Long>> translatedOffsets = new HashMap<>();
+
+  /** Of each complete partition's last committed record in Kafka, which markers can follow. */
+  private final Map<TopicPartition, Long> lastRecordOffsets = new HashMap<>();
 
   /** Of the consumers, only {@code uncommittedSource} has {@code read_uncommitted}. */
   public MigrationVerifier(
@@ -239,6 +246,7 @@ public final class MigrationVerifier {
               originals, copies, describeCleanup(partition), offsets, MAX_KEY_COUNT);
       String difference = comparison.findDifference();
       if (difference == null) {
+        lastRecordOffsets.put(partition, comparison.getLastOriginalOffset());
         translatedOffsets.put(
             partition,
             offsets.stream()
@@ -368,11 +376,32 @@ public final class MigrationVerifier {
     });
   }
 
+  /** Returns the first offset of each copy that is neither deleted nor about to expire. */
+  private Map<TopicPartition, Long> readMinRetainedOffsets() {
+    Map<TopicPartition, Long> offsets =
+        new HashMap<>(target.consumer().beginningOffsets(partitions));
+    Map<TopicPartition, Long> timestamps =
+        partitions.stream()
+            .filter(partition -> getMinRetainedTimestamp(partition) > 0)
+            .collect(Collectors.toMap(partition -> partition, this::getMinRetainedTimestamp));
+    target
+        .consumer()
+        .offsetsForTimes(timestamps)
+        .forEach((partition, first) -> {
+          if (first != null) {
+            offsets.put(partition, first.offset());
+          }
+        });
+    return offsets;
+  }
+
   private void compareGroups(
       Map<String, Map<TopicPartition, Long>> originals,
       Map<String, Map<TopicPartition, Long>> copies) {
     Map<TopicPartition, Long> sourceEnds = source.consumer().endOffsets(partitions);
     Map<TopicPartition, Long> targetEnds = target.consumer().endOffsets(partitions);
+    Map<TopicPartition, Long> sourceStarts = source.consumer().beginningOffsets(partitions);
+    Map<TopicPartition, Long> minRetainedOffsets = readMinRetainedOffsets();
     originals.forEach((group, offsets) ->
         offsets.forEach((partition, offset) -> {
           Long copiedOffset = copies.getOrDefault(group, Map.of()).get(partition);
@@ -383,6 +412,9 @@ public final class MigrationVerifier {
                   translatedOffsets
                       .getOrDefault(partition, Map.of())
                       .getOrDefault(offset, RecordComparison.NO_LIMIT));
+          boolean isAtEnd =
+              offset >= sourceEnds.getOrDefault(partition, 0L)
+                  || offset > lastRecordOffsets.getOrDefault(partition, RecordComparison.NO_LIMIT);
           if (copiedOffset == null) {
             findings.addFinding(
                 BLOCKER,
@@ -396,18 +428,25 @@ public final class MigrationVerifier {
                 BLOCKER,
                 "group",
                 name + " belongs at offset " + maxOffset,
-                "the group is further in Stretchlog than in Kafka, and would skip records: let it"
-                    + " reach the end in Kafka, or stop MirrorMaker and run kafka-consumer-groups"
-                    + " --reset-offsets --to-offset OFFSET --execute --group GROUP --topic"
-                    + " TOPIC:PARTITION");
-          } else if (offset >= sourceEnds.getOrDefault(partition, 0L)
-              && copiedOffset < targetEnds.getOrDefault(partition, 0L)) {
+                "the group is further in Stretchlog than in Kafka, and would skip records: "
+                    + OFFSET_REMEDY);
+          } else if (isAtEnd && copiedOffset < targetEnds.getOrDefault(partition, 0L)) {
             findings.addFinding(
                 BLOCKER,
                 "group",
                 name,
                 "the group is at the end in Kafka but not in Stretchlog, and would read records"
                     + " again: wait, or reset it with --to-latest once all records are copied");
+          } else if (copiedOffset < minRetainedOffsets.getOrDefault(partition, 0L)
+              && offset >= sourceStarts.getOrDefault(partition, 0L)
+              && maxOffset < targetEnds.getOrDefault(partition, 0L)) {
+            findings.addFinding(
+                BLOCKER,
+                "group",
+                name + " belongs at offset " + maxOffset,
+                "the group's next record in Stretchlog is deleted or about to expire, so"
+                    + " auto.offset.reset could skip its unread records: "
+                    + OFFSET_REMEDY);
           }
         }));
   }

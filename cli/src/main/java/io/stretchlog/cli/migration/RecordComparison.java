@@ -56,6 +56,7 @@ final class RecordComparison {
   private @Nullable UUID minDigest;
   private @Nullable UUID endDigest;
   private long originalCount;
+  private long lastOriginalOffset = NO_LIMIT;
 
   /**
    * Reads nothing yet.
@@ -100,6 +101,11 @@ final class RecordComparison {
     return originalCount;
   }
 
+  /** Valid once {@link #findDifference} has returned null; {@link #NO_LIMIT} without records. */
+  long getLastOriginalOffset() {
+    return lastOriginalOffset;
+  }
+
   private void recordMatch(long originalOffset, long copyOffset) {
     Long groupOffset = translatedOffsets.floorKey(originalOffset);
     if (groupOffset != null) {
@@ -129,6 +135,7 @@ final class RecordComparison {
     boolean isRequired = false;
     for (var original : originals) {
       originalCount++;
+      lastOriginalOffset = original.offset();
       isRequired |= isRetained(original, minTimestamp);
       if (isRequired) {
         Fingerprint fingerprint = computeFingerprint(original);

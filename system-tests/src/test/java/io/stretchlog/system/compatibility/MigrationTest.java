@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -70,6 +71,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MigrationTest {
   private static final TopicPartition ORDERS = new TopicPartition("orders", 1);
   private static final TopicPartition EMPTY = new TopicPartition("orders", 2);
+  private static final TopicPartition EVENTS = new TopicPartition("events", 0);
   private static final Map<String, String> ORDERS_SETTINGS =
       Map.of(
           "retention.ms",
@@ -222,6 +224,11 @@ class MigrationTest {
   }
 
   private static String runVerification(int expectedExitCode) throws IOException {
+    return runVerification(expectedExitCode, "stock.replica");
+  }
+
+  private static String runVerification(int expectedExitCode, String secondTopic)
+      throws IOException {
     return runCommand(
         expectedExitCode,
         "verify",
@@ -230,7 +237,7 @@ class MigrationTest {
         "--target-config="
             + ClientProcess.writeProperties(directory, createSettings(targetAddress, "root")),
         "--topic=orders",
-        "--topic=stock.replica");
+        "--topic=" + secondTopic);
   }
 
   private static String runCommand(
@@ -286,6 +293,8 @@ class MigrationTest {
       verifyDetectionOfRewoundGroup();
       verifyDetectionOfDeletedOffset();
       verifyDetectionOfOffsetPastTheEnd(target);
+      verifyDetectionOfExpiringOffset(target);
+      verifyDetectionOfOutdatedOffsetBeforeMarker(target);
       verifyDetectionOfDroppedRecord();
       verifyDetectionOfMissingPrefix(target);
       verifyDetectionOfUncommittedRecord(target);
@@ -353,9 +362,62 @@ class MigrationTest {
     commitCurrentOffset(target, 900);
   }
 
+  /** The group has read the first record in Kafka, and its copied offset is rounded down. */
+  private static void verifyDetectionOfExpiringOffset(Admin target) throws Exception {
+    Duration retention = Duration.ofDays(1);
+    NewTopic topic =
+        new NewTopic(EVENTS.topic(), Optional.of(1), Optional.empty())
+            .configs(Map.of("retention.ms", Long.toString(retention.toMillis())));
+    long nowMillis = System.currentTimeMillis();
+    long expiringTimestamp = nowMillis - retention.minusMinutes(9).toMillis();
+    for (String address : List.of(sourceAddress, targetAddress)) {
+      Map<String, Object> settings = createSettings(address, "root");
+      try (Admin admin = Admin.create(settings);
+          var producer =
+              new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+        admin.createTopics(List.of(topic)).all().get();
+        for (long timestamp : List.of(expiringTimestamp, nowMillis)) {
+          producer
+              .send(new ProducerRecord<>(EVENTS.topic(), 0, timestamp, "key", "at " + timestamp))
+              .get();
+        }
+        commitCurrentOffset(admin, EVENTS, address.equals(sourceAddress) ? 1 : 0);
+      }
+    }
+    String[] expectedTexts = {
+      "about to expire", "current in events:0 belongs at offset 1\n", "Blockers: 1,"
+    };
+    assertThat(runVerification(1, EVENTS.topic())).contains(expectedTexts);
+    target.deleteRecords(Map.of(EVENTS, RecordsToDelete.beforeOffset(1))).all().get();
+    assertThat(runVerification(1, EVENTS.topic())).contains(expectedTexts);
+    commitCurrentOffset(target, EVENTS, 1);
+    runVerification(0, EVENTS.topic());
+  }
+
+  private static void verifyDetectionOfOutdatedOffsetBeforeMarker(Admin target) throws Exception {
+    Map<String, Object> settings = createSettings(sourceAddress, "root");
+    try (Admin source = Admin.create(settings);
+        var producer = startTransaction(settings, EVENTS.topic())) {
+      producer.abortTransaction();
+      commitCurrentOffset(source, EVENTS, 2);
+    }
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(runVerification(1, EVENTS.topic()))
+                .contains("would read records again", "current in events:0\n", "Blockers: 1,"));
+    commitCurrentOffset(target, EVENTS, 2);
+    runVerification(0, EVENTS.topic());
+  }
+
   private static void commitCurrentOffset(Admin admin, long offset) throws Exception {
+    commitCurrentOffset(admin, ORDERS, offset);
+  }
+
+  private static void commitCurrentOffset(Admin admin, TopicPartition partition, long offset)
+      throws Exception {
     admin
-        .alterConsumerGroupOffsets("current", Map.of(ORDERS, new OffsetAndMetadata(offset)))
+        .alterConsumerGroupOffsets("current", Map.of(partition, new OffsetAndMetadata(offset)))
         .all()
         .get();
   }
