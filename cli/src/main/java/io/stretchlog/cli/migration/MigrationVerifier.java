@@ -329,7 +329,7 @@ public final class MigrationVerifier {
     return new RecordComparison.Cleanup(
         getMinRetainedTimestamp(partition),
         minUncompactedTimestamp,
-        hasPolicy(partition, TopicConfig.CLEANUP_POLICY_DELETE));
+        hasPolicy(partition, TopicConfig.CLEANUP_POLICY_DELETE) && hasSizeLimit(partition));
   }
 
   private boolean hasSizeLimit(TopicPartition partition) {

@@ -27,10 +27,9 @@ final class RecordComparison {
    * @param minRetainedTimestamp leading records with lower timestamps may have expired
    * @param minUncompactedTimestamp compaction changes only leading records with lower timestamps; 0
    *     without compaction
-   * @param isDeleteEnabled whether retention can remove a key that has no tombstone
+   * @param isSizeLimited whether Kafka can delete leading records of any age
    */
-  record Cleanup(
-      long minRetainedTimestamp, long minUncompactedTimestamp, boolean isDeleteEnabled) {}
+  record Cleanup(long minRetainedTimestamp, long minUncompactedTimestamp, boolean isSizeLimited) {}
 
   private record Version(long offset, Fingerprint fingerprint, boolean isTombstone) {
     Version(ConsumerRecord<byte[], byte[]> record) {
@@ -57,6 +56,10 @@ final class RecordComparison {
   private @Nullable UUID endDigest;
   private long originalCount;
   private long lastOriginalOffset = NO_LIMIT;
+  private long firstMatchedCopyOffset = NO_LIMIT;
+
+  /** Of the values whose key Kafka does not have. */
+  private long lastUnmatchedCopyOffset = -1;
 
   /**
    * Reads nothing yet.
@@ -136,7 +139,7 @@ final class RecordComparison {
     for (var original : originals) {
       originalCount++;
       lastOriginalOffset = original.offset();
-      isRequired |= isRetained(original, minTimestamp);
+      isRequired |= isRetained(original.timestamp(), minTimestamp);
       if (isRequired) {
         Fingerprint fingerprint = computeFingerprint(original);
         ConsumerRecord<byte[], byte[]> copy;
@@ -153,9 +156,8 @@ final class RecordComparison {
   }
 
   /** A record without a timestamp counts as new, and is compacted only if there is no lag. */
-  private static boolean isRetained(ConsumerRecord<byte[], byte[]> original, long minTimestamp) {
-    long timestamp = original.timestamp() < 0 ? Long.MAX_VALUE - 1 : original.timestamp();
-    return timestamp >= minTimestamp;
+  private static boolean isRetained(long timestamp, long minTimestamp) {
+    return (timestamp < 0 ? Long.MAX_VALUE - 1 : timestamp) >= minTimestamp;
   }
 
   /** Compares the last records of the next {@code maxKeyCount} keys. */
@@ -170,7 +172,7 @@ final class RecordComparison {
     for (var original : originals) {
       Version version = new Version(original);
       getVersions(original).original = version;
-      if (isRetained(original, cleanup.minRetainedTimestamp())) {
+      if (isRetained(original.timestamp(), cleanup.minRetainedTimestamp())) {
         firstRetainedOffset = Math.min(firstRetainedOffset, original.offset());
       }
       if (nextGroupOffset != null && original.offset() >= nextGroupOffset) {
@@ -194,17 +196,29 @@ final class RecordComparison {
       Version original = versions.original;
       Version copy = versions.copy;
       if (original == null) {
-        if (copy != null && !copy.isTombstone() && !cleanup.isDeleteEnabled()) {
-          return "the tombstone for Stretchlog's offset " + copy.offset();
+        if (copy != null && !copy.isTombstone()) {
+          if (!cleanup.isSizeLimited()
+              && isRetained(copy.fingerprint().timestamp(), cleanup.minRetainedTimestamp())) {
+            return describeMissingTombstone(copy.offset());
+          }
+          lastUnmatchedCopyOffset = Math.max(lastUnmatchedCopyOffset, copy.offset());
         }
       } else if (copy != null && original.fingerprint().matchesCopy(copy.fingerprint())) {
+        firstMatchedCopyOffset = Math.min(firstMatchedCopyOffset, copy.offset());
         recordMatch(original.offset(), copy.offset());
       } else if (original.offset() >= firstRetainedOffset
           && (copy != null || !original.isTombstone())) {
         return describeOriginal(original.offset());
       }
     }
-    return null;
+    // Retention removes only a prefix.
+    return lastUnmatchedCopyOffset > firstMatchedCopyOffset
+        ? describeMissingTombstone(lastUnmatchedCopyOffset)
+        : null;
+  }
+
+  private static String describeMissingTombstone(long copyOffset) {
+    return "the tombstone for Stretchlog's offset " + copyOffset;
   }
 
   /** For a key of another pass, returns an object that is not stored. */
