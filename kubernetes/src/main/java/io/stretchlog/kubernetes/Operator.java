@@ -96,7 +96,7 @@ public final class Operator implements AutoCloseable {
         new AdmissionReviewer(
             options.namespace(),
             this::findObject,
-            new PermitGate(controller, MAX_PERMIT_WAIT),
+            new PermitGate(controller, options.region(), MAX_PERMIT_WAIT),
             REVIEW_TIMEOUT);
     webhook =
         new WebhookServer(
@@ -119,7 +119,7 @@ public final class Operator implements AutoCloseable {
 
   /** Reconciles whenever this replica holds the Lease, until {@link #close}. */
   public void runReconciler() throws InterruptedException {
-    Reconciler reconciler = new Reconciler(client, controller);
+    Reconciler reconciler = new Reconciler(client, controller, options.region());
     CompletableFuture<?> election = startElection();
     boolean isSettled = false;
     while (!closing.await(

@@ -9,6 +9,7 @@ import io.stretchlog.kubernetes.resource.Claims;
 import io.stretchlog.kubernetes.resource.Deadlines;
 import io.stretchlog.kubernetes.resource.NodePod;
 import io.stretchlog.kubernetes.resource.PermitReasons;
+import io.stretchlog.kubernetes.resource.RegionAdminClient;
 import io.stretchlog.kubernetes.resource.Role;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,13 +23,15 @@ public final class PermitGate {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
   private final AdminClient controller;
+  private final RegionAdminClient regionClient;
   private final Duration maxWait;
 
   /**
    * One request waits up to {@code maxWait} for its permit, so that most succeed without a retry.
    */
-  public PermitGate(AdminClient controller, Duration maxWait) {
+  public PermitGate(AdminClient controller, String region, Duration maxWait) {
     this.controller = controller;
+    regionClient = new RegionAdminClient(controller, region);
     this.maxWait = maxWait;
   }
 
@@ -45,7 +48,7 @@ public final class PermitGate {
    */
   Verdict admitDiskDeletion(int nodeId, boolean isRunning)
       throws IOException, InterruptedException {
-    ClusterStatus status = controller.getStatus();
+    ClusterStatus status = regionClient.getStatus();
     if (Claims.isDiskUnused(nodeId, isRunning, status.isStale() ? null : status)) {
       return Verdict.ALLOWED;
     }
@@ -62,7 +65,7 @@ public final class PermitGate {
       return false;
     }
     try {
-      ClusterStatus status = Deadlines.callWithTimeout(STATUS_TIMEOUT, controller::getStatus);
+      ClusterStatus status = Deadlines.callWithTimeout(STATUS_TIMEOUT, regionClient::getStatus);
       return pod.isStopped(status.isStale() ? null : status);
     } catch (AdminException e) {
       return pod.isStopped(null);
@@ -75,7 +78,7 @@ public final class PermitGate {
 
   private Verdict acquirePermit(PermitRequest request) throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + maxWait.toNanos();
-    PermitInfo permit = controller.requestPermit(request);
+    PermitInfo permit = regionClient.requestPermit(request);
     while (permit.state().isUngranted()) {
       if (System.nanoTime() - deadlineNanos >= 0) {
         return Verdict.requireRetry(

@@ -13,6 +13,7 @@ import io.stretchlog.kubernetes.resource.Claims;
 import io.stretchlog.kubernetes.resource.Deadlines;
 import io.stretchlog.kubernetes.resource.NodePod;
 import io.stretchlog.kubernetes.resource.PermitReasons;
+import io.stretchlog.kubernetes.resource.RegionAdminClient;
 import io.stretchlog.kubernetes.resource.RegionSpec;
 import io.stretchlog.kubernetes.resource.RegionStatus;
 import io.stretchlog.kubernetes.resource.Role;
@@ -44,13 +45,15 @@ public final class Reconciler {
 
   private final KubernetesClient client;
   private final AdminClient controller;
+  private final RegionAdminClient regionClient;
   private final Workloads workloads;
   private final StopPlanner stopPlanner = new StopPlanner();
 
   /** {@code client} must default to the region's namespace. */
-  public Reconciler(KubernetesClient client, AdminClient controller) {
+  public Reconciler(KubernetesClient client, AdminClient controller, String region) {
     this.client = client;
     this.controller = controller;
+    regionClient = new RegionAdminClient(controller, region);
     workloads = new Workloads(client);
   }
 
@@ -125,7 +128,7 @@ public final class Reconciler {
 
     private void readControllerStatus() {
       try {
-        ClusterStatus response = Deadlines.callWithTimeout(STATUS_TIMEOUT, controller::getStatus);
+        ClusterStatus response = Deadlines.callWithTimeout(STATUS_TIMEOUT, regionClient::getStatus);
         if (response.isStale()) {
           outages.add("this region's controller cannot reach a majority of the controllers");
         } else {
@@ -267,7 +270,7 @@ public final class Reconciler {
         case StopPlanner.RequestPermit(var request) ->
             executeCall(
                 "request a permit for node " + request.nodeId(),
-                () -> controller.requestPermit(request));
+                () -> regionClient.requestPermit(request));
         case StopPlanner.RenewLease(long permitId) ->
             executeCall(
                 "renew the lease of permit " + permitId, () -> controller.getPermit(permitId));

@@ -50,6 +50,7 @@ class AdmissionReviewerTest {
       new PersistentVolumeClaimBuilder().withNewMetadata().endMetadata().build();
   private StatefulSet statefulSet =
       new StatefulSetBuilder().withNewMetadata().withUid("owner").endMetadata().build();
+  private String region = "a";
   private Duration timeout = Duration.ofMinutes(1);
 
   AdmissionReviewerTest() throws IOException {}
@@ -132,6 +133,23 @@ class AdmissionReviewerTest {
 
     pod = createPod("stretchlog-controller-1001", "Running", true);
     assertThat(review(createRequest(Stop.EVICTION)).code()).isEqualTo(429);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void podWithTheIdOfAnotherRegionsBrokerRequestsNoPermit(Stop stop) {
+    region = "b";
+    assertThat(review(createRequest(stop)).message()).contains("node 101 belongs to region a");
+    assertThat(controller.requests).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void stoppedPodIsNotMistakenForAnotherRegionsBroker(Stop stop) {
+    region = "b";
+    pod = createPod("stretchlog-broker-101", "Failed", false);
+    assertThat(review(createRequest(stop))).isEqualTo(Verdict.ALLOWED);
+    assertThat(controller.requests).isEmpty();
   }
 
   @Test
@@ -302,7 +320,7 @@ class AdmissionReviewerTest {
 
   private Verdict review(ObjectNode request) {
     return new AdmissionReviewer(
-            "stretchlog", this::findObject, new PermitGate(client, Duration.ZERO), timeout)
+            "stretchlog", this::findObject, new PermitGate(client, region, Duration.ZERO), timeout)
         .reviewRequest(request);
   }
 
