@@ -1,3 +1,7 @@
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.UnsynchronizedAppenderBase;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.ByteBuffer;
@@ -16,8 +20,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32;
+import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -27,9 +34,11 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.MetricName;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs one region's Java clients and writes their history, in the format that history.py describes.
@@ -49,7 +58,70 @@ public final class Recorder {
   private final Path stopFile;
   private final PrintWriter history;
   private final Map<TopicPartition, Long> tailOffsets = new ConcurrentHashMap<>();
+  private final BootstrapAppender bootstrapAppender = new BootstrapAppender();
   private volatile boolean isSending = true;
+
+  /** Records unanswered TCP connects to bootstrap addresses, which only the client's log shows. */
+  private final class BootstrapAppender extends UnsynchronizedAppenderBase<ILoggingEvent> {
+    /** Linux retransmits a SYN after this time. */
+    private static final long MIN_DURATION_MS = 1000;
+
+    private static final String PREFIX = "\\[\\w+ clientId=([^,\\]]++)[^\\]]*+\\] ";
+    private static final Pattern START =
+        Pattern.compile(PREFIX + "Initiating connection to node (\\S+) \\(id: (-\\d+)");
+    private static final Pattern END =
+        Pattern.compile(
+            PREFIX + "(?:Completed connection to node|Disconnecting from node|Node) (-\\d+)");
+
+    private record Attempt(String nodeId, String address, long startMs) {}
+
+    // By client id. A client connects to one bootstrap address at a time.
+    private final Map<String, Attempt> attempts = new ConcurrentHashMap<>();
+    private final Map<String, Object> clientNames = new ConcurrentHashMap<>();
+    private final Logger rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
+
+    void attachToLogger() {
+      Logger logger = (Logger) LoggerFactory.getLogger(NetworkClient.class);
+      setContext(logger.getLoggerContext());
+      start();
+      logger.addAppender(this);
+      logger.setAdditive(false);
+      logger.setLevel(Level.DEBUG);
+    }
+
+    void registerClient(Object name, Map<MetricName, ?> metrics) {
+      metrics.keySet().stream()
+          .filter(metric -> metric.tags().containsKey("client-id"))
+          .findAny()
+          .ifPresent(metric -> clientNames.put(metric.tags().get("client-id"), name));
+    }
+
+    @Override
+    protected void append(ILoggingEvent event) {
+      if (event.getLevel().isGreaterOrEqual(rootLogger.getLevel())) {
+        rootLogger.callAppenders(event);
+      }
+      long timeMs = event.getTimeStamp();
+      Matcher matcher = START.matcher(event.getFormattedMessage());
+      if (matcher.lookingAt()) {
+        attempts.put(matcher.group(1), new Attempt(matcher.group(3), matcher.group(2), timeMs));
+      } else if (matcher.usePattern(END).lookingAt()) {
+        endAttempt(matcher.group(1), matcher.group(2), timeMs);
+      }
+    }
+
+    private void endAttempt(String clientId, String nodeId, long endMs) {
+      Attempt attempt = attempts.get(clientId);
+      if (attempt == null || !attempt.nodeId().equals(nodeId)) {
+        return;
+      }
+      attempts.remove(clientId);
+      Object name = clientNames.get(clientId);
+      if (name != null && endMs - attempt.startMs() >= MIN_DURATION_MS) {
+        writeEvent("bootstrap", name, attempt.address(), attempt.startMs(), endMs);
+      }
+    }
+  }
 
   private Recorder(String region, String regionalServers, Path directory) throws IOException {
     this.region = region;
@@ -68,6 +140,9 @@ public final class Recorder {
   }
 
   private void runClients(double rate) throws InterruptedException {
+    if (!regionalServers.equals(commonConfig.getProperty("bootstrap.servers"))) {
+      bootstrapAppender.attachToLogger();
+    }
     Map<String, Map<String, Object>> modes =
         Map.of(
             "idempotent", Map.of(),
@@ -135,6 +210,7 @@ public final class Recorder {
       throws InterruptedException {
     long producerId = registerProducer(mode);
     try (var producer = createProducer(settings)) {
+      bootstrapAppender.registerClient(producerId, producer.metrics());
       TOPICS.forEach(producer::partitionsFor);
       long startMs = System.currentTimeMillis();
       long sequence = 0;
@@ -247,6 +323,7 @@ public final class Recorder {
   /** Reads without a group, so that its delay shows whether the region serves reads. */
   private Void consumeTail() throws IOException {
     var consumer = createConsumer(Map.of("auto.offset.reset", "none"));
+    bootstrapAppender.registerClient("tail-" + region, consumer.metrics());
     List<TopicPartition> partitions = listPartitions(consumer);
     consumer.assign(partitions);
     partitions.forEach(partition -> consumer.seek(partition, 0));

@@ -2,9 +2,10 @@
 
 import itertools
 from collections import defaultdict
+from collections.abc import Sequence
 from typing import NamedTuple
 
-from events import Events, Findings, Send
+from events import Events, Findings, Interval, Send, Wait
 from outages import Exemption, Outages
 
 MAX_WAIT_MS = 15_000
@@ -14,6 +15,7 @@ SESSION_TIMEOUT_S = 45
 MIN_SEND_TIMEOUT_MS = 60_000
 SILENT_BROKER_ISSUE = "k15-silent-broker-stalls-client"
 STARVATION_ISSUE = "k18-latency-starves-partitions"
+BOOTSTRAP_ISSUE = "rebootstrap-at-silent-region"
 # Shorter waits are not examined, which saves most of the checking time.
 MIN_REPORTED_WAIT_MS = 200
 
@@ -23,6 +25,28 @@ class WaitRule(NamedTuple):
 
     exemption: Exemption
     exemptions_by_issue: dict[str, Exemption]
+
+
+class Client(NamedTuple):
+    """By the client's own record, `issue` kept it from sending requests during `stalls`."""
+
+    description: str
+    rule: WaitRule
+    issue: str = ""
+    stalls: Sequence[Interval] = ()
+
+    def find_issue(self, start_ms: int, end_ms: int) -> str:
+        """Returns the known issue without which the wait meets its bound, or an empty string."""
+        for issue, exemption in self.rule.exemptions_by_issue.items():
+            if exemption.measure_wait_ms(start_ms, end_ms) <= MAX_WAIT_MS:
+                return issue
+        *_, widest_exemption = self.rule.exemptions_by_issue.values()
+        # Unlike an exempt second, a stall is only deducted, and does not restart the bound.
+        stalls = (
+            stall for stall in self.stalls if stall.start_ms < end_ms and stall.end_ms > start_ms
+        )
+        wait_ms = widest_exemption.measure_wait_ms(start_ms, end_ms, sorted(stalls))
+        return self.issue if wait_ms <= MAX_WAIT_MS else ""
 
 
 def create_wait_rule(exempt_seconds: set[int], seconds_by_issue: dict[str, set[int]]) -> WaitRule:
@@ -39,6 +63,7 @@ class AvailabilityChecker:
         self._events = events
         self._outages = outages
         self._findings = findings
+        self._silent_bootstraps = outages.find_silent_bootstraps()
         # By region, client library, and whether the client is an idempotent producer.
         self._rules: dict[tuple[str, str, bool], WaitRule] = {}
         for region in outages.regions:
@@ -73,9 +98,11 @@ class AvailabilityChecker:
             ordered = sorted(acks[partition], key=lambda ack: ack.offset)
             for region in self._outages.regions:
                 self._check_tail(region, ordered, first_times[partition].pop(f"tail-{region}", {}))
-            for (group, times), ack in itertools.product(first_times[partition].items(), ordered):
-                time_ms = times.get(ack.offset, ack.end_ms)
-                self._check_wait("group_delay", eviction, ack.end_ms, time_ms, (group, ack))
+            for group, times in first_times[partition].items():
+                client = Client(f"group {group}", eviction)
+                for ack in ordered:
+                    time_ms = times.get(ack.offset, ack.end_ms)
+                    self._check_wait("group_delay", client, ack.end_ms, time_ms, (group, ack))
 
     def check_failed_sends(self) -> None:
         for send in self._events.failures:
@@ -106,27 +133,28 @@ class AvailabilityChecker:
         return self._rules[send.region, send.source, is_idempotent]
 
     def _check_send_wait(self, send: Send) -> None:
-        rule = self._get_send_rule(send)
-        self._check_wait("ack_wait", rule, send.scheduled_ms, send.end_ms, send)
-
-    def _report_wait(
-        self, name: str, rule: WaitRule, start_ms: int, end_ms: int, *details: object
-    ) -> None:
-        for issue, exemption in rule.exemptions_by_issue.items():
-            if exemption.measure_wait_ms(start_ms, end_ms) <= MAX_WAIT_MS:
-                self._findings.add_expected_failure(issue, name, start_ms, end_ms, *details)
-                return
-        self._findings.add_violation(name, start_ms, end_ms, *details)
+        producer_id = send.record_id >> 32
+        if send.source == "java":
+            issue, stalls = BOOTSTRAP_ISSUE, self._silent_bootstraps.get(str(producer_id), [])
+        else:
+            issue = STARVATION_ISSUE
+            stalls = self._events.starved_intervals[producer_id, send.partition]
+        mode = self._events.get_mode(send.record_id)
+        description = f"region {send.region}, {send.source} {mode} producer {producer_id}"
+        client = Client(description, self._get_send_rule(send), issue, stalls)
+        self._check_wait("ack_wait", client, send.scheduled_ms, send.end_ms, send)
 
     def _check_wait(
-        self, name: str, rule: WaitRule, start_ms: int, end_ms: int, subject: object
+        self, name: str, client: Client, start_ms: int, end_ms: int, subject: object
     ) -> None:
         if end_ms - start_ms < MIN_REPORTED_WAIT_MS:
             return
-        wait_ms = rule.exemption.measure_wait_ms(start_ms, end_ms)
+        wait_ms = client.rule.exemption.measure_wait_ms(start_ms, end_ms)
         if wait_ms > MAX_WAIT_MS:
-            self._report_wait(f"{name}_over_15_s", rule, start_ms, end_ms, wait_ms, subject)
-        is_recovering = rule.exemption.list_seconds(start_ms - MAX_WAIT_MS, end_ms)
+            issue = client.find_issue(start_ms, end_ms)
+            wait = Wait(start_ms, end_ms, wait_ms, f"{name}_over_15_s", client.description, issue)
+            self._findings.add_wait(wait, subject)
+        is_recovering = client.rule.exemption.list_seconds(start_ms - MAX_WAIT_MS, end_ms)
         figure = f"{name}_ms_{'recovering' if is_recovering else 'surviving'}"
         self._findings.update_maximum(figure, wait_ms)
 
@@ -134,6 +162,8 @@ class AvailabilityChecker:
         """After an outage, a reader must advance every 15 s until it has read its backlog."""
         rule = self._rules[region, "java", False]
         exemption = rule.exemptions_by_issue[SILENT_BROKER_ISSUE]
+        stalls = self._silent_bootstraps.get(f"tail-{region}", [])
+        client = Client(f"region {region}, java consumer", rule, BOOTSTRAP_ISSUE, stalls)
         previous_ms, has_backlog = 0, False
         for ack in acks:
             time_ms = times.get(ack.offset)
@@ -144,7 +174,7 @@ class AvailabilityChecker:
                 has_backlog or bool(exemption.list_seconds(ack.end_ms, time_ms))
             )
             start_ms = max(ack.end_ms, previous_ms) if has_backlog else ack.end_ms
-            self._check_wait("read_delay", rule, start_ms, time_ms, (region, ack))
+            self._check_wait("read_delay", client, start_ms, time_ms, (region, ack))
             if has_backlog:
                 backlog_ms = exemption.measure_wait_ms(ack.end_ms, time_ms)
                 self._findings.update_maximum("backlog_read_ms", backlog_ms)

@@ -19,6 +19,7 @@ from operations import OperationsChecker
 from outages import Outages
 from retries import Anomaly, RetryChecker, may_have_timed_out
 from safety import SafetyChecker, check_sends
+from waits import format_episodes
 
 
 class ShardResult(NamedTuple):
@@ -95,7 +96,7 @@ def main() -> int:
     print("Maxima:", format_counts(findings.maxima))
     print("Expected failures (known issues):", format_counts(findings.expected_failures))
     print("Violations:", format_counts(findings.violations))
-    print(*sorted(findings.examples), sep="\n")
+    print(*format_episodes(findings.waits, events.faults), *sorted(findings.examples), sep="\n")
     return 1 if findings.violations else 0
 
 

@@ -71,6 +71,30 @@ class Probe(NamedTuple):
     second: int
 
 
+class Interval(NamedTuple):
+    start_ms: int
+    end_ms: int
+
+
+class BootstrapAttempt(NamedTuple):
+    region: str
+    # A producer's id or a reader's group.
+    client: str
+    address: str
+    interval: Interval
+
+
+class Wait(NamedTuple):
+    """A wait over the limit; `issue` is empty for a violation."""
+
+    start_ms: int
+    end_ms: int
+    wait_ms: int
+    name: str
+    client: str
+    issue: str
+
+
 def list_seconds(start_ms: int, end_ms: int) -> range:
     return range(start_ms // 1000, end_ms // 1000 + 1)
 
@@ -86,6 +110,10 @@ class Events:
         self.latest: dict[str, list[OffsetEvent]] = defaultdict(list)
         self.logs: dict[str, dict[str, Log]] = defaultdict(dict)
         self.probes: dict[Probe, set[bool]] = defaultdict(set)
+        self.brokers_by_address: dict[str, tuple[str, int]] = {}
+        self.bootstrap_attempts: list[BootstrapAttempt] = []
+        # By producer id and partition.
+        self.starved_intervals: dict[tuple[int, str], list[Interval]] = defaultdict(list)
         self.late_seconds: dict[int, set[int]] = defaultdict(set)
         self.statuses: list[tuple[int, ...]] = []
         self.degraded_times: dict[int, list[int]] = defaultdict(list)
@@ -139,6 +167,16 @@ class Events:
                 case ["probe", to_region, broker_id, start, result]:
                     probe = Probe(region, to_region, int(broker_id), int(start) // 1000)
                     self.probes[probe].add(result == "1")
+                case ["address", to_region, broker_id, address]:
+                    self.brokers_by_address[address] = to_region, int(broker_id)
+                case ["bootstrap", client, address, start, end]:
+                    interval = Interval(int(start), int(end))
+                    self.bootstrap_attempts.append(
+                        BootstrapAttempt(region, client, address, interval)
+                    )
+                case ["starved", producer_id, partition, start, end]:
+                    interval = Interval(int(start), int(end))
+                    self.starved_intervals[int(producer_id), partition].append(interval)
                 case ["late", broker_id, start]:
                     self.late_seconds[int(broker_id)].add(int(start) // 1000)
                 case ["producer", producer_id, mode]:
@@ -211,6 +249,7 @@ class Findings:
         self.violations: Counter[str] = Counter()
         self.expected_failures: Counter[str] = Counter()
         self.examples: list[str] = []
+        self.waits: list[Wait] = []
         self.counts: Counter[str] = Counter()
         self.maxima: Counter[str] = Counter()
 
@@ -220,6 +259,14 @@ class Findings:
     def add_expected_failure(self, issue: str, *details: object) -> None:
         """Records a violation that fits `issue`, one of the known issues of README.md."""
         self._count_with_example(self.expected_failures, issue, details)
+
+    def add_wait(self, wait: Wait, subject: object) -> None:
+        self.waits.append(wait)
+        details = wait.name, wait.start_ms, wait.end_ms, wait.wait_ms, subject
+        if wait.issue:
+            self.add_expected_failure(wait.issue, *details)
+        else:
+            self.add_violation(*details)
 
     def _count_with_example(
         self, counts: Counter[str], name: str, details: Iterable[object]
@@ -235,5 +282,6 @@ class Findings:
         self.violations.update(other.violations)
         self.expected_failures.update(other.expected_failures)
         self.examples += other.examples
+        self.waits += other.waits
         self.counts.update(other.counts)
         self.maxima |= other.maxima

@@ -17,6 +17,10 @@ Times are epoch milliseconds. PARTITION is TOPIC-INDEX. A record's ID is its pro
     fatal TIME_MS ERROR                                the client stopped
     range PARTITION START_OFFSET END_OFFSET TIME_MS    the final log
     stored PARTITION OFFSET ID
+    bootstrap PRODUCER_ID|GROUP HOST:PORT START_MS END_MS
+                                                       a Java client's TCP connect got no answer
+    starved PRODUCER_ID PARTITION START_MS END_MS      librdkafka sent only other partitions
+    address BROKER_REGION BROKER_ID HOST:PORT
     probe BROKER_REGION BROKER_ID START_MS 0|1         1 if the broker answered
     late BROKER_ID START_MS                            it accepted that probe, which timed out
     peer NODE_ID START_MS                              its peer port accepted a connection

@@ -2,9 +2,9 @@
 
 import bisect
 import itertools
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 
-from events import Events, Probe, list_seconds
+from events import Events, Interval, Probe, list_seconds
 from schedule import DISK_LOSSES
 from topology import FIRST_CONTROLLER_ID
 
@@ -13,6 +13,15 @@ STATUS_AGE_MS = 10_000
 SILENCING_FAULTS = {"pause", "snapshot", "power-loss", "stall-disk", "fill-disk"}
 
 Broker = tuple[str, int]
+
+
+def measure_remainder_ms(start_ms: int, end_ms: int, deductions: Sequence[Interval]) -> int:
+    """Returns the interval's length outside `deductions`, which are sorted and can overlap."""
+    remainder_ms = end_ms - start_ms
+    for deduction in deductions:
+        remainder_ms -= max(0, min(end_ms, deduction.end_ms) - max(start_ms, deduction.start_ms))
+        start_ms = max(start_ms, deduction.end_ms)
+    return remainder_ms
 
 
 class Exemption:
@@ -25,13 +34,15 @@ class Exemption:
         first = bisect.bisect_left(self._seconds, start_ms // 1000)
         return self._seconds[first : bisect.bisect(self._seconds, end_ms // 1000, first)]
 
-    def measure_wait_ms(self, start_ms: int, end_ms: int) -> int:
+    def measure_wait_ms(
+        self, start_ms: int, end_ms: int, deductions: Sequence[Interval] = ()
+    ) -> int:
         """Returns the length of the longest part of the interval without an exempt second."""
         longest_ms = 0
         for second in self.list_seconds(start_ms, end_ms):
-            longest_ms = max(longest_ms, second * 1000 - start_ms)
+            longest_ms = max(longest_ms, measure_remainder_ms(start_ms, second * 1000, deductions))
             start_ms = (second + 1) * 1000
-        return max(longest_ms, end_ms - start_ms)
+        return max(longest_ms, measure_remainder_ms(start_ms, end_ms, deductions))
 
 
 class Outages:
@@ -74,6 +85,22 @@ class Outages:
             if fault.name == "power-loss" and (region, fault.node_id) in self.brokers
             for elapsed_s in range(timeout_s)
         }.union(*silences)
+
+    def find_silent_bootstraps(self) -> dict[str, list[Interval]]:
+        """Finds each client's attempts at a broker of another region that its probes missed too."""
+        intervals: dict[str, list[Interval]] = {}
+        for region, client, address, interval in self._events.bootstrap_attempts:
+            broker = self._events.brokers_by_address.get(address)
+            second = interval.start_ms // 1000
+            if (
+                broker
+                and broker[0] != region
+                and any(
+                    False in self.get_results(region, broker, second + offset) for offset in (0, 1)
+                )
+            ):
+                intervals.setdefault(client, []).append(interval)
+        return intervals
 
     def find_exempt_seconds(self, region: str) -> set[int]:
         """The clients of an impaired or slow broker must be served by another, if there is one."""

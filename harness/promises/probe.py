@@ -28,6 +28,7 @@ def is_answering(connection: socket.socket, broker: Node, tls: ssl.SSLContext | 
 
 def probe_broker(history: HistoryWriter, broker: Node, tls: ssl.SSLContext | None) -> None:
     address = broker.host, broker.service_port
+    history.write_event("address", broker.region, broker.node_id, ":".join(map(str, address)))
     while True:
         start_ms = get_time_ms()
         result = 0

@@ -1,6 +1,7 @@
 """Runs one region's librdkafka clients, or reads the final log back, and writes the history."""
 
 import functools
+import json
 import random
 import struct
 import threading
@@ -18,9 +19,11 @@ from confluent_kafka import (
     TopicPartition,
 )
 from history import TOPICS, HistoryWriter, get_time_ms
+from starvation import Statistics, list_starved_partitions
 
 GROUP = "librdkafka"
 READ_BACK_TIMEOUT_S = 120
+STATISTICS_INTERVAL_MS = 500
 PRODUCER_MODES: dict[str, dict[str, object]] = {
     "idempotent": {"enable.idempotence": True, "compression.type": "zstd"},
     "retrying": {},
@@ -39,6 +42,23 @@ def parse_id(value: bytes) -> int:
 
 def format_partition(message: Message) -> str:
     return f"{message.topic()}-{message.partition()}"
+
+
+class StarvationRecorder:
+    def __init__(self, history: HistoryWriter, producer_id: int) -> None:
+        self._history = history
+        self._producer_id = producer_id
+        self._previous: Statistics = {"brokers": {}}
+        # A sample's "ts" is the monotonic clock, in microseconds.
+        self._boot_time_ms = get_time_ms() - time.monotonic_ns() // 1_000_000
+
+    def record_sample(self, text: str) -> None:
+        current = json.loads(text)
+        samples = self._previous, current
+        for partition in list_starved_partitions(*samples):
+            times_ms = (self._boot_time_ms + sample["ts"] // 1000 for sample in samples)
+            self._history.write_event("starved", self._producer_id, partition, *times_ms)
+        self._previous = current
 
 
 class Clients:
@@ -69,13 +89,19 @@ class Clients:
         if error:
             self._history.write_event("failure", *fields, error.name())
         else:
-            position = (format_partition(message), message.offset())
+            # None if only the success of a later batch shows that the message is stored.
+            offset = message.offset()
+            position = (format_partition(message), -1 if offset is None else offset)
             self._history.write_event("ack", *fields, *position, message.key().decode())
 
     def _produce_records(self, mode: str, rate: float, stop_file: Path) -> None:
         producer_id = random.randrange(1, 2**31)
         self._history.write_event("producer", producer_id, mode)
-        producer = Producer(self._config | PRODUCER_MODES[mode])
+        config = self._config | PRODUCER_MODES[mode]
+        if mode == "idempotent":
+            config["statistics.interval.ms"] = STATISTICS_INTERVAL_MS
+            config["stats_cb"] = StarvationRecorder(self._history, producer_id).record_sample
+        producer = Producer(config)
         start_ms = get_time_ms()
         sequence = 0
         while not stop_file.exists():

@@ -3,10 +3,12 @@
 import unittest
 from collections.abc import Callable
 
-from availability import SILENT_BROKER_ISSUE, STARVATION_ISSUE
+from availability import BOOTSTRAP_ISSUE, SILENT_BROKER_ISSUE, STARVATION_ISSUE
 from check import check_cluster, check_partitions
-from events import Events
+from events import Events, Fault, Wait
 from history import GROUPS
+from starvation import Statistics, list_starved_partitions
+from waits import format_episodes
 
 BROKERS = {"a": 1, "b": 2, "c": 3}
 READERS = [*GROUPS, *(f"tail-{region}" for region in BROKERS)]
@@ -225,6 +227,80 @@ class CheckTest(unittest.TestCase):
         ]:
             lines = ["fault power-loss 1 8000 10000", *format_record(2, 7000, end_ms)]
             self.assertEqual(list_violations(lines, ALL_IDS), expected)
+
+    def test_deducts_only_a_clients_own_attempts_at_a_silent_remote_broker(self) -> None:
+        violation = "ack_wait_over_15_s"
+        addresses = [f"address {region} {BROKERS[region]} {region}:9200" for region in BROKERS]
+        for attempts, expected in [
+            (["1 c:9200 8000 26000"], f"expected:{BOOTSTRAP_ISSUE}"),
+            (["1 c:9200 8000 17000", "1 c:9200 20000 29000"], f"expected:{BOOTSTRAP_ISSUE}"),
+            (["1 c:9200 15000 32000"], violation),
+            (["1 c:9200 8000 20000", "1 c:9200 9000 21000"], violation),
+            (["1 c:9200 30000 60000"], violation),
+            (["2 c:9200 8000 38000"], violation),
+            (["1 b:9200 8000 38000"], violation),
+            (["1 a:9201 8000 38000"], violation),
+        ]:
+            with self.subTest(attempts):
+                lines = [*addresses, "address a 4 a:9201", *format_record(2, 7000, 40000)]
+                lines += [f"bootstrap {attempt}" for attempt in attempts]
+                violations = list_violations(
+                    lines, ALL_IDS, (isolate_region("c"),), broker_4_downtime=range(8, 9)
+                )
+                self.assertEqual(violations, [expected])
+
+    def test_deducts_only_the_starvation_of_a_sends_producer_and_partition(self) -> None:
+        for starvation, expected in [
+            ("1 keep-0 8000 26000", f"expected:{STARVATION_ISSUE}"),
+            ("1 keep-0 15000 32000", "ack_wait_over_15_s"),
+            ("1 keep-1 8000 38000", "ack_wait_over_15_s"),
+            ("2 keep-0 8000 38000", "ack_wait_over_15_s"),
+        ]:
+            lines = [f"starved {starvation}", *format_record(2, 7000, 40000)]
+            self.assertEqual(list_violations(lines, ALL_IDS, source="librdkafka"), [expected])
+
+    def test_starvation_needs_a_full_responsive_connection_and_an_unsent_partition(self) -> None:
+        def create_sample(**changes: object) -> Statistics:
+            broker = {"state": "UP", "connects": 1, "rx": 20, "waitresp_cnt": 5, "outbuf_cnt": 0}
+            partition = {"msgs_inflight": 0, "txmsgs": 7}
+            return {
+                "brokers": {"a:9200/1": broker | {"toppars": {"keep-0": {}}} | changes},
+                "topics": {"keep": {"partitions": {"0": partition | changes}}},
+            }
+
+        first = create_sample(rx=10)
+        for previous, current, expected in [
+            (first, create_sample(), ["keep-0"]),
+            (first, first, []),
+            (first, create_sample(waitresp_cnt=4), []),
+            (first, create_sample(state="DOWN"), []),
+            (first, create_sample(connects=2), []),
+            (first, create_sample(txmsgs=8), []),
+            (create_sample(rx=10, msgs_inflight=1), create_sample(), []),
+        ]:
+            self.assertEqual(list(list_starved_partitions(previous, current)), expected)
+
+    def test_summary_counts_every_wait_by_episode_and_client(self) -> None:
+        waits = [
+            Wait(50000, 70000, 20000, "ack_wait", "first", ""),
+            Wait(1000, 21000, 16000, "ack_wait", "first", ""),
+            Wait(2000, 22000, 17000, "ack_wait", "first", ""),
+            Wait(21500, 40000, 18500, "ack_wait", "second", "k15"),
+        ]
+        self.assertEqual(
+            list(format_episodes(waits, [Fault("kill", "a", 1, 500, 3000)])),
+            [
+                "Episode of waits from 1000 to 40000:",
+                "  fault kill, region a, node 1: -0.5 to 2.0 s",
+                "  VIOLATION ack_wait, first: 2 waits of up to 17000 ms,"
+                " started 0.0 to 1.0 s, ended 20.0 to 21.0 s",
+                "  k15 ack_wait, second: 1 waits of up to 18500 ms,"
+                " started 20.5 to 20.5 s, ended 39.0 to 39.0 s",
+                "Episode of waits from 50000 to 70000:",
+                "  VIOLATION ack_wait, first: 1 waits of up to 20000 ms,"
+                " started 0.0 to 0.0 s, ended 20.0 to 20.0 s",
+            ],
+        )
 
     def test_a_cut_link_excuses_a_wait_only_while_the_third_region_is_down(self) -> None:
         def cut_link(origin: str, region: str, _: int) -> bool:
