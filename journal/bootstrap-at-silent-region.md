@@ -4,7 +4,7 @@ Script: `bootstrap-at-silent-region`. From [the history checker's supervised run
 
 **Symptom.** With `client_cidrs`, a bootstrap list of all regions, and region c's packets dropped, 125 of 400 new Java 4.4 producers waited for one connection timeout of about 10 s. In six runs, 6 of 1,000 waited over 15 s, up to about 21 s. We had expected one in 15, so three runs of 100 passed.
 
-**Not affected.** Running clients. In the same outage, over TLS, 8 librdkafka 2.0.2 producers and 8 consumers waited at most 0.5 s, and a Java producer 1.4 s.
+**Not affected.** Running clients, unless they [bootstrap again](rebootstrap-at-silent-region.md). In the same outage, over TLS, 8 librdkafka 2.0.2 producers and 8 consumers waited at most 0.5 s, and a Java producer 1.4 s.
 
 **Why no broker can fix it.** The client has reached no broker while it waits. A list of its own region avoids it.
 

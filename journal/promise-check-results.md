@@ -103,6 +103,6 @@ One 31-minute run of each kind, on eight cores of a machine whose other cores we
 
 ## Release 0.2.1, at `77c9bb6`
 
-One supervised run of 20 minutes with seed 2, on eight cores of a saturated machine. It lost none of 1,105,429 acknowledged records, and exited with 1. Of the reports above only `ack_wait_over_15_s` remained, 3,532 times. The 30 printed examples are of region c, in two episodes: librdkafka after a machine's power loss, and Java after that of all machines. They were not traced. The checker attributed another 5,824 waits to `k15-silent-broker-stalls-client`, and 352 to `k18-latency-starves-partitions`.
+One supervised run of 20 minutes with seed 2, on eight cores of a saturated machine. It lost none of 1,105,429 acknowledged records, and exited with 1. Of the reports above only `ack_wait_over_15_s` remained, 3,532 times. The 30 printed examples are of region c, in two episodes: librdkafka after a machine's power loss, and Java after that of all machines. They were [traced later](rebootstrap-at-silent-region.md), in replays. The checker attributed another 5,824 waits to `k15-silent-broker-stalls-client`, and 352 to `k18-latency-starves-partitions`.
 
 A short run on four cores, which is too few, also reported two reordered Java records. One coincided with a broker's closing of that connection.
