@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.replication.partition.BatchHeader;
 import io.stretchlog.replication.partition.PartitionError;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -79,6 +80,31 @@ class SequenceErrorTest {
     assertThat(produceWithoutState(1)).isEqualTo(MASKED);
     assertThat(produceWithoutState(2)).isEqualTo(MASKED);
     assertThat(produceWithoutState(0)).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ClickHouse, v24.3.1.1-lts, 3", "billing-service, 2.0.2, 3", "'', '', 0"})
+  void unknownClientResumesOnlyAtItsOldestBatch(String name, String version, int requestVersion)
+      throws Exception {
+    try (RawClient producer = broker.connect()) {
+      producer.exchange(
+          new ApiVersionsRequestData().setClientSoftwareName(name).setClientSoftwareVersion(version),
+          requestVersion);
+
+      assertThat(produceWithoutState(producer, "t", 8)).isEqualTo(MASKED);
+      assertThat(produceWithoutState(producer, "t", 7)).isEqualTo(MASKED);
+      assertThat(produceWithoutState(producer, "t", 7)).isEqualTo(Errors.NONE);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kafka-python", "kgo", "platformatic-kafka", "sarama"})
+  void independentLibraryResumesAtOnce(String name) throws Exception {
+    try (RawClient producer = broker.connect()) {
+      producer.identifyAs(name, "1.0.0");
+
+      assertThat(produceWithoutState(producer, "t", 8)).isEqualTo(Errors.NONE);
+    }
   }
 
   @Test

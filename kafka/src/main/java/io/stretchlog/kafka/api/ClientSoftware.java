@@ -1,5 +1,6 @@
 package io.stretchlog.kafka.api;
 
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -9,14 +10,20 @@ public final class ClientSoftware implements Connection.Attachment {
   public enum Library {
     /** Apache Kafka's own client, which sends its name since 2.4. */
     JAVA,
-    /** Also the confluent-kafka bindings. */
+    /** Also the confluent-kafka bindings, and those whose version includes that of librdkafka. */
     LIBRDKAFKA,
     OTHER
   }
 
   /** A binding prefixes its own version, as in {@code 1.7.0-rdkafka-2.0.2}. */
   private static final Pattern VERSION_PATTERN =
-      Pattern.compile("(?:.{0,40}rdkafka-)?v?(\\d{1,4})\\.(\\d{1,4})");
+      Pattern.compile("(.{0,100}rdkafka-)?v?(\\d{1,4})\\.(\\d{1,4})");
+
+  private static final String PLATFORMATIC_NAME = "platformatic-kafka";
+
+  /** The libraries of {@link Library#OTHER} that are known not to use librdkafka. */
+  private static final Set<String> INDEPENDENT_LIBRARY_NAMES =
+      Set.of("kafka-python", "kgo", PLATFORMATIC_NAME, "sarama");
 
   private static final short FLEXIBLE_HEADER_VERSION = 2;
   private static final int MAX_NAME_LENGTH = 64;
@@ -26,6 +33,7 @@ public final class ClientSoftware implements Connection.Attachment {
   private int majorVersion;
   private int minorVersion;
   private int firstCorrelationId = -1;
+  private int requestVersion = -1;
 
   public static ClientSoftware of(Connection connection) {
     return connection.getAttachment(ClientSoftware.class, ClientSoftware::new);
@@ -55,8 +63,11 @@ public final class ClientSoftware implements Connection.Attachment {
     }
     Matcher matcher = VERSION_PATTERN.matcher(version);
     if (matcher.lookingAt()) {
-      majorVersion = Integer.parseInt(matcher.group(1));
-      minorVersion = Integer.parseInt(matcher.group(2));
+      if (matcher.group(1) != null) {
+        library = Library.LIBRDKAFKA;
+      }
+      majorVersion = Integer.parseInt(matcher.group(2));
+      minorVersion = Integer.parseInt(matcher.group(3));
     }
   }
 
@@ -65,6 +76,22 @@ public final class ClientSoftware implements Connection.Attachment {
     if (firstCorrelationId < 0) {
       firstCorrelationId = correlationId;
     }
+  }
+
+  /** Records the version of an ApiVersions request. The last call counts. */
+  public void recordRequestVersion(int version) {
+    requestVersion = version;
+  }
+
+  /**
+   * Returns false only if the client is known to be another library. An application can give
+   * librdkafka any name and version. Before 1.4 it sends neither, in version 0 of ApiVersions.
+   */
+  public boolean mayBeLibrdkafka() {
+    if (library != Library.OTHER) {
+      return library == Library.LIBRDKAFKA;
+    }
+    return name.isEmpty() ? requestVersion == 0 : !INDEPENDENT_LIBRARY_NAMES.contains(name);
   }
 
   /**
@@ -77,7 +104,7 @@ public final class ClientSoftware implements Connection.Attachment {
 
   /** Platformatic's client sends ApiVersions only on its bootstrap connection. */
   public boolean mayBePlatformatic() {
-    return name.isEmpty() || name.equals("platformatic-kafka");
+    return name.isEmpty() || name.equals(PLATFORMATIC_NAME);
   }
 
   public Library getLibrary() {

@@ -29,6 +29,7 @@ record ApiVersionsHandler(ApiRegistry registry, String clusterId) implements Req
     ClientSoftware software = ClientSoftware.of(request.getConnection());
     software.setIdentity(body.data().clientSoftwareName(), body.data().clientSoftwareVersion());
     software.recordCorrelationId(request.getHeader().correlationId());
+    software.recordRequestVersion(request.getVersion());
     ApiVersionsResponseData response = new ApiVersionsResponseData();
     for (ApiRegistry.Api api : registry.getApis()) {
       // Older librdkafka releases disable compression unless Produce version 0 is listed.

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>librdkafka can send a batch while its predecessor is failing on another connection. After a
  *       retriable error it drains the partition and restarts at its oldest message. So a sequence
  *       error is reported as retriable, and the batch is the oldest if the next round starts with
- *       it.
+ *       it. That rule applies to every client that {@link ClientSoftware#mayBeLibrdkafka}.
  *   <li>Another client's batch counts as the oldest unless it follows a failure.
  * </ul>
  *
@@ -95,7 +95,7 @@ final class FailedSequences implements Connection.Attachment {
     }
     var key = new ProducerKey(topicKey, partitionIndex, BatchHeader.getProducerId(batch));
     Failure failure = failures.get(key);
-    if (!isLibrdkafka()) {
+    if (!software.mayBeLibrdkafka()) {
       return new Attempt(
           key, batch, !hasOmittedFailure && (failure == null || !failure.blocksBatch(batch)));
     }
@@ -114,15 +114,11 @@ final class FailedSequences implements Connection.Attachment {
             && failure.lowestSequence == BatchHeader.getFirstSequence(batch));
   }
 
-  private boolean isLibrdkafka() {
-    return software.getLibrary() == ClientSoftware.Library.LIBRDKAFKA;
-  }
-
   private boolean tryReserveEntry() {
     if (failures.size() < MAX_FAILURE_COUNT) {
       return true;
     }
-    if (isLibrdkafka()
+    if (software.mayBeLibrdkafka()
         && loop.nanoTime() - failures.firstEntry().getValue().startNanos > RETENTION_NANOS) {
       failures.pollFirstEntry();
       return true;
@@ -154,7 +150,7 @@ final class FailedSequences implements Connection.Attachment {
      * successor's success for that of both.
      */
     boolean mayBeLostIfOvertaken() {
-      return key != null && isLibrdkafka() && BatchHeader.getFirstSequence(batch) == 0;
+      return key != null && software.mayBeLibrdkafka() && BatchHeader.getFirstSequence(batch) == 0;
     }
 
     /** Records a refusal that precedes the append. */
@@ -192,9 +188,9 @@ final class FailedSequences implements Connection.Attachment {
       }
       Failure failure = recordFailure(true);
       boolean isMasked;
-      if (isLibrdkafka() && error == PartitionError.OUT_OF_ORDER_SEQUENCE) {
+      if (software.mayBeLibrdkafka() && error == PartitionError.OUT_OF_ORDER_SEQUENCE) {
         isMasked = !isOldest;
-      } else if (isLibrdkafka() && featureLevel > FeatureLevel.INITIAL) {
+      } else if (software.mayBeLibrdkafka() && featureLevel > FeatureLevel.INITIAL) {
         isMasked = true;
       } else {
         // No batch resumes at the initial level, so librdkafka needs the error there.

@@ -376,7 +376,8 @@ public final class ProduceHandler {
     private boolean mayReplaceBatches(byte[] bytes) {
       return BatchHeader.isIdempotent(bytes)
           && BatchHeader.getProducerEpoch(bytes) == 0
-          && ClientSoftware.isLegacyRequest(request);
+          && ClientSoftware.isLegacyRequest(request)
+          && !ClientSoftware.of(request.getConnection()).mayBeLibrdkafka();
     }
 
     private SequenceRefusals getSequenceRefusals() {
