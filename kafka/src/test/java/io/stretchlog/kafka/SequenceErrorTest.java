@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.replication.partition.BatchHeader;
 import io.stretchlog.replication.partition.PartitionError;
+import java.util.Arrays;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AutoClose;
@@ -184,6 +186,40 @@ class SequenceErrorTest {
 
     assertThat(produceWithoutState(1)).isEqualTo(expected);
     assertThat(produceWithoutState(1)).isEqualTo(expected);
+  }
+
+  private Errors produceInvalidBatch(int sequence) {
+    MemoryRecords records = createBatch(sequence, "value");
+    records.batches().iterator().next().setMaxTimestamp(TimestampType.LOG_APPEND_TIME, 1);
+    return Errors.forCode(client.produceBatch("t", 0, records).errorCode());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, NONE, INVALID_TIMESTAMP",
+    "NONE, OUTCOME_UNKNOWN, NOT_ENOUGH_REPLICAS",
+    "OUTCOME_UNKNOWN, NONE, NOT_ENOUGH_REPLICAS"
+  })
+  void javaClientGetsAPermanentErrorOnlyForItsOldestBatch(
+      PartitionError firstResult, PartitionError secondResult, Errors expected) {
+    client.identifyAsJavaClient();
+    assertThat(produceInvalidBatch(0)).isEqualTo(Errors.INVALID_TIMESTAMP);
+    produceWithResult(0, firstResult);
+    produceWithResult(1, secondResult);
+
+    assertThat(produceInvalidBatch(2)).isEqualTo(expected);
+    assertThat(produceInvalidBatch(2)).isEqualTo(Errors.INVALID_TIMESTAMP);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, NOT_ENOUGH_REPLICAS", "2, MESSAGE_TOO_LARGE"})
+  void javaClientSplitsABatchThatIsNotItsOldest(int recordCount, Errors expected) {
+    client.identifyAsJavaClient();
+    SimpleRecord[] records = new SimpleRecord[recordCount];
+    Arrays.fill(records, new SimpleRecord(1, new byte[1_200_000 / recordCount]));
+    var batch = MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 5, records);
+
+    assertThat(Errors.forCode(client.produceBatch("t", 0, batch).errorCode())).isEqualTo(expected);
   }
 
   @ParameterizedTest

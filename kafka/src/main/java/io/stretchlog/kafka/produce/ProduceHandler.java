@@ -30,6 +30,7 @@ import org.agrona.collections.MutableInteger;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -186,6 +187,12 @@ public final class ProduceHandler {
         : new byte[0];
   }
 
+  /** The Java client splits a batch of several records that is too large, and keeps its epoch. */
+  private static boolean startsNewJavaEpoch(byte[] batch, ApiException error) {
+    return !(error instanceof RetriableException)
+        && !(error instanceof RecordTooLargeException && BatchHeader.getLastOffsetDelta(batch) > 0);
+  }
+
   private static Errors convertError(PartitionError error) {
     return switch (error) {
       case NONE -> Errors.NONE;
@@ -292,6 +299,7 @@ public final class ProduceHandler {
         PartitionProduceResponse result,
         boolean isGateway) {
       long nowMillis = partitions.getTimeMillis();
+      long groupId = route.getGroupId(partition.index());
       byte[] bytes;
       try {
         bytes =
@@ -302,12 +310,10 @@ public final class ProduceHandler {
           return;
         }
         attempt.recordRefusal(e instanceof RetriableException);
-        result.setErrorMessage(e.getMessage()).setRecordErrors(validator.getRecordErrors());
-        failBatch(result, Errors.forException(e));
+        refuseInvalidBatch(groupId, getBytes(partition), e, result);
         return;
       }
       sizeBytes += bytes.length;
-      long groupId = route.getGroupId(partition.index());
       if (mayReplaceBatches(bytes) && displacedBatches.removeRenumberedRetry(groupId, bytes)) {
         hasRenumberedRetry = true;
         result.setErrorMessage("These records are already stored with another sequence");
@@ -352,6 +358,31 @@ public final class ProduceHandler {
         BatchHeader.setResumable(bytes, attempt.isResumable());
         appendBatch(groupId, bytes, batch);
       }
+    }
+
+    private void refuseInvalidBatch(
+        long groupId, byte[] bytes, ApiException cause, PartitionProduceResponse result) {
+      result.setErrorMessage(cause.getMessage());
+      OldestBatches oldestBatches = findOldestBatches(bytes);
+      if (oldestBatches != null
+          && startsNewJavaEpoch(bytes, cause)
+          && !oldestBatches.isOldest(groupId, bytes)) {
+        oldestBatches.recordRetriableRefusal(groupId, bytes);
+        failBatch(result, Errors.NOT_ENOUGH_REPLICAS);
+      } else {
+        result.setRecordErrors(validator.getRecordErrors());
+        failBatch(result, Errors.forException(cause));
+      }
+    }
+
+    /** Returns null unless {@code bytes} are from an idempotent Java producer. */
+    private @Nullable OldestBatches findOldestBatches(byte[] bytes) {
+      Connection connection = request.getConnection();
+      return bytes.length >= DefaultRecordBatch.RECORD_BATCH_OVERHEAD
+              && BatchHeader.isIdempotent(bytes)
+              && ClientSoftware.isJavaClient(connection)
+          ? connection.getAttachment(OldestBatches.class, OldestBatches::new)
+          : null;
     }
 
     private boolean mayBeReorderedByRetry(byte[] bytes) {
@@ -535,6 +566,10 @@ public final class ProduceHandler {
 
       private void acknowledge(long baseOffset) {
         result.setBaseOffset(baseOffset);
+        OldestBatches oldestBatches = findOldestBatches(bytes);
+        if (oldestBatches != null) {
+          oldestBatches.recordAcknowledgement(groupId, bytes);
+        }
         acknowledgedBatchCount++;
         acknowledgedRecordCount +=
             ByteBuffer.wrap(bytes).getInt(DefaultRecordBatch.RECORDS_COUNT_OFFSET);
