@@ -106,6 +106,9 @@ public final class KafkaService {
 
     view.addListener(this::checkGateways);
     view.addListener(() -> listener.setDraining(view.isDraining()));
+    view.addListener(() ->
+        listener.shutdownAbandonedProducers(
+            backend.health().getLastAbsenceNanos(), view::mayBeAbandoned));
     ClientFailover failover = new ClientFailover(loop, view, backend.health());
     produceHandler =
         new ProduceHandler(

@@ -229,6 +229,27 @@ class ClientFailoverTest {
   }
 
   @Test
+  void resumedBrokerDisconnectsAJavaProducerBeforeItsNextWrite() throws Exception {
+    client.identifyAsJavaClient();
+    broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
+    client.sendBatch("t", 0, createBatch(1));
+    broker.waitUntil(() -> !broker.partitions.heldAppends.isEmpty());
+    try (RawClient idleClient = broker.connect()) {
+      idleClient.identifyAsJavaClient();
+      broker.runOnLoop(() -> {
+        broker.health.lastAbsenceNanos = System.nanoTime();
+        broker.health.setServing(2);
+      });
+
+      assertThat(idleClient.isClosedByBroker()).isTrue();
+    }
+    broker.runOnLoop(
+        () -> broker.partitions.commitAppend(broker.partitions.heldAppends.removeFirst()));
+    assertThat(client.receiveProduceResult().errorCode()).isZero();
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @Test
   void resumedBrokerDiscardsAQueuedAdminRequest() throws Exception {
     resumeAfterAbsence();
     client.sendRequest(new DeleteTopicsRequestData().setTopicNames(List.of("t")), 5);

@@ -90,7 +90,9 @@ class SequenceErrorTest {
       throws Exception {
     try (RawClient producer = broker.connect()) {
       producer.exchange(
-          new ApiVersionsRequestData().setClientSoftwareName(name).setClientSoftwareVersion(version),
+          new ApiVersionsRequestData()
+              .setClientSoftwareName(name)
+              .setClientSoftwareVersion(version),
           requestVersion);
 
       assertThat(produceWithoutState(producer, "t", 8)).isEqualTo(MASKED);

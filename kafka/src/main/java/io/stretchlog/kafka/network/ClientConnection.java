@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -51,6 +52,10 @@ final class ClientConnection implements Connection {
    */
   private static final int STOP_LINGER_MILLIS = 2_000;
 
+  /** The requests after which the connection of a producer without idempotence can be idle. */
+  private static final Set<ApiKeys> PRODUCER_APIS =
+      Set.of(ApiKeys.API_VERSIONS, ApiKeys.SASL_AUTHENTICATE, ApiKeys.METADATA, ApiKeys.PRODUCE);
+
   private final KafkaListener listener;
   private final ListenerContext context;
   private final EventLoop loop;
@@ -81,6 +86,7 @@ final class ClientConnection implements Connection {
   private boolean isPaused;
   private boolean isSuspended;
   private boolean isClosing;
+  private boolean isShutdownPending;
   private boolean isFlushPending;
 
   // Progress is a flag that the listener's sweep samples, so that requests read no clock.
@@ -200,6 +206,8 @@ final class ClientConnection implements Connection {
           && ((isInputEnded && waitingFrames.isEmpty())
               || (isClosing && activeRequests.isEmpty()))) {
         closeAfterClient();
+      } else if (isShutdownPending && !hasRequests()) {
+        shutdownOutput(null);
       }
     } finally {
       isAdvancing = false;
@@ -490,6 +498,18 @@ final class ClientConnection implements Connection {
     advance();
   }
 
+  /** Unlike a close, a half-close still stores a first batch with {@code acks=0} in transit. */
+  void shutdownJavaProducerWhenIdle() {
+    if (isOpen
+        && !hasSentWithoutAcks
+        && lastHeader != null
+        && PRODUCER_APIS.contains(lastHeader.apiKey())
+        && ClientSoftware.isJavaClient(this)) {
+      isShutdownPending = true;
+      advance();
+    }
+  }
+
   @Override
   public void pause(int millis) {
     if (!isPaused) {
@@ -517,7 +537,10 @@ final class ClientConnection implements Connection {
 
   /** OpenSSL 3 answers an end of the stream without {@code close_notify} with a fatal alert. */
   private void shutdownChannelOutput() {
-    DuplexChannel socket = (DuplexChannel) channel.flush();
+    if (!(channel.flush() instanceof DuplexChannel socket)) {
+      channel.close();
+      return;
+    }
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (tls == null) {
       socket.shutdownOutput();

@@ -12,6 +12,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslHandler;
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.ApiRegistry.Ordering;
+import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.network.proto.EarlierWriteQuery;
 import io.stretchlog.transport.Timer;
 import io.stretchlog.transport.netty.NettyChannels;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,6 +67,7 @@ public final class KafkaListener {
   private boolean isStartingRequests = true;
   private boolean isDraining;
   private boolean isClosed;
+  private long lastAbsenceNanos;
   private long requestCount;
   private long rejectedConnectionCount;
   private int rejectionCountSinceSweep;
@@ -100,6 +103,21 @@ public final class KafkaListener {
   /** Call it when the region's gateways have changed, which can return partitions to this one. */
   public void resetWriteOrderBarriers() {
     connections.forEach(ClientConnection::resetWriteOrderBarrier);
+  }
+
+  /**
+   * Half-closes the Java producers' connections that accept no more writes after this broker's
+   * absence, once for each {@code absenceNanos}. A close at their next write would fail a pipeline
+   * of batches, which the client resends in reverse.
+   */
+  public void shutdownAbandonedProducers(long absenceNanos, Predicate<Connection> mayBeAbandoned) {
+    if (absenceNanos != lastAbsenceNanos) {
+      lastAbsenceNanos = absenceNanos;
+      List<ClientConnection> abandoned = connections.stream().filter(mayBeAbandoned).toList();
+      context
+          .loop()
+          .execute(() -> abandoned.forEach(ClientConnection::shutdownJavaProducerWhenIdle));
+    }
   }
 
   private void closeRevokedConnections() {

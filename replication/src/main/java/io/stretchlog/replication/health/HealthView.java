@@ -44,6 +44,6 @@ public interface HealthView {
   /** Keeps sessions with {@code nodeIds} from now on, replacing the previous set. */
   void watchBrokers(List<Integer> nodeIds);
 
-  /** Runs {@code listener} after the status of any node has changed. */
+  /** Runs {@code listener} after the status of any node has changed, or an absence has ended. */
   void addListener(Runnable listener);
 }

@@ -307,6 +307,7 @@ public final class NodeHealth implements HealthView {
   }
 
   private void runTick() {
+    hasUnreportedChange |= getLastAbsenceNanos() != lastAbsenceNanos;
     lastAbsenceNanos = hasLostAllSessions ? loop.nanoTime() : getLastAbsenceNanos();
     long elapsedNanos = loop.nanoTime() - lastTickNanos;
     long latenessNanos = Math.max(0, lastTickNanos + elapsedNanos - nextTickNanos);

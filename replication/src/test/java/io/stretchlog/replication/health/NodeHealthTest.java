@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -223,6 +224,18 @@ class NodeHealthTest {
     assertThat(views.get(2).getLastAbsenceNanos()).isEqualTo(startNanos);
     scheduler.runUntil(() -> getReason(1, 2) == Reason.UNRESPONSIVE, 2_000);
     assertThat(views.get(2).getLastAbsenceNanos()).isEqualTo(nodes.get(2).getLoop().nanoTime());
+  }
+
+  @Test
+  void aResumedBrokerReportsItsAbsenceToItsListeners() {
+    long startNanos = views.get(2).getLastAbsenceNanos();
+    AtomicLong reportedNanos = new AtomicLong(startNanos);
+    views.get(2).addListener(() -> reportedNanos.set(views.get(2).getLastAbsenceNanos()));
+    nodes.get(2).pause();
+    scheduler.runForMillis(700);
+    nodes.get(2).resume();
+    scheduler.runForMillis(1);
+    assertThat(reportedNanos.get()).isGreaterThan(startNanos);
   }
 
   @Test
