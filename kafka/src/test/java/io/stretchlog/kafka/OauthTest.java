@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -155,6 +156,31 @@ class OauthTest {
           .isNotEmpty();
       assertThat(authenticate(renewed, signToken(createClaims("guest"), providerKey)).errorCode())
           .isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
+    }
+  }
+
+  @Test
+  void writeThatStartedBeforeTheExpiryIsAnsweredBeforeTheClose() throws Exception {
+    broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
+    try (RawClient client = connect()) {
+      // The first login and write load classes, which must not count against the short token.
+      authenticate(client, signToken(createClaims("root"), providerKey));
+      client.produceBatch("absent", 0, RawClient.createBatch(1));
+      JwtClaims expiring = createClaims("root");
+      long expirySeconds = Instant.now().getEpochSecond() + 4;
+      expiring.setClaim("exp", expirySeconds);
+      authenticate(client, signToken(expiring, providerKey));
+      client.sendBatch("t", 0, RawClient.createBatch(1));
+      broker.waitUntil(() -> !broker.partitions.heldAppends.isEmpty());
+      broker.waitUntil(() -> Instant.now().getEpochSecond() >= expirySeconds);
+      client.sendBatch("t", 0, RawClient.createBatch(1));
+      broker.waitUntil(() -> broker.service.getStats().listener().rejectedConnectionCount() == 1);
+      broker.runOnLoop(
+          () -> broker.partitions.commitAppend(broker.partitions.heldAppends.removeFirst()));
+
+      assertThat(client.receiveProduceResult().errorCode()).isZero();
+      assertThat(client.isClosedByBroker()).isTrue();
+      assertThat(broker.callOnLoop(broker.partitions.heldAppends::size)).isZero();
     }
   }
 

@@ -337,7 +337,15 @@ final class ClientConnection implements Connection {
 
   private void admitRequest(Frame.Request frame) {
     if (!authentication.admitRequest(frame.header().apiKey())) {
-      close(frame.header().apiKey() + " request before authentication, or after its expiry");
+      String reason =
+          frame.header().apiKey() + " request before authentication, or after its expiry";
+      if (hasProduced) {
+        // The earlier writes take effect anyway, and their client would resend unanswered ones.
+        listener.reportRejection(channel, reason);
+        closeWhenIdle();
+      } else {
+        close(reason);
+      }
       return;
     }
     ClientRequest request = new ClientRequest(this, frame, listener.getProduceWindow());
