@@ -20,6 +20,19 @@ The script now recreates the topic first, so the first batch has sequence 1. In 
 
 The requests equal those of a producer without a stall, which must resume. By `rdkafka_request.c`, OUT_OF_ORDER_SEQUENCE_NUMBER stops that producer, UNKNOWN_PRODUCER_ID stops it if the batch was ever retried, and other permanent errors fail its records. Storing batch 1 and answering DUPLICATE_SEQUENCE_NUMBER avoids the implicit acknowledgement only until the next success.
 
+## An attempt that failed
+
+A former gateway forwarded every idempotent batch until it had stored one of that connection in the partition. The script passed once. But the forwarded batch needs its own retriable error before it resumes, and that error opens the same race once another partition's redirection has caused a refresh. With the partitions started 20 ms apart, 1 of 10 producers stopped with a fatal error (one run). It was not kept.
+
+## No broker can decide it
+
+Let the partition hold neither state nor records of the producer, after an eviction and retention, and let the old gateway crash after its response to batch N.
+
+1. N was stored and acknowledged before the eviction. The new gateway gets N + 1, as often as it answers with a retriable error.
+2. N was refused after the eviction, and the thread that holds it stalls. The new gateway gets the same requests.
+
+The running brokers and all disks hold the same facts about that producer. In the first history only success keeps the producer and its records. In the second, success reports N as delivered. More rounds only need a longer stall. So the choice is between this race and failing the records of every expired producer that has had to retry.
+
 ## Rejected by reasoning, not built
 
 Each lets a batch resume only if its producer's state can have been lost. That would also cover the impaired gateway, but neither an eviction nor a recreated topic. Each wrong "cannot have been lost", as after a restore or a single-copy recovery, stalls a producer until its messages time out.

@@ -23,6 +23,15 @@ The client can move a partition within that round trip, and does not wait for it
 - A disconnection keeps the order, but ends kcat in a region of two brokers.
 - Storing instead of refusing, with a barrier at the new gateway, must still guess how long a request can stay in the client's socket.
 
+## No broker can decide it
+
+The client applies new metadata and sends batch Y to the new gateway.
+
+1. It had sent batch X to the substitute, and the network delays X.
+2. It had nothing in flight.
+
+Until X arrives, all brokers have received the same bytes. The second history needs Y to be stored within a bounded time, so the first stores it too. X can then only be stored behind Y, directly or by its retry, or fail. A disconnection does not help if the network delays it too. Only a gateway that never changes while its clients live avoids the case.
+
 ## Cost
 
 Each step of a handover holds up the connection's other partitions. By the client's default timers that is about 0.5 s.
