@@ -58,6 +58,26 @@ class LivenessTest {
   }
 
   @Test
+  void sessionsThatAwaitTheirFirstHeartbeatDoNotCountAsASilentRegion() {
+    for (long seed = 0; seed < 10; seed++) {
+      SimulatedMesh mesh = new SimulatedMesh(seed, 6);
+      mesh.network.isolateRegion("c");
+      mesh.scheduler.runForMillis(5_000);
+      for (int roundTripMillis = 100; roundTripMillis <= 500; roundTripMillis += 100) {
+        mesh.network.setRoundTripMillis("a", "b", roundTripMillis);
+        mesh.network.setRoundTripMillis("a", "c", roundTripMillis);
+        mesh.scheduler.runForMillis(1_000);
+      }
+      int downCount = mesh.getDownCount();
+
+      mesh.network.heal();
+
+      mesh.scheduler.runUntil(mesh::isFullyConnected, 10_000);
+      assertThat(mesh.getDownCount()).isEqualTo(downCount);
+    }
+  }
+
+  @Test
   void shortPauseOfTwoOfARegionsThreeNodesEndsNoSession() {
     SimulatedMesh mesh = new SimulatedMesh(1, 9);
     mesh.nodes[1].pause();

@@ -232,7 +232,8 @@ final class ControlSession implements Link.Listener {
   /** The short timeout applies only once the peer has confirmed that it sends at the fast rate. */
   boolean isReceivingFast() {
     return interest == PeerInterest.FAST
-        && (newestHeartbeat == null || newestHeartbeat.getSendingFast());
+        && newestHeartbeat != null
+        && newestHeartbeat.getSendingFast();
   }
 
   /** Returns the running time since the last heartbeat or live data. */
@@ -252,7 +253,7 @@ final class ControlSession implements Link.Listener {
 
   private long getTimeoutMillis() {
     // The first heartbeat takes a whole round trip, which may exceed the short timeout.
-    int factor = isConfirmed() && isReceivingFast() ? 1 : SLOW_TIMEOUT_FACTOR;
+    int factor = isReceivingFast() ? 1 : SLOW_TIMEOUT_FACTOR;
     return context.options().heartbeatTimeoutMillis() * factor;
   }
 
