@@ -3,14 +3,19 @@ package io.stretchlog.kafka;
 import static io.stretchlog.kafka.RawClient.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.Topic;
+import io.stretchlog.metadata.TopicConfig;
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.replication.proto.BrokerReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -21,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What broker 1 tells clients when its metadata may not describe the present. */
 class StaleMetadataTest {
@@ -91,6 +97,40 @@ class StaleMetadataTest {
     });
 
     assertThat(client.produceBatch("t", 0, createBatch(1)).errorCode()).isEqualTo(expected.code());
+  }
+
+  private boolean changesDigest(Consumer<MetadataDelta.Builder> change) {
+    return broker.callOnLoop(() -> {
+      broker.health.setBrokerReport(2, UnaryOperator.identity());
+      BrokerReport previous = broker.health.findBrokerReport(1);
+      broker.controller.applyChange(change::accept);
+      broker.health.setBrokerReport(2, UnaryOperator.identity());
+      BrokerReport current = broker.health.findBrokerReport(1);
+      return current.getTopicsVersion() > previous.getTopicsVersion()
+          && current.getTopicsDigest() != previous.getTopicsDigest();
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "acl/TOPIC/t/LITERAL/User%3Aa/*/WRITE/ALLOW",
+        "quota/producer_byte_rate/a",
+        "scram/a"
+      })
+  void digestCoversClientSettings(String key) {
+    assertThat(changesDigest(delta -> delta.putSetting(key, "1"))).isTrue();
+    assertThat(changesDigest(delta -> delta.putSetting(key, "2"))).isTrue();
+    assertThat(changesDigest(delta -> delta.removeSetting(key))).isTrue();
+  }
+
+  @Test
+  void digestCoversTopicSettingsButNotTheControllersOwn() {
+    TopicConfig config = TopicConfig.parse(Map.of("max.message.bytes", "2000"));
+    Topic changed = new Topic(topic.id(), topic.name(), topic.groupIds(), config);
+
+    assertThat(changesDigest(delta -> delta.putTopic(changed))).isTrue();
+    assertThat(changesDigest(delta -> delta.startBranch(7))).isFalse();
   }
 
   @Test

@@ -7,20 +7,25 @@ import io.stretchlog.replication.health.HealthView;
 import io.stretchlog.replication.proto.BrokerReport;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.apache.kafka.common.Node;
 
 /**
- * Compares the brokers' topics through their heartbeats, because a broker that reaches no
- * controller serves its stored metadata, however old. See journal/stale-broker-denies-topic.md.
+ * Compares the brokers' topics and client settings through their heartbeats, because a broker that
+ * reaches no controller serves its stored metadata, however old. See
+ * journal/stale-broker-denies-topic.md.
  */
 final class MetadataFreshness {
+  /** The settings that decide a client's requests. Missing any other must not displace a broker. */
+  private static final List<String> CLIENT_SETTING_PREFIXES = List.of("acl/", "quota/", "scram/");
+
   private final MetadataSource metadata;
   private final HealthView health;
   private final int nodeId;
   private final BrokerReport.Builder report;
-  private boolean haveTopicsChanged = true;
+  private boolean isDigestOutdated = true;
 
   MetadataFreshness(Node self, MetadataSource metadata, HealthView health) {
     this.metadata = metadata;
@@ -28,30 +33,48 @@ final class MetadataFreshness {
     nodeId = self.id();
     report = BrokerReport.newBuilder().setClientHost(self.host()).setClientPort(self.port());
     metadata.addListener((_, _, delta) ->
-        haveTopicsChanged |= !delta.topics().isEmpty() || !delta.removedTopicIds().isEmpty());
+        isDigestOutdated |=
+            !delta.topics().isEmpty()
+                || !delta.removedTopicIds().isEmpty()
+                || !delta.settings().isEmpty()
+                || !delta.removedSettings().isEmpty());
     health.setBrokerReporter(this::createReport);
   }
 
   private BrokerReport createReport() {
     MetadataImage image = metadata.getImage();
-    if (haveTopicsChanged || report.getHistoryId() != image.getHistoryId()) {
-      haveTopicsChanged = false;
+    if (isDigestOutdated || report.getHistoryId() != image.getHistoryId()) {
+      isDigestOutdated = false;
       report
           .setHistoryId(image.getHistoryId())
           .setTopicsVersion(image.getVersion())
           .setDeletedGroupCount(image.getNextGroupId() - image.getPartitions().size())
           .setTopicsDigest(
-              image.getTopics().stream().mapToLong(MetadataFreshness::hashTopic).sum());
+              image.getTopics().stream().mapToLong(MetadataFreshness::hashTopic).sum()
+                  + CLIENT_SETTING_PREFIXES.stream()
+                      .mapToLong(prefix -> hashSettings(image.getSettings(prefix)))
+                      .sum());
     }
     return report.setLacksController(!metadata.reachesController()).build();
   }
 
   private static long hashTopic(Topic topic) {
-    return new SplittableRandom(topic.id().getLeastSignificantBits() + topic.getPartitionCount())
+    return new SplittableRandom(
+            topic.id().getLeastSignificantBits()
+                + topic.getPartitionCount()
+                + hashSettings(topic.config().overrides()))
         .nextLong();
   }
 
-  /** Returns whether some peer has seen a change of the topics that this broker has missed. */
+  private static long hashSettings(Map<String, String> settings) {
+    return settings.entrySet().stream()
+        .mapToLong(entry ->
+            ((long) entry.getKey().hashCode() << Integer.SIZE) + entry.getValue().hashCode())
+        .map(seed -> new SplittableRandom(seed).nextLong())
+        .sum();
+  }
+
+  /** Returns whether some peer has seen a change of the digest that this broker has missed. */
   boolean isStale() {
     BrokerReport own = health.findBrokerReport(nodeId);
     return own != null && isBehindAny(own, health.listBrokerReports());
