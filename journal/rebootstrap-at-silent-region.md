@@ -21,3 +21,5 @@ Script: `rebootstrap-at-silent-region`. From the second episode of [the history 
 **Why no broker can fix it.** The client has no connection from the first refusal until the wait ends.
 
 **The checker** records these connects from the client's log, and deducts them from that client's waits if the address is in another region and a probe of it failed too. Unlike an exempt second, a deduction does not restart the 15 s.
+
+**A wait that remains unproven.** A reduced run of 800 s with seed 2, without client security and group consumers, shared its four cores with other clusters. After its power loss of all machines, single connects to the isolated region took up to 22 s. Its only unattributed waits were 41 of one Java producer of region a, of up to 16.4 s. They began while a's disks were slow and all of region b was paused, and ended about 1 s after b resumed. The producer had presumably reached a paused broker of b, as a bootstrap address or as a gateway; both are [client limits](../docs/guarantees.md#client-limits). A paused broker's kernel completes the TCP connect, so the record has no evidence, and the checker reports such a wait as a violation.
