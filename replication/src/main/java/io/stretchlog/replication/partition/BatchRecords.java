@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
@@ -138,6 +139,8 @@ public final class BatchRecords {
     ByteBufferOutputStream output = new ByteBufferOutputStream(batch.bytes().length);
     output.write(batch.bytes(), 0, StoredBatch.HEADER_BYTES);
     long maxTimestamp = RecordBatch.NO_TIMESTAMP;
+    int decompressedBytes;
+    boolean isZstd;
     try (RecordCursor cursor = new RecordCursor(batch.bytes());
         DataOutputStream compressor =
             new DataOutputStream(
@@ -155,10 +158,15 @@ public final class BatchRecords {
           cursor.copyRecord(compressor);
         }
       }
+      decompressedBytes = compressor.size();
+      isZstd = cursor.getHeader().compressionType() == CompressionType.ZSTD;
     } catch (IOException e) {
       throw createFailure(batch, e);
     }
     byte[] bytes = Arrays.copyOf(output.buffer().array(), output.position());
+    if (isZstd) {
+      bytes = ZstdFrameHeader.addContentSize(bytes, StoredBatch.HEADER_BYTES, decompressedBytes);
+    }
     BatchHeader.describeRecords(bytes, offsetDeltas.cardinality(), maxTimestamp);
     return new StoredBatch(batch.baseOffset(), bytes);
   }

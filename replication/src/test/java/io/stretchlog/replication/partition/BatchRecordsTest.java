@@ -5,6 +5,7 @@ import static io.stretchlog.replication.partition.TestBatches.createRecord;
 import static io.stretchlog.replication.partition.TestBatches.decodeRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
 import com.sun.management.ThreadMXBean;
 import io.stretchlog.replication.partition.TestBatches.DecodedRecord;
 import io.stretchlog.storage.StoredBatch;
@@ -39,6 +40,26 @@ class BatchRecordsTest {
     assertThat(filtered.getMaxTimestamp()).isEqualTo(20);
     assertThat(BatchRecords.filterRecords(batch, (_, _) -> true)).isSameAs(batch);
     assertThat(BatchRecords.filterRecords(batch, (_, _) -> false)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 200_000, 5_000_000})
+  void filteredZstdBatchStatesItsContentSize(int valueBytes) {
+    String value = "v".repeat(valueBytes);
+    SimpleRecord retained = createRecord(10, "a", value);
+    byte[] bytes = createBatch(Compression.zstd().build(), retained, createRecord(20, "b", "2"));
+    byte[] uncompressed = createBatch(retained);
+    byte[] expected =
+        Arrays.copyOfRange(uncompressed, StoredBatch.HEADER_BYTES, uncompressed.length);
+
+    StoredBatch filtered =
+        BatchRecords.filterRecords(new StoredBatch(0, bytes), (offset, _) -> offset == 0);
+
+    byte[] frame =
+        Arrays.copyOfRange(filtered.bytes(), StoredBatch.HEADER_BYTES, filtered.bytes().length);
+    assertThat(Zstd.getFrameContentSize(frame)).isEqualTo(expected.length);
+    assertThat(Zstd.decompress(frame, expected.length)).isEqualTo(expected);
+    assertThat(decodeRecords(filtered)).containsExactly(new DecodedRecord(0, 10, "a", value));
   }
 
   @Test
