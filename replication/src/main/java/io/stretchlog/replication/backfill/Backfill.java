@@ -16,6 +16,7 @@ import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SessionListener;
 import io.stretchlog.transport.Transport;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -136,6 +137,7 @@ public final class Backfill {
   /**
    * Reads the first batches of {@code range} from the first of {@code nodeIds} that holds them, at
    * the priority of backfill. The result is empty if none does or the read timed out in the queue.
+   * Nodes with an overdue transfer are asked last.
    */
   public void readRemoteRange(
       long groupId,
@@ -156,13 +158,21 @@ public final class Backfill {
             callback,
             onRead ->
                 readFromSources(
-                    groupId, nodeIds, range, Math.min(maxBytes, reservedBytes), onRead)));
+                    groupId,
+                    sortOverdueSourcesLast(nodeIds),
+                    range,
+                    Math.min(maxBytes, reservedBytes),
+                    onRead)));
     startQueuedReads();
   }
 
   public BackfillStats getStats() {
     return scheduler.buildStats(
         (long) bytesPerSecond, server.getServedBytes(), scrubber.getPassCount());
+  }
+
+  private List<Integer> sortOverdueSourcesLast(List<Integer> nodeIds) {
+    return nodeIds.stream().sorted(Comparator.comparing(scheduler::hasOverdueTransfer)).toList();
   }
 
   private void startQueuedReads() {
