@@ -19,6 +19,7 @@ import io.stretchlog.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -159,8 +160,9 @@ final class ReplicaClient {
 
   /**
    * Passes the lowest of the offsets that {@code maxBytes} follow in the logs of {@code nodeIds}
-   * that are complete up to {@code endOffset}, or {@code Long.MAX_VALUE} if none is. The callback
-   * does not run if there are nodes and none of them answers.
+   * that are complete up to {@code endOffset}. If none is, it passes the lowest offset of those
+   * that are backfilling, or else {@code Long.MAX_VALUE}. The callback does not run if there are
+   * nodes and none of them answers.
    */
   void findOversizeOffset(
       long groupId, List<Integer> nodeIds, long maxBytes, long endOffset, LongConsumer callback) {
@@ -180,15 +182,26 @@ final class ReplicaClient {
           new NullOnFailure<>(response -> {
             responses.add(response);
             if (responses.size() == nodeIds.size()) {
-              responses.stream()
-                  .filter(Objects::nonNull)
-                  .mapToLong(each ->
-                      getError(each) == PartitionError.NONE ? each.getOffset() : Long.MAX_VALUE)
-                  .min()
+              selectOversizeOffset(responses.stream().filter(Objects::nonNull).toList())
                   .ifPresent(callback);
             }
           }));
     }
+  }
+
+  private static OptionalLong selectOversizeOffset(List<ReplicaResponse> responses) {
+    OptionalLong completeLogOffset =
+        responses.stream()
+            .filter(response -> getError(response) == PartitionError.NONE)
+            .mapToLong(ReplicaResponse::getOffset)
+            .min();
+    if (completeLogOffset.isPresent()) {
+      return completeLogOffset;
+    }
+    return responses.stream()
+        .mapToLong(response ->
+            response.hasMinOversizeOffset() ? response.getMinOversizeOffset() : Long.MAX_VALUE)
+        .min();
   }
 
   /** Runs {@code onConfirmed} only if each of {@code nodeIds} answers that it has no replica. */

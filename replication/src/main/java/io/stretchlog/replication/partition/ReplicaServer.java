@@ -90,12 +90,16 @@ final class ReplicaServer implements RpcHandler<ReplicaRequest, ReplicaResponse>
       Consumer<ReplicaResponse> responder) {
     Runnable sendResponse =
         () -> {
-          if (replica.isDeleted() || replica.getGapFreeOffset() < limit.getEndOffset()) {
-            responder.accept(createResponse(PartitionError.UNAVAILABLE).build());
-          } else {
+          ReplicaResponse.Builder response = createResponse(PartitionError.UNAVAILABLE);
+          if (!replica.isDeleted()) {
             long offset = replica.getLog().findRetentionOffset(-1, limit.getMaxBytes());
-            responder.accept(createResponse(PartitionError.NONE).setOffset(offset).build());
+            if (replica.getGapFreeOffset() >= limit.getEndOffset()) {
+              response = createResponse(PartitionError.NONE).setOffset(offset);
+            } else if (!replica.isFullFollower()) {
+              response.setMinOversizeOffset(offset);
+            }
           }
+          responder.accept(response.build());
         };
     if (replica.getEndOffset() >= limit.getEndOffset() || replica.isFullFollower()) {
       sendResponse.run();

@@ -4,6 +4,7 @@ import static io.stretchlog.replication.partition.TestBatches.createBatch;
 import static io.stretchlog.replication.partition.TestBatches.createRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.replication.backfill.BackfillConfig;
 import io.stretchlog.replication.partition.TestBatches.DecodedRecord;
 import io.stretchlog.storage.StorageConfig;
 import java.time.Duration;
@@ -142,6 +143,35 @@ class ExpirationTest {
 
     fixture.appendBatches(3, 100);
     fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    assertThat(fixture.getHost(3).getSizeBytes(1)).isBetween(50_000L, 55_000L);
+  }
+
+  @Test
+  void uncompactedLeaderDeletesNoKeyBySizeWhileItsOnlyFollowerBackfills() {
+    limitSizeAfterAFullFollowerMissedCompaction("delete");
+    fixture.cluster.getDisk(3).setFreeBytes(1L << 40);
+    fixture.scheduler.runForMillis(4 * SETTLE_MILLIS);
+    fixture.cluster.kill(1);
+    List.of(2, 3).forEach(id -> fixture.cluster.getNode(id).host().setPreferredLeader(1, 3));
+    fixture.scheduler.runForMillis(2 * SETTLE_MILLIS);
+    for (int index = 0; index < 2; index++) {
+      fixture.appendBatches(3, 20);
+      fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    }
+    fixture.backfillConfig = new BackfillConfig(3, 200, 0, 0);
+    fixture.cluster.start(1);
+    fixture.cluster.getNode(1).host().setPreferredLeader(1, 3);
+    fixture.awaitTail(1, 3);
+
+    fixture.cluster.kill(2);
+    fixture.scheduler.runForMillis(15_000);
+
+    assertThat(fixture.cluster.awaitLeader(1).nodeId()).isEqualTo(3);
+    assertThat(fixture.getBackfillStats(1).partitionCount()).isOne();
+    assertThat(fixture.getHost(3).getLogStartOffset(1)).isZero();
+
+    fixture.appendBatches(3, 100);
+    fixture.scheduler.runForMillis(10_000);
     assertThat(fixture.getHost(3).getSizeBytes(1)).isBetween(50_000L, 55_000L);
   }
 
