@@ -16,7 +16,6 @@ import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SessionListener;
 import io.stretchlog.transport.Transport;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -137,7 +136,6 @@ public final class Backfill {
   /**
    * Reads the first batches of {@code range} from the first of {@code nodeIds} that holds them, at
    * the priority of backfill. The result is empty if none does or the read timed out in the queue.
-   * Nodes with an overdue transfer are asked last.
    */
   public void readRemoteRange(
       long groupId,
@@ -158,21 +156,13 @@ public final class Backfill {
             callback,
             onRead ->
                 readFromSources(
-                    groupId,
-                    sortOverdueSourcesLast(nodeIds),
-                    range,
-                    Math.min(maxBytes, reservedBytes),
-                    onRead)));
+                    groupId, nodeIds, range, Math.min(maxBytes, reservedBytes), onRead)));
     startQueuedReads();
   }
 
   public BackfillStats getStats() {
     return scheduler.buildStats(
         (long) bytesPerSecond, server.getServedBytes(), scrubber.getPassCount());
-  }
-
-  private List<Integer> sortOverdueSourcesLast(List<Integer> nodeIds) {
-    return nodeIds.stream().sorted(Comparator.comparing(scheduler::hasOverdueTransfer)).toList();
   }
 
   private void startQueuedReads() {

@@ -12,7 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,10 +50,7 @@ final class BackfillScheduler {
   private final BooleanSupplier isDiskFull;
   private final CopyPlan plan = new CopyPlan();
   private final CopyQueue queue;
-
-  /** The start times of each source's unfinished transfers, oldest first. */
-  private final Map<Integer, List<Long>> transferStartNanosByNodeId = new HashMap<>();
-
+  private final Map<Integer, Integer> transferCountByNodeId = new HashMap<>();
   private final Set<Integer> backedOffNodeIds = new HashSet<>();
   private int transferCount;
   private long lastReaderSequence;
@@ -104,19 +100,8 @@ final class BackfillScheduler {
       }
       task = plan.splitTask(task, offset);
     }
-    if (task.isRequested && hasOverdueTransfer(task.requestedNodeId) && hasResponsiveSource(task)) {
-      return false;
-    }
     addReader(task, new CopyTask.Reader(offset, callback));
     return true;
-  }
-
-  /** Returns whether a transfer from {@code nodeId} is older than the timeout of a read. */
-  boolean hasOverdueTransfer(int nodeId) {
-    List<Long> startNanos = getTransferStartNanos(nodeId);
-    return !startNanos.isEmpty()
-        && TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNanos.getFirst())
-            >= READER_TIMEOUT_MILLIS;
   }
 
   /** A session started or ended, which changes the sources and the priority of tasks. */
@@ -249,16 +234,7 @@ final class BackfillScheduler {
   }
 
   private int getTransferCount(NodeInfo source) {
-    return getTransferStartNanos(source.nodeId()).size();
-  }
-
-  private List<Long> getTransferStartNanos(int nodeId) {
-    return transferStartNanosByNodeId.computeIfAbsent(nodeId, unused -> new ArrayList<>());
-  }
-
-  private boolean hasResponsiveSource(CopyTask task) {
-    return queue.listSources(task).stream()
-        .anyMatch(source -> !hasOverdueTransfer(source.nodeId()));
+    return transferCountByNodeId.getOrDefault(source.nodeId(), 0);
   }
 
   private boolean isSourceAvailable(NodeInfo source) {
@@ -281,14 +257,13 @@ final class BackfillScheduler {
           .setStartOffset(task.nextOffset)
           .setEndOffset(task.endOffset);
     }
-    long startNanos = loop.nanoTime();
-    getTransferStartNanos(source.nodeId()).add(startNanos);
+    transferCountByNodeId.merge(source.nodeId(), 1, Integer::sum);
     transferCount++;
     client.copyRanges(
         source.nodeId(),
         request.build(),
         !tasks.getFirst().readers.isEmpty(),
-        response -> finishTransfer(source, startNanos, tasks, response));
+        response -> finishTransfer(source, tasks, response));
   }
 
   private List<CopyTask> takeTasks(int nodeId, int maxBytes) {
@@ -309,7 +284,6 @@ final class BackfillScheduler {
         queue.addTask(plan.splitTask(task, task.nextOffset + task.getRemainingOffsetCount() / 2));
       }
       task.isRequested = true;
-      task.requestedNodeId = nodeId;
       tasks.add(task);
       estimatedBytes += taskBytes;
     }
@@ -328,9 +302,9 @@ final class BackfillScheduler {
   }
 
   private void finishTransfer(
-      NodeInfo source, long startNanos, List<CopyTask> tasks, @Nullable CopyResponse response) {
+      NodeInfo source, List<CopyTask> tasks, @Nullable CopyResponse response) {
     int nodeId = source.nodeId();
-    getTransferStartNanos(nodeId).remove(Long.valueOf(startNanos));
+    transferCountByNodeId.merge(nodeId, -1, Integer::sum);
     transferCount--;
     if (response == null && backedOffNodeIds.add(nodeId)) {
       loop.scheduleMillis(

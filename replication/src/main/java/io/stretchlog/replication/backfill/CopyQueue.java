@@ -25,25 +25,16 @@ final class CopyQueue {
     this.transport = transport;
   }
 
-  /** Returns the connected nodes that may hold the next offset of {@code task}. */
-  List<NodeInfo> listSources(CopyTask task) {
-    List<NodeInfo> sources = new ArrayList<>();
-    for (int nodeId : task.replica.getSourceNodeIds()) {
-      NodeInfo peer = transport.getPeer(nodeId);
-      if (peer != null && !task.excludedNodeIds.contains(nodeId)) {
-        sources.add(peer);
-      }
-    }
-    return sources;
-  }
-
   void addTask(CopyTask task) {
     List<Integer> sources = new ArrayList<>();
     List<Integer> sameRegionSources = new ArrayList<>();
-    for (NodeInfo peer : listSources(task)) {
-      sources.add(peer.nodeId());
-      if (peer.region().equals(transport.getLocalNode().region())) {
-        sameRegionSources.add(peer.nodeId());
+    for (int nodeId : task.replica.getSourceNodeIds()) {
+      NodeInfo peer = transport.getPeer(nodeId);
+      if (peer != null && !task.excludedNodeIds.contains(nodeId)) {
+        sources.add(nodeId);
+        if (peer.region().equals(transport.getLocalNode().region())) {
+          sameRegionSources.add(nodeId);
+        }
       }
     }
     task.sourceCount = sources.size();

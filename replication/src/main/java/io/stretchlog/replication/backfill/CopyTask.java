@@ -38,9 +38,6 @@ final class CopyTask {
   boolean isRequested;
   boolean isCancelled;
 
-  /** The source of the current request; valid while {@code isRequested}. */
-  int requestedNodeId;
-
   /** The mean size of the records received for this task; 0 before the first. */
   double bytesPerOffset;
 

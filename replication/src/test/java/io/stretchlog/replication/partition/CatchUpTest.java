@@ -122,25 +122,6 @@ class CatchUpTest {
   }
 
   @Test
-  void gapReadsBypassASourceWhoseRoundTripsHaveRisen() {
-    PartitionCluster fixture = new PartitionCluster(1, 8);
-    fixture.start().cluster.kill(3);
-    fixture.appendBatches(1, 1_000);
-    fixture.cluster.network.setBytesPerSecond("a", "c", 2_000_000);
-    fixture.cluster.network.setBytesPerSecond("b", "c", 2_000_000);
-    fixture.cluster.start(3);
-    fixture.scheduler.runUntil(() -> fixture.getBackfillStats(3).copiedBytes() > 0, TIMEOUT_MILLIS);
-    fixture.cluster.network.setRoundTripMillis("a", "c", 150);
-    long startMillis = fixture.scheduler.getNowMillis();
-
-    for (long groupId = 1; groupId <= 8; groupId++) {
-      assertThat(fixture.consumeRange(3, groupId, 0, 3_000)).hasSize(3_000);
-    }
-
-    assertThat(fixture.scheduler.getNowMillis() - startMillis).isLessThan(15_000);
-  }
-
-  @Test
   void concurrentGapReadsAllGetRecords() {
     PartitionCluster fixture = createClusterWithGap(1, 1_500);
     List<ReadResult> results = new ArrayList<>();
