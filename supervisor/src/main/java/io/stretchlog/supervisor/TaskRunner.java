@@ -342,18 +342,13 @@ final class TaskRunner {
   private boolean isRestarting(Task task) throws IOException {
     int nodeId = task.disruption().nodeId();
     boolean includesBackoff =
-        task.libDirectory() != null && (processes.isRunning(nodeId) || !isDataDiscarded(nodeId));
+        task.libDirectory() != null && (processes.isRunning(nodeId) || !isDecommissioned(nodeId));
     return processes.isRestarting(nodeId, includesBackoff);
   }
 
-  /** Returns whether the node is decommissioned, or a task waits to wipe or remove it. */
-  private boolean isDataDiscarded(int nodeId) throws IOException {
-    return store.getState().getOpenTasks().stream()
-            .map(Task::disruption)
-            .anyMatch(
-                other -> other.nodeId() == nodeId && (other.wipesDisk() || other.removesNode()))
-        || (store.findNode(nodeId).orElse(null) instanceof BrokerConfig
-            && readBroker(nodeId).state() == Node.State.DECOMMISSIONED);
+  private boolean isDecommissioned(int nodeId) throws IOException {
+    return store.findNode(nodeId).orElse(null) instanceof BrokerConfig
+        && readBroker(nodeId).state() == Node.State.DECOMMISSIONED;
   }
 
   /**

@@ -389,8 +389,9 @@ class SupervisorTest {
     assertThat(crashBroker()).contains(OTHER_RELEASE);
   }
 
-  @Test
-  void exemptPermitDoesNotApplyAnUpgradeDuringTheBackoff() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void exemptPermitDoesNotApplyAnUpgradeDuringTheBackoff(boolean isWipeQueued) throws Exception {
     Path lib = Files.createDirectory(directory.resolve("release-without-classes"));
     Files.createFile(lib.resolve("server.options"));
     int peerPort = client.readRegion().brokers().getFirst().peerPort();
@@ -399,6 +400,9 @@ class SupervisorTest {
 
     try (ServerSocket _ = new ServerSocket(peerPort, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       supervisor = new Supervisor(configFile, "a", FakeNode.class.getName());
+      if (isWipeQueued) {
+        client.send(new Request.Disrupt(new Disruption(BROKER_ID, false, true, false)));
+      }
       waitUntil(() ->
           Files.exists(logFile)
               && Files.readAllLines(logFile).stream()
@@ -413,9 +417,8 @@ class SupervisorTest {
     assertThat(client.readState().upgradesByNodeId).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"decommission", "remove", "replace-disk"})
-  void upgradeDoesNotWaitForACrashingBrokerWhoseDataIsDiscarded(String command) throws Exception {
+  @Test
+  void upgradeDoesNotWaitForACrashingBrokerThatIsDecommissioned() throws Exception {
     Path lib = Files.createDirectory(directory.resolve("release-without-classes"));
     Files.createFile(lib.resolve("server.options"));
     int peerPort = client.readRegion().brokers().getFirst().peerPort();
@@ -424,15 +427,9 @@ class SupervisorTest {
     try (ServerSocket _ = new ServerSocket(peerPort, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       supervisor = new Supervisor(configFile, "a", FakeNode.class.getName());
       awaitDetail("upgrade", "node 1 is already restarting");
-      switch (command) {
-        case "decommission" -> controller.brokerState = Node.State.DECOMMISSIONED;
-        case "remove" -> client.send(new Request.Disrupt(Disruption.ofRemoval(BROKER_ID)));
-        default -> client.send(new Request.Disrupt(new Disruption(BROKER_ID, false, true, false)));
-      }
+      controller.brokerState = Node.State.DECOMMISSIONED;
 
       awaitPhase("upgrade", Phase.RECOVERING);
-      waitUntil(() ->
-          controller.brokerState == Node.State.DECOMMISSIONED || controller.request.wipesDisk());
     }
   }
 
