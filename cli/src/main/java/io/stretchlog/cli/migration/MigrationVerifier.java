@@ -415,6 +415,11 @@ public final class MigrationVerifier {
           boolean isAtEnd =
               offset >= sourceEnds.getOrDefault(partition, 0L)
                   || offset > lastRecordOffsets.getOrDefault(partition, RecordComparison.NO_LIMIT);
+          long minOffset =
+              offset >= sourceStarts.getOrDefault(partition, 0L)
+                      && maxOffset < targetEnds.getOrDefault(partition, 0L)
+                  ? minRetainedOffsets.getOrDefault(partition, 0L)
+                  : 0;
           if (copiedOffset == null) {
             findings.addFinding(
                 BLOCKER,
@@ -437,9 +442,14 @@ public final class MigrationVerifier {
                 name,
                 "the group is at the end in Kafka but not in Stretchlog, and would read records"
                     + " again: wait, or reset it with --to-latest once all records are copied");
-          } else if (copiedOffset < minRetainedOffsets.getOrDefault(partition, 0L)
-              && offset >= sourceStarts.getOrDefault(partition, 0L)
-              && maxOffset < targetEnds.getOrDefault(partition, 0L)) {
+          } else if (maxOffset < minOffset) {
+            findings.addFinding(
+                BLOCKER,
+                "group",
+                name,
+                "the group's oldest unread records are expiring, so auto.offset.reset could skip"
+                    + " the later ones: let the group read them in Kafka first");
+          } else if (copiedOffset < minOffset) {
             findings.addFinding(
                 BLOCKER,
                 "group",

@@ -136,6 +136,8 @@ final class RecordComparison {
     long minTimestamp = Math.max(cleanup.minRetainedTimestamp(), cleanup.minUncompactedTimestamp());
     var remainingCopies = copies.iterator();
     boolean isRequired = false;
+    Map<Fingerprint, Long> nextOffsetsOfGroups = new HashMap<>();
+    Long nextGroupOffset = translatedOffsets.ceilingKey(0L);
     for (var original : originals) {
       originalCount++;
       lastOriginalOffset = original.offset();
@@ -150,9 +152,35 @@ final class RecordComparison {
           copy = remainingCopies.next();
         } while (!fingerprint.matchesCopy(computeFingerprint(copy)));
         recordMatch(original.offset(), copy.offset());
+      } else if (nextGroupOffset != null && original.offset() >= nextGroupOffset) {
+        nextOffsetsOfGroups.putIfAbsent(computeFingerprint(original), original.offset());
+        nextGroupOffset = translatedOffsets.higherKey(original.offset());
       }
     }
+    matchRemovableRecords(nextOffsetsOfGroups);
     return null;
+  }
+
+  /**
+   * A group's next record counts even if it is superseded or has expired, as long as the copy has
+   * it. If the copy starts after that record, its first record counts.
+   */
+  private void matchRemovableRecords(Map<Fingerprint, Long> nextOffsetsOfGroups) {
+    if (nextOffsetsOfGroups.isEmpty()) {
+      return;
+    }
+    long firstCopyOffset = NO_LIMIT;
+    for (var copy : copies) {
+      firstCopyOffset = Math.min(firstCopyOffset, copy.offset());
+      Long originalOffset = nextOffsetsOfGroups.remove(computeFingerprint(copy));
+      if (originalOffset != null) {
+        recordMatch(originalOffset, copy.offset());
+      }
+      if (nextOffsetsOfGroups.isEmpty()) {
+        return;
+      }
+    }
+    recordMatch(findOriginalOfFirstCopy(), firstCopyOffset);
   }
 
   /** A record without a timestamp counts as new, and is compacted only if there is no lag. */
@@ -166,27 +194,14 @@ final class RecordComparison {
     minDigest = endDigest;
     endDigest = null;
     long firstRetainedOffset = Long.MAX_VALUE;
-    // A group's next record counts even if it is superseded, as long as the copy has it.
-    Map<Fingerprint, Long> nextOffsetsOfGroups = new HashMap<>();
-    Long nextGroupOffset = translatedOffsets.ceilingKey(0L);
     for (var original : originals) {
-      Version version = new Version(original);
-      getVersions(original).original = version;
+      getVersions(original).original = new Version(original);
       if (isRetained(original.timestamp(), cleanup.minRetainedTimestamp())) {
         firstRetainedOffset = Math.min(firstRetainedOffset, original.offset());
       }
-      if (nextGroupOffset != null && original.offset() >= nextGroupOffset) {
-        nextOffsetsOfGroups.putIfAbsent(version.fingerprint(), original.offset());
-        nextGroupOffset = translatedOffsets.higherKey(original.offset());
-      }
     }
     for (var copy : copies) {
-      Version version = new Version(copy);
-      getVersions(copy).copy = version;
-      Long originalOffset = nextOffsetsOfGroups.remove(version.fingerprint());
-      if (originalOffset != null) {
-        recordMatch(originalOffset, copy.offset());
-      }
+      getVersions(copy).copy = new Version(copy);
     }
     return compareVersions(firstRetainedOffset);
   }

@@ -90,6 +90,8 @@ class RecordComparisonTest {
     "none, a1 b2 c3, a1 b2 a1 b2 c3, 101, 1",
     "none, a1 b2 c3, a1 b2 a1 b2 c3, 102, 4",
     "none, a1 b2 c3, a1 b2 c3, 103, " + RecordComparison.NO_LIMIT,
+    "time, a1 b2 c3, a1 b2 c3, 101, 1",
+    "time, a1 b1 c1 d1 e2 f3, e2 f3, 103, 0",
     "compact, a1 a2 a3, a1 a2 a3, 101, 1",
     "compact, b1 a2 c3 a4, b1 c3 a4, 101, 1"
   })

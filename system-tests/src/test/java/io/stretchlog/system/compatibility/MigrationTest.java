@@ -387,6 +387,12 @@ class MigrationTest {
     String[] expectedTexts = {
       "about to expire", "current in events:0 belongs at offset 1\n", "Blockers: 1,"
     };
+    try (Admin source = Admin.create(createSettings(sourceAddress, "root"))) {
+      commitCurrentOffset(source, EVENTS, 0);
+      assertThat(runVerification(1, EVENTS.topic()))
+          .contains("unread records are expiring", "current in events:0\n", "Blockers: 1,");
+      commitCurrentOffset(source, EVENTS, 1);
+    }
     assertThat(runVerification(1, EVENTS.topic())).contains(expectedTexts);
     target.deleteRecords(Map.of(EVENTS, RecordsToDelete.beforeOffset(1))).all().get();
     assertThat(runVerification(1, EVENTS.topic())).contains(expectedTexts);
