@@ -8,4 +8,4 @@ Id: `follower-gap-permits-uncompacted-deletion`. Found by an independent model t
 - **Rejected:** no deletion until the backfill ends, which lets the log grow without a bound. Using the lower bound beside a complete follower too, which would let every partition grow by its gap after each outage.
 - **Test:** `ExpirationTest.uncompactedLeaderDeletesNoKeyBySizeWhileItsOnlyFollowerBackfills` fails without the fix, and checks that retention continues.
 - **Cost:** without a complete follower, a log can exceed `retention.bytes` by the size of a follower's gap.
-- **Limit, by reading:** the uncompacted size still counts if the only compacted follower that answers is full or runs an earlier release, or if it has a gap and both other replicas missed the compaction.
+- **Variants:** a [full follower](full-follower-permits-uncompacted-deletion.md), and [two uncompacted replicas](outage-permits-uncompacted-deletion.md).

@@ -161,7 +161,7 @@ final class ReplicaClient {
   /**
    * Passes the lowest of the offsets that {@code maxBytes} follow in the logs of {@code nodeIds}
    * that are complete up to {@code endOffset}. If none is, it passes the lowest offset of those
-   * that are backfilling, or else {@code Long.MAX_VALUE}. The callback does not run if there are
+   * that are incomplete, or else {@code Long.MAX_VALUE}. The callback does not run if there are
    * nodes and none of them answers.
    */
   void findOversizeOffset(

@@ -95,7 +95,7 @@ final class ReplicaServer implements RpcHandler<ReplicaRequest, ReplicaResponse>
             long offset = replica.getLog().findRetentionOffset(-1, limit.getMaxBytes());
             if (replica.getGapFreeOffset() >= limit.getEndOffset()) {
               response = createResponse(PartitionError.NONE).setOffset(offset);
-            } else if (!replica.isFullFollower()) {
+            } else {
               response.setMinOversizeOffset(offset);
             }
           }

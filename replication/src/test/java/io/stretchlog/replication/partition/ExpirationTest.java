@@ -176,6 +176,23 @@ class ExpirationTest {
   }
 
   @Test
+  void uncompactedLeaderDeletesNoKeyBySizeWhileItsOnlyFollowerIsFull() {
+    limitSizeAfterAFullFollowerMissedCompaction("delete");
+    fixture.cluster.getDisk(3).setFreeBytes(1L << 40);
+    fixture.scheduler.runForMillis(4 * SETTLE_MILLIS);
+    List.of(1, 2, 3).forEach(id -> fixture.cluster.getNode(id).host().setPreferredLeader(1, 3));
+    fixture.cluster.getDisk(1).setFreeBytes(fixture.cluster.storageConfig.minFreeBytes() / 2);
+    fixture.scheduler.runForMillis(2 * SETTLE_MILLIS);
+    fixture.appendBatches(3, 20);
+
+    fixture.cluster.kill(2);
+    fixture.scheduler.runForMillis(15_000);
+
+    assertThat(fixture.cluster.awaitLeader(1).nodeId()).isEqualTo(3);
+    assertThat(fixture.getHost(3).getLogStartOffset(1)).isZero();
+  }
+
+  @Test
   void leaderThatReturnsWithSupersededValuesDeletesNoKeyBySize() {
     startCluster(
         Map.of(
