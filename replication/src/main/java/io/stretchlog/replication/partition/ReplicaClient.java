@@ -198,7 +198,12 @@ final class ReplicaClient {
     if (completeLogOffset.isPresent()) {
       return completeLogOffset;
     }
+    // A backfilling follower commits records, so the bound must advance with them.
+    boolean hasBackfillingFollower =
+        responses.stream()
+            .anyMatch(response -> response.hasMinOversizeOffset() && !response.getIsFullFollower());
     return responses.stream()
+        .filter(response -> !hasBackfillingFollower || !response.getIsFullFollower())
         .mapToLong(response ->
             response.hasMinOversizeOffset() ? response.getMinOversizeOffset() : Long.MAX_VALUE)
         .min();

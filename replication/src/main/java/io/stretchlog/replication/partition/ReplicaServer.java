@@ -96,7 +96,7 @@ final class ReplicaServer implements RpcHandler<ReplicaRequest, ReplicaResponse>
             if (replica.getGapFreeOffset() >= limit.getEndOffset()) {
               response = createResponse(PartitionError.NONE).setOffset(offset);
             } else {
-              response.setMinOversizeOffset(offset);
+              response.setMinOversizeOffset(offset).setIsFullFollower(replica.isFullFollower());
             }
           }
           responder.accept(response.build());

@@ -146,8 +146,9 @@ class ExpirationTest {
     assertThat(fixture.getHost(3).getSizeBytes(1)).isBetween(50_000L, 55_000L);
   }
 
-  @Test
-  void uncompactedLeaderDeletesNoKeyBySizeWhileItsOnlyFollowerBackfills() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uncompactedLeaderDeletesNoKeyBySizeWhileItsOnlyFollowerBackfills(boolean isOtherFull) {
     limitSizeAfterAFullFollowerMissedCompaction("delete");
     fixture.cluster.getDisk(3).setFreeBytes(1L << 40);
     fixture.scheduler.runForMillis(4 * SETTLE_MILLIS);
@@ -163,7 +164,11 @@ class ExpirationTest {
     fixture.cluster.getNode(1).host().setPreferredLeader(1, 3);
     fixture.awaitTail(1, 3);
 
-    fixture.cluster.kill(2);
+    if (isOtherFull) {
+      fixture.cluster.getDisk(2).setFreeBytes(fixture.cluster.storageConfig.minFreeBytes() / 2);
+    } else {
+      fixture.cluster.kill(2);
+    }
     fixture.scheduler.runForMillis(15_000);
 
     assertThat(fixture.cluster.awaitLeader(1).nodeId()).isEqualTo(3);
