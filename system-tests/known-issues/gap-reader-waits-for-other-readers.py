@@ -5,72 +5,25 @@ The broker has 500 partitions and 10 Mbit/s per link: one of 30 brokers on links
 """
 
 import itertools
-import os
 import threading
 import time
-from collections.abc import Iterable
 
-from confluent_kafka import Consumer, Producer, TopicPartition
-
-from lib.acceptance import Cluster, require, wait_until
+from lib.acceptance import Cluster, wait_until
+from lib.gap_readers import TOPIC, consume_records, produce_records
 from lib.scenario import IS_CONTROL, run_scenario
 
-TOPIC = "scans"
 PARTITION_COUNT = 500
 MEASURED_CONSUMER_COUNT = 5
 OTHER_CONSUMER_COUNT = 10
 MISSED_RECORDS_PER_PARTITION = 1000
-RECORD_BYTES = 1000
 LINK_MBIT = 10
 MAX_WAIT_S = 15
 MEASUREMENT_S = 55
 
 
-def produce_records(cluster: Cluster, count_per_partition: int) -> None:
-    errors: list[object] = []
-    producer = Producer(
-        {
-            "bootstrap.servers": cluster.get_region("a")["bootstrap"],
-            "batch.size": 16384,
-            "linger.ms": 50,
-            "delivery.report.only.error": True,
-            "on_delivery": lambda error, _: errors.append(error),
-        }
-    )
-    value = os.urandom(RECORD_BYTES)
-    for partition in range(PARTITION_COUNT):
-        for _ in range(count_per_partition):
-            producer.produce(TOPIC, value, partition=partition)
-        while len(producer) > 20_000:
-            producer.poll(0.01)
-    require(producer.flush(60) == 0 and not errors, f"sends failed: {errors[:1]}")
-
-
-def consume_records(
-    bootstrap: str,
-    partitions: Iterable[int],
-    delivery_times: list[float],
-    stop_event: threading.Event,
-) -> None:
-    consumer = Consumer(
-        {
-            "bootstrap.servers": bootstrap,
-            "group.id": "unused",
-            "enable.auto.commit": False,
-            "log_level": 0,
-        }
-    )
-    consumer.assign([TopicPartition(TOPIC, partition, 0) for partition in partitions])
-    while not stop_event.is_set():
-        message = consumer.poll(0.2)
-        if message is not None and not message.error():
-            delivery_times.append(time.monotonic())
-    consumer.close()
-
-
 def find_violation(cluster: Cluster) -> str | None:
     cluster.run_command("topic", "create", TOPIC, "--partitions", PARTITION_COUNT)
-    produce_records(cluster, 1)
+    produce_records(cluster, PARTITION_COUNT, 1)
     assignments = [range(index, index + 1) for index in range(MEASURED_CONSUMER_COUNT)]
     if not IS_CONTROL:
         assignments += [
@@ -87,10 +40,10 @@ def find_violation(cluster: Cluster) -> str | None:
         wait_until(lambda: all(times_by_consumer), 30, "the first record of each consumer")
         cluster.run_command("local", "isolate", "c")
         time.sleep(3)
-        produce_records(cluster, MISSED_RECORDS_PER_PARTITION)
+        produce_records(cluster, PARTITION_COUNT, MISSED_RECORDS_PER_PARTITION)
         # Later writes expire the leaders' retained entries, so that the backlog is a gap.
         time.sleep(3)
-        produce_records(cluster, 1)
+        produce_records(cluster, PARTITION_COUNT, 1)
         cluster.run_command("local", "wan", "--link-mbit", LINK_MBIT)
         cluster.run_command("local", "heal")
         heal_time = time.monotonic()

@@ -5,83 +5,38 @@ During region c's backfill, the round trips of region a's links rise to 200 ms.
 """
 
 import itertools
-import os
 import threading
 import time
 
-from confluent_kafka import Consumer, Producer, TopicPartition
-
-from lib.acceptance import Cluster, require, wait_until
+from lib.acceptance import Cluster, wait_until
+from lib.gap_readers import TOPIC, consume_records, produce_records
 from lib.scenario import IS_CONTROL, run_scenario
 
-TOPIC = "scans"
 PARTITION_COUNT = 8
 MISSED_RECORDS_PER_PARTITION = 20_000
-RECORD_BYTES = 1000
 SLOW_ROUND_TRIPS_MS = "200,200,40"
 LINK_MBIT = 50
 MAX_WAIT_S = 15
 MEASUREMENT_S = 40
 
 
-def produce_records(cluster: Cluster, count_per_partition: int) -> None:
-    errors: list[object] = []
-    producer = Producer(
-        {
-            "bootstrap.servers": cluster.get_region("a")["bootstrap"],
-            "linger.ms": 50,
-            "delivery.report.only.error": True,
-            "on_delivery": lambda error, _: errors.append(error),
-        }
-    )
-    value = os.urandom(RECORD_BYTES)
-    for partition in range(PARTITION_COUNT):
-        for _ in range(count_per_partition):
-            producer.produce(TOPIC, value, partition=partition)
-        while len(producer) > 20_000:
-            producer.poll(0.01)
-    require(producer.flush(60) == 0 and not errors, f"sends failed: {errors[:1]}")
-
-
-def consume_records(
-    bootstrap: str,
-    partition: int,
-    delivery_times: list[float],
-    stop_event: threading.Event,
-) -> None:
-    consumer = Consumer(
-        {
-            "bootstrap.servers": bootstrap,
-            "group.id": "unused",
-            "enable.auto.commit": False,
-            "log_level": 0,
-        }
-    )
-    consumer.assign([TopicPartition(TOPIC, partition, 0)])
-    while not stop_event.is_set():
-        message = consumer.poll(0.2)
-        if message is not None and not message.error():
-            delivery_times.append(time.monotonic())
-    consumer.close()
-
-
 def find_violation(cluster: Cluster) -> str | None:
     cluster.run_command("topic", "create", TOPIC, "--partitions", PARTITION_COUNT)
-    produce_records(cluster, 1)
+    produce_records(cluster, PARTITION_COUNT, 1)
     times_by_consumer: list[list[float]] = [[] for _ in range(PARTITION_COUNT)]
     stop_event = threading.Event()
     bootstrap = cluster.get_region("c")["bootstrap"]
     try:
         for partition, times in enumerate(times_by_consumer):
-            arguments = (bootstrap, partition, times, stop_event)
+            arguments = (bootstrap, [partition], times, stop_event)
             threading.Thread(target=consume_records, args=arguments, daemon=True).start()
         wait_until(lambda: all(times_by_consumer), 30, "the first record of each consumer")
         cluster.run_command("local", "isolate", "c")
         time.sleep(3)
-        produce_records(cluster, MISSED_RECORDS_PER_PARTITION)
+        produce_records(cluster, PARTITION_COUNT, MISSED_RECORDS_PER_PARTITION)
         # Later writes expire the leaders' retained entries, so that the backlog is a gap.
         time.sleep(3)
-        produce_records(cluster, 1)
+        produce_records(cluster, PARTITION_COUNT, 1)
         cluster.run_command("local", "wan", "--link-mbit", LINK_MBIT)
         cluster.run_command("local", "heal")
         heal_time = time.monotonic()
