@@ -7,6 +7,9 @@ import io.stretchlog.controller.api.ControllerRecoveryInfo;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.storage.SimulatedDisk;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,6 +170,38 @@ class ControllerRecoveryTest {
 
     cluster.scheduler.runUntil(() -> !cluster.fatalErrors.isEmpty(), 10_000);
     assertThat(cluster.fatalErrors.getFirst()).hasMessageContaining("predates a recovery");
+  }
+
+  @Test
+  void refusesToChooseBetweenARestoredAndAnAbandonedHistory() {
+    List<Integer> restoredIds = List.of(2, 3, 4, 5, 6, 1001, 1002, 1003);
+    cluster.scheduler.runForMillis(3_000);
+    Map<Integer, SimulatedDisk> backups =
+        restoredIds.stream().collect(Collectors.toMap(id -> id, id -> cluster.getDisk(id).copy()));
+    IntStream.range(0, 60).forEach(index -> admin.createTopic("abandoned-" + index, 1));
+    cluster.scheduler.runForMillis(3_000);
+    cluster.kill(1);
+    restoredIds.forEach(cluster::kill);
+    restoredIds.forEach(id -> cluster.getDisk(id).restore(backups.get(id)));
+    restoredIds.forEach(cluster::start);
+    cluster.scheduler.runForMillis(20_000);
+    admin.createTopic("orders", 1);
+    cluster.scheduler.runForMillis(3_000);
+    replaceControllerDisks();
+    cluster.start(1);
+    cluster.scheduler.runForMillis(5_000);
+    // A broker exits once when a peer shows that its disk was restored.
+    restoredIds.stream().filter(id -> !cluster.isRunning(id)).forEach(cluster::start);
+    cluster.scheduler.runForMillis(5_000);
+
+    assertThat(cluster.getProcess(1).getImage().getVersion())
+        .isGreaterThan(cluster.getProcess(2).getImage().getVersion());
+    assertThat(requestRecovery(admin, true).error()).isEqualTo(ControllerError.BLOCKED);
+
+    cluster.kill(1);
+    cluster.scheduler.runForMillis(5_000);
+    assertThat(recoverControllers(true).topicCount())
+        .isEqualTo(cluster.getProcess(2).getImage().getTopics().size());
   }
 
   @Test

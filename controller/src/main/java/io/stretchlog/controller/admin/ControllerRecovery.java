@@ -10,6 +10,7 @@ import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataCodec;
 import io.stretchlog.metadata.MetadataDelta;
+import io.stretchlog.metadata.MetadataHistory.Relation;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
@@ -282,6 +283,13 @@ public final class ControllerRecovery {
             onFailure.accept("no reachable broker has a copy of the metadata");
             return;
           }
+          List<Integer> divergedIds = listDivergedBrokers(newest, responses);
+          if (!divergedIds.isEmpty()) {
+            onFailure.accept(
+                "brokers %s have metadata of another history than broker %d, as after a restore that missed a broker. Stop the brokers of the abandoned history"
+                    .formatted(divergedIds, brokerId));
+            return;
+          }
           List<Integer> unreachableIds =
               newest.getBrokers().stream()
                   .map(Node::nodeId)
@@ -290,6 +298,18 @@ public final class ControllerRecovery {
           onSuccess.accept(new BrokerCopy(brokerId, newest, unreachableIds, lastPlannedVersion));
         },
         onFailure);
+  }
+
+  /** A higher version is newer only within one history. */
+  private static List<Integer> listDivergedBrokers(
+      MetadataImage newest, List<Wire.RecoveryResponse> responses) {
+    return responses.stream()
+        .flatMap(response -> response.getPositionsByBrokerIdMap().entrySet().stream())
+        .filter(entry -> newest.compareCopy(entry.getValue()) == Relation.DIVERGED)
+        .map(Map.Entry::getKey)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Calls one controller after the other, and ends at the first failure. */
@@ -352,15 +372,41 @@ public final class ControllerRecovery {
         Wire.AgentRequest.newBuilder().setNeedsMetadata(true).build(),
         FETCH_TIMEOUT_MILLIS,
         copy ->
-            responder.accept(
-                Wire.ControllerResponse.newBuilder()
-                    .setRecovery(response.setBrokerId(brokerId).setMetadata(copy.getMetadata()))),
+            fetchPositions(response.setBrokerId(brokerId).setMetadata(copy.getMetadata()), responder),
         failure ->
             responder.accept(
                 MetadataCodec.encodeResult(
                     new ControllerResult(
                         ControllerError.BLOCKED,
                         "broker " + brokerId + " did not send its metadata: " + failure))));
+  }
+
+  /** A node that does not answer counts as unreachable. */
+  private void fetchPositions(
+      Wire.RecoveryResponse.Builder response, Consumer<Wire.ControllerResponse.Builder> responder) {
+    List<Integer> nodeIds = List.copyOf(response.getReportingNodeIdsList());
+    Set<Integer> pendingIds = new HashSet<>(nodeIds);
+    response.clearReportingNodeIds();
+    for (int nodeId : nodeIds) {
+      Runnable onCompleted =
+          () -> {
+            if (pendingIds.remove(nodeId) && pendingIds.isEmpty()) {
+              responder.accept(Wire.ControllerResponse.newBuilder().setRecovery(response));
+            }
+          };
+      agents.call(
+          nodeId,
+          Wire.AgentRequest.newBuilder().setNeedsMetadataPosition(true).build(),
+          FETCH_TIMEOUT_MILLIS / 2,
+          answer -> {
+            response.addReportingNodeIds(nodeId);
+            if (answer.hasMetadataPosition()) {
+              response.putPositionsByBrokerId(nodeId, answer.getMetadataPosition());
+            }
+            onCompleted.run();
+          },
+          _ -> onCompleted.run());
+    }
   }
 
   private List<ReplicaId> getVoters() {

@@ -253,6 +253,9 @@ public final class NodeAgent {
     if (request.getNeedsMetadata()) {
       response.setMetadata(MetadataCodec.encodeSnapshot(metadata.getImage()));
     }
+    if (request.getNeedsMetadataPosition()) {
+      response.setMetadataPosition(metadata.getImage().encodePosition());
+    }
     transport.getPeers().forEach(peer -> response.addConnectedNodeIds(peer.nodeId()));
     return response
         .setIncarnation(self.incarnation())
