@@ -372,7 +372,8 @@ public final class ControllerRecovery {
         Wire.AgentRequest.newBuilder().setNeedsMetadata(true).build(),
         FETCH_TIMEOUT_MILLIS,
         copy ->
-            fetchPositions(response.setBrokerId(brokerId).setMetadata(copy.getMetadata()), responder),
+            fetchPositions(
+                response.setBrokerId(brokerId).setMetadata(copy.getMetadata()), responder),
         failure ->
             responder.accept(
                 MetadataCodec.encodeResult(
