@@ -94,12 +94,17 @@ public final class ClientSoftware implements Connection.Attachment {
     return name.isEmpty() ? requestVersion == 0 : !INDEPENDENT_LIBRARY_NAMES.contains(name);
   }
 
+  /** As {@link #mayBeLibrdkafka}, without the nameless clients, which include kafka-python. */
+  public boolean mayBeNamedLibrdkafka() {
+    return !name.isEmpty() && mayBeLibrdkafka();
+  }
+
   /**
    * Returns whether this connection replaces an earlier one of librdkafka, which numbers the
    * requests to a broker or to its group's coordinator from 1, across connections.
    */
   public boolean isLibrdkafkaReconnection() {
-    return library == Library.LIBRDKAFKA && firstCorrelationId > 1;
+    return mayBeNamedLibrdkafka() && firstCorrelationId > 1;
   }
 
   /** Platformatic's client sends ApiVersions only on its bootstrap connection. */

@@ -130,7 +130,7 @@ final class CommitQueue {
       // A client that still uses this connection retries on a new one, which supersedes all others.
       Connection connection = batch.getFirstRequest().getConnection();
       connection.closeWhenIdle();
-      if (ClientSoftware.of(connection).getLibrary() == ClientSoftware.Library.LIBRDKAFKA) {
+      if (ClientSoftware.of(connection).mayBeNamedLibrdkafka()) {
         // After NOT_COORDINATOR, it drops its coordinator repeatedly with a growing backoff.
         complete(member, batch, Errors.COORDINATOR_LOAD_IN_PROGRESS);
         return;

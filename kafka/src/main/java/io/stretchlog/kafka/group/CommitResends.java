@@ -1,7 +1,6 @@
 package io.stretchlog.kafka.group;
 
 import io.stretchlog.kafka.api.ClientSoftware;
-import io.stretchlog.kafka.api.ClientSoftware.Library;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import java.util.LinkedHashMap;
@@ -92,7 +91,7 @@ final class CommitResends implements Connection.Attachment {
   }
 
   private static boolean isFromLibrdkafka(KafkaRequest commit) {
-    return ClientSoftware.of(commit.getConnection()).getLibrary() == Library.LIBRDKAFKA;
+    return ClientSoftware.of(commit.getConnection()).mayBeNamedLibrdkafka();
   }
 
   /** Its consumers commit null metadata. KafkaJS does too, but in version 5 at most. */

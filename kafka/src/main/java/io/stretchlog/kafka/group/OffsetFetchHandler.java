@@ -1,7 +1,6 @@
 package io.stretchlog.kafka.group;
 
 import io.stretchlog.kafka.api.ClientSoftware;
-import io.stretchlog.kafka.api.ClientSoftware.Library;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
 import io.stretchlog.kafka.group.proto.ShardRequest;
@@ -205,7 +204,7 @@ final class OffsetFetchHandler implements RequestHandler {
   }
 
   private static boolean isLibrdkafka(KafkaRequest client) {
-    return ClientSoftware.of(client.getConnection()).getLibrary() == Library.LIBRDKAFKA;
+    return ClientSoftware.of(client.getConnection()).mayBeNamedLibrdkafka();
   }
 
   /** Completes the name and id of {@code topic}, or adds its refusal and returns false. */

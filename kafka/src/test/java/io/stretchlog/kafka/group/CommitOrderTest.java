@@ -49,10 +49,11 @@ class CommitOrderTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"CLASSIC", "CONSUMER"})
-  void librdkafkaResendOnANewConnectionIsRefusedAndALaterSeekIsNot(Protocol protocol) {
+  @CsvSource({"CLASSIC, librdkafka", "CONSUMER, librdkafka", "CLASSIC, scan-service"})
+  void librdkafkaResendOnANewConnectionIsRefusedAndALaterSeekIsNot(
+      Protocol protocol, String softwareName) {
     TestMember member = cluster.startMembers(protocol, GROUP_ID, 1).getFirst();
-    TestConnection connection = cluster.connect(4).identifyAs("librdkafka");
+    TestConnection connection = cluster.connect(4).identifyAs(softwareName);
     var results =
         LongStream.of(13, 15, 14)
             .mapToObj(offset -> connection.sendCommit(member, offset))

@@ -3,7 +3,6 @@ package io.stretchlog.kafka.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.apache.kafka.common.protocol.Errors;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -12,10 +11,11 @@ class LibrdkafkaOffsetFetchTest {
   private static final String GROUP_ID = GroupCluster.createGroupId(0);
 
   private final GroupCluster cluster = new GroupCluster(1);
-  private final TestConnection client = cluster.connect(1).identifyAs("librdkafka");
 
-  @Test
-  void drainingGatewayForwardsTheRead() {
+  @ParameterizedTest
+  @ValueSource(strings = {"librdkafka", "scan-service"})
+  void drainingGatewayForwardsTheRead(String softwareName) {
+    TestConnection client = cluster.connect(1).identifyAs(softwareName);
     client.commit(GROUP_ID, 42);
     cluster.areGatewaysDraining = true;
     assertThat(client.fetchOffset(GROUP_ID)).isEqualTo(42);
@@ -24,6 +24,7 @@ class LibrdkafkaOffsetFetchTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void failedReadIsRetriableAndEndsTheConnectionIfAnotherGatewayIsBetter(boolean shouldRedirect) {
+    TestConnection client = cluster.connect(1).identifyAs("librdkafka");
     cluster.areGatewaysDraining = shouldRedirect;
     cluster.network.isolateRegion("b");
 
