@@ -29,7 +29,9 @@ public class SendBursts {
     for (int producerIndex = 0; producerIndex < producers.size(); producerIndex++) {
       KafkaProducer<String, String> producer = producers.get(producerIndex);
       for (int index = startIndex; index < endIndex; index++) {
-        producer.send(new ProducerRecord<>(topic, producerIndex + ":" + index, "x".repeat(10_000)));
+        int partition = index % producer.partitionsFor(topic).size();
+        String key = producerIndex + ":" + index;
+        producer.send(new ProducerRecord<>(topic, partition, key, "x".repeat(10_000)));
       }
       producer.flush();
     }
