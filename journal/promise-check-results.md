@@ -106,3 +106,16 @@ One 31-minute run of each kind, on eight cores of a machine whose other cores we
 One supervised run of 20 minutes with seed 2, on eight cores of a saturated machine. It lost none of 1,105,429 acknowledged records, and exited with 1. Of the reports above only `ack_wait_over_15_s` remained, 3,532 times. The 30 printed examples are of region c, in two episodes: librdkafka after a machine's power loss, and Java after that of all machines. They were [traced later](rebootstrap-at-silent-region.md), in replays. The checker attributed another 5,824 waits to `k15-silent-broker-stalls-client`, and 352 to `k18-latency-starves-partitions`.
 
 A short run on four cores, which is too few, also reported two reordered Java records. One coincided with a broker's closing of that connection.
+
+## Release 0.2.1, at `21bf6a4`
+
+One 31-minute run of each kind, at once. Other tests saturated the other 16 cores and shared some of the plain run's, and samples showed 9 to 35% of steal time. Neither run lost a record, and both exited with 1. Three later fixes, of retention by size, the controllers' recovery and renamed librdkafka consumers, were not in them.
+
+| Report | Plain | Supervised | What is known |
+| --- | --- | --- | --- |
+| `duplicate_without_gateway_failure` | 27 | 0 | The three printed examples are of librdkafka, at two disconnections from a draining broker. At one, that broker had just begun to move a degraded neighbor's clients. Which side closed the connection was not traced. |
+| `permit_while_other_region_down` | 1 | 1 | Not traced. In the supervised run, the peer had started 9 s earlier and had a session with the stopping broker, as in [a false report](checker-takes-slow-peer-for-down.md). In the plain run, the probes missed both brokers of a region, whose logs show no event at that time. |
+| `unexpected_exit` | 0 | 1 | A controller exited 17 s into a stall of its disk, and logged no error. Not traced. |
+| `group_delay_over_15_s` | 26,099 | 0 | One episode of a librdkafka group, of up to 20 counted seconds, after a power loss of all machines, a cut and an isolation. Not traced. |
+| `ack_wait_over_15_s` | 0 | 7 | Idempotent librdkafka while another region was restored, up to 18.8 s. Ten other waits of that episode are attributed to `k18-latency-starves-partitions`. |
+| `read_delay_over_15_s` | 0 | 226 | A Java consumer of a region that returned from a power loss and an isolation, up to 16.5 s. Not traced. |
