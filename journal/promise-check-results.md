@@ -114,7 +114,7 @@ One 31-minute run of each kind, at once. Other tests saturated the other 16 core
 | Report | Plain | Supervised | What is known |
 | --- | --- | --- | --- |
 | `duplicate_without_gateway_failure` | 27 | 0 | The three printed examples are of librdkafka, at two disconnections from a draining broker. At one, that broker had just begun to move a degraded neighbor's clients. Which side closed the connection was not traced. |
-| `permit_while_other_region_down` | 1 | 1 | Not traced. In the supervised run, the peer had started 9 s earlier and had a session with the stopping broker, as in [a false report](checker-takes-slow-peer-for-down.md). In the plain run, the probes missed both brokers of a region, whose logs show no event at that time. |
+| `permit_while_other_region_down` | 1 | 1 | In the supervised run, the peer had started 9 s earlier and had a session with the stopping broker, as in [a false report](checker-takes-slow-peer-for-down.md). In the plain run, another region was isolated. A crashed broker got the permit of a dead node while its next process was starting, and that process stopped at SIGTERM before it had served a client, although its last check had not passed. That is open, and has no script. |
 | `unexpected_exit` | 0 | 1 | A controller exited 17 s into a stall of its disk, and logged no error. Not traced. |
 | `group_delay_over_15_s` | 26,099 | 0 | One episode of a librdkafka group, of up to 20 counted seconds, after a power loss of all machines, a cut and an isolation. Not traced. |
 | `ack_wait_over_15_s` | 0 | 7 | Idempotent librdkafka while another region was restored, up to 18.8 s. Ten other waits of that episode are attributed to `k18-latency-starves-partitions`. |
