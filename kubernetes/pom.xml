@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.stretchlog</groupId>
     <artifactId>stretchlog</artifactId>
-    <version>0.2.1</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>stretchlog-kubernetes</artifactId>
   <description>A region's Kubernetes operator and admission webhook</description>
@@ -14,7 +14,7 @@
   </properties>
 
   <dependencies>
-    <dependency><groupId>io.stretchlog</groupId><artifactId>stretchlog-controller</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.stretchlog</groupId><artifactId>stretchlog-admin-api</artifactId><version>${project.version}</version></dependency>
     <dependency>
       <groupId>io.fabric8</groupId><artifactId>kubernetes-client</artifactId><version>${fabric8.version}</version>
       <!-- The JDK's HTTP client replaces Vert.x, which needs another Netty version. -->

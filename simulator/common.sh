@@ -12,7 +12,7 @@ trap 'rm -rf "$work_directory"' EXIT
 build_simulator() {
   (cd "$root" && mvn -q -B -Dquick -pl simulator -am test-compile dependency:build-classpath \
     -Dmdep.outputFile=target/test-class-path.txt)
-  class_path=$root/simulator/target/test-classes:$root/raft/target/test-classes
+  class_path=$root/simulator/target/test-classes:$root/raft/target/test-classes:$root/health/target/test-classes
   class_path+=:$(<"$root/simulator/target/test-class-path.txt")
 }
 

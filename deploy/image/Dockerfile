@@ -1,5 +1,5 @@
 # Build it in the unpacked release archive:
-#   docker build -f deploy/image/Dockerfile -t stretchlog:0.2.1 .
+#   docker build -f deploy/image/Dockerfile -t stretchlog:0.3.0 .
 ARG BASE_IMAGE=eclipse-temurin:25-jre
 FROM ${BASE_IMAGE}
 

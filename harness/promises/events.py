@@ -257,7 +257,7 @@ class Findings:
         self._count_with_example(self.violations, name, details)
 
     def add_expected_failure(self, issue: str, *details: object) -> None:
-        """Records a violation that fits `issue`, one of the known issues of README.md."""
+        """Records a violation that fits `issue`, one of the rows of docs/known-issues.md."""
         self._count_with_example(self.expected_failures, issue, details)
 
     def add_wait(self, wait: Wait, subject: object) -> None:

@@ -1,15 +1,15 @@
 package io.stretchlog.broker;
 
+import io.stretchlog.agent.NodeRuntime;
+import io.stretchlog.coordinator.GroupService;
 import io.stretchlog.kafka.KafkaService;
-import io.stretchlog.kafka.group.GroupService;
 import io.stretchlog.kafka.produce.ProduceHandler;
 import io.stretchlog.monitoring.LatencyHistogram;
 import io.stretchlog.monitoring.MetricWriter;
 import io.stretchlog.monitoring.MonitoringEndpoints;
 import io.stretchlog.monitoring.NodeMetrics;
-import io.stretchlog.replication.agent.NodeRuntime;
-import io.stretchlog.replication.backfill.BackfillStats;
-import io.stretchlog.replication.partition.PartitionStats;
+import io.stretchlog.partition.PartitionStats;
+import io.stretchlog.partition.backfill.BackfillStats;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

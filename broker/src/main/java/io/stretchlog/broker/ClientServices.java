@@ -1,7 +1,9 @@
 package io.stretchlog.broker;
 
+import io.stretchlog.agent.BrokerAgent;
+import io.stretchlog.coordinator.GroupService;
+import io.stretchlog.health.HealthView;
 import io.stretchlog.kafka.KafkaService;
-import io.stretchlog.kafka.group.GroupService;
 import io.stretchlog.kafka.network.PeerGateways;
 import io.stretchlog.kafka.routing.StandbySessions;
 import io.stretchlog.kafka.security.AuthorizerAdapter;
@@ -9,8 +11,6 @@ import io.stretchlog.kafka.security.ClientSecurity;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
-import io.stretchlog.replication.agent.BrokerAgent;
-import io.stretchlog.replication.health.HealthView;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.Transport;
 import java.util.concurrent.Executor;

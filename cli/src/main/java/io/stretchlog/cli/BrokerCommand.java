@@ -1,8 +1,8 @@
 package io.stretchlog.cli;
 
-import io.stretchlog.controller.api.AdminClient;
-import io.stretchlog.controller.api.ClusterStatus;
-import io.stretchlog.controller.api.PermitInfo;
+import io.stretchlog.admin.AdminClient;
+import io.stretchlog.admin.ClusterStatus;
+import io.stretchlog.admin.PermitInfo;
 import io.stretchlog.local.ClusterAdmin;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.supervisor.Disruption;

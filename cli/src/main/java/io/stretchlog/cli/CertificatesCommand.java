@@ -1,6 +1,6 @@
 package io.stretchlog.cli;
 
-import io.stretchlog.controller.api.AdminTokens;
+import io.stretchlog.admin.AdminTokens;
 import io.stretchlog.local.Credentials;
 import io.stretchlog.metadata.config.ClusterConfig;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.stretchlog.cli;
 
-import io.stretchlog.controller.api.ClusterStatus;
-import io.stretchlog.controller.api.PermitInfo;
+import io.stretchlog.admin.ClusterStatus;
+import io.stretchlog.admin.PermitInfo;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

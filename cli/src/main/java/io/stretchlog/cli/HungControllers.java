@@ -1,7 +1,7 @@
 package io.stretchlog.cli;
 
-import io.stretchlog.controller.api.AdminException;
-import io.stretchlog.controller.api.PermitInfo;
+import io.stretchlog.admin.AdminException;
+import io.stretchlog.admin.PermitInfo;
 import io.stretchlog.local.ClusterAdmin;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.Permit;

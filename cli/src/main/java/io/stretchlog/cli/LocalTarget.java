@@ -1,13 +1,13 @@
 package io.stretchlog.cli;
 
+import io.stretchlog.admin.ClusterStatus;
+import io.stretchlog.admin.RollingRestartInfo;
 import io.stretchlog.bench.Target;
 import io.stretchlog.bench.report.RunRecord;
 import io.stretchlog.bench.workload.Fault;
 import io.stretchlog.bench.workload.Key;
 import io.stretchlog.bench.workload.OverrideScope;
 import io.stretchlog.bench.workload.Workload;
-import io.stretchlog.controller.api.ClusterStatus;
-import io.stretchlog.controller.api.RollingRestartInfo;
 import io.stretchlog.local.ClusterAdmin;
 import io.stretchlog.local.LocalCluster;
 import io.stretchlog.local.LocalInfo;

@@ -1,6 +1,6 @@
 package io.stretchlog.cli;
 
-import io.stretchlog.controller.api.AdminException;
+import io.stretchlog.admin.AdminException;
 import io.stretchlog.metadata.config.ConfigException;
 import java.io.IOException;
 import java.io.PrintWriter;

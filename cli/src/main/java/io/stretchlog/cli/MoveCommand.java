@@ -1,8 +1,8 @@
 package io.stretchlog.cli;
 
-import io.stretchlog.controller.api.AdminClient;
-import io.stretchlog.controller.api.Blocker;
-import io.stretchlog.controller.api.MoveInfo;
+import io.stretchlog.admin.AdminClient;
+import io.stretchlog.admin.Blocker;
+import io.stretchlog.admin.MoveInfo;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;

@@ -1,6 +1,6 @@
 package io.stretchlog.cli;
 
-import io.stretchlog.controller.api.AdminTokens;
+import io.stretchlog.admin.AdminTokens;
 import io.stretchlog.kubernetes.Operator;
 import io.stretchlog.metadata.config.ConfigFile;
 import java.net.InetSocketAddress;

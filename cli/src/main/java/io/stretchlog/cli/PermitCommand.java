@@ -1,7 +1,7 @@
 package io.stretchlog.cli;
 
-import io.stretchlog.controller.api.AdminClient;
-import io.stretchlog.controller.api.PermitInfo;
+import io.stretchlog.admin.AdminClient;
+import io.stretchlog.admin.PermitInfo;
 import io.stretchlog.local.ClusterAdmin;
 import io.stretchlog.metadata.Permit;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.stretchlog.cli;
 
-import io.stretchlog.controller.api.RecoveryInfo;
+import io.stretchlog.admin.RecoveryInfo;
 import io.stretchlog.local.ClusterAdmin;
 import java.io.IOException;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.stretchlog.cli;
 
-import io.stretchlog.controller.api.ControllerRecoveryInfo;
+import io.stretchlog.admin.ControllerRecoveryInfo;
 import io.stretchlog.local.ClusterAdmin;
 import java.io.IOException;
 import picocli.CommandLine.Command;

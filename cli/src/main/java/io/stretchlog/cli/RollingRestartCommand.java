@@ -1,8 +1,8 @@
 package io.stretchlog.cli;
 
-import io.stretchlog.controller.api.AdminException;
-import io.stretchlog.controller.api.PermitInfo;
-import io.stretchlog.controller.api.RollingRestartInfo;
+import io.stretchlog.admin.AdminException;
+import io.stretchlog.admin.PermitInfo;
+import io.stretchlog.admin.RollingRestartInfo;
 import io.stretchlog.local.ClusterAdmin;
 import io.stretchlog.metadata.ControllerError;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.stretchlog.cli;
 
-import io.stretchlog.controller.api.ClusterStatus;
+import io.stretchlog.admin.ClusterStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;

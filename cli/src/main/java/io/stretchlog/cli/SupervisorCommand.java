@@ -1,7 +1,7 @@
 package io.stretchlog.cli;
 
-import io.stretchlog.controller.api.ClusterStatus;
-import io.stretchlog.controller.api.UpgradeStatus;
+import io.stretchlog.admin.ClusterStatus;
+import io.stretchlog.admin.UpgradeStatus;
 import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.supervisor.Disruption;
 import io.stretchlog.supervisor.Policy;

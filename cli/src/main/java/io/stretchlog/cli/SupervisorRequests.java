@@ -1,7 +1,7 @@
 package io.stretchlog.cli;
 
-import io.stretchlog.controller.api.AdminClient;
-import io.stretchlog.controller.api.ClusterStatus;
+import io.stretchlog.admin.AdminClient;
+import io.stretchlog.admin.ClusterStatus;
 import io.stretchlog.local.ClusterAdmin;
 import io.stretchlog.local.Credentials;
 import io.stretchlog.metadata.config.BrokerConfig;

@@ -1,7 +1,7 @@
 package io.stretchlog.cli;
 
-import io.stretchlog.controller.api.AdminClient;
-import io.stretchlog.controller.api.TopicInfo;
+import io.stretchlog.admin.AdminClient;
+import io.stretchlog.admin.TopicInfo;
 import io.stretchlog.local.ClusterAdmin;
 import java.io.IOException;
 import java.time.Duration;

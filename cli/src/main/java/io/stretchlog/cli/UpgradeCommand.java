@@ -1,9 +1,9 @@
 package io.stretchlog.cli;
 
-import io.stretchlog.controller.api.AdminClient;
-import io.stretchlog.controller.api.AdminException;
-import io.stretchlog.controller.api.ClusterStatus;
-import io.stretchlog.controller.api.UpgradeStatus;
+import io.stretchlog.admin.AdminClient;
+import io.stretchlog.admin.AdminException;
+import io.stretchlog.admin.ClusterStatus;
+import io.stretchlog.admin.UpgradeStatus;
 import io.stretchlog.local.ClusterAdmin;
 import io.stretchlog.supervisor.ReleaseCheck;
 import io.stretchlog.transport.Release;

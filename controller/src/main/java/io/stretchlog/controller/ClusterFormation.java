@@ -4,7 +4,7 @@ import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.Groups;
+import io.stretchlog.replication.api.Groups;
 import io.stretchlog.storage.DataDirectory;
 import io.stretchlog.storage.SmallFileStore;
 import io.stretchlog.storage.disk.Disk;

@@ -1,16 +1,16 @@
 package io.stretchlog.controller;
 
-import io.stretchlog.controller.api.ClusterStatus;
-import io.stretchlog.controller.api.ClusterStatus.Impairment;
-import io.stretchlog.controller.api.ClusterStatus.LinkStatus;
-import io.stretchlog.controller.api.ClusterStatus.NodeStatus;
-import io.stretchlog.controller.api.ClusterStatus.RegionStatus;
-import io.stretchlog.controller.api.PermitInfo;
+import io.stretchlog.admin.ClusterStatus;
+import io.stretchlog.admin.ClusterStatus.Impairment;
+import io.stretchlog.admin.ClusterStatus.LinkStatus;
+import io.stretchlog.admin.ClusterStatus.NodeStatus;
+import io.stretchlog.admin.ClusterStatus.RegionStatus;
+import io.stretchlog.admin.PermitInfo;
+import io.stretchlog.agent.NodeRuntime;
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.monitoring.MetricWriter;
 import io.stretchlog.monitoring.MonitoringEndpoints;
 import io.stretchlog.monitoring.NodeMetrics;
-import io.stretchlog.replication.agent.NodeRuntime;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

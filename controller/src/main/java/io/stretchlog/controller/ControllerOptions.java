@@ -1,11 +1,11 @@
 package io.stretchlog.controller;
 
+import io.stretchlog.agent.AgentConfig;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ControllerConfig;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.agent.AgentConfig;
 import io.stretchlog.transport.PeerAddress;
 import java.util.Comparator;
 import java.util.List;

@@ -1,13 +1,13 @@
 package io.stretchlog.controller;
 
+import io.stretchlog.agent.NodeRuntime;
 import io.stretchlog.controller.admin.AdminHttpServer;
 import io.stretchlog.controller.admin.StatusPage;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ControllerConfig;
 import io.stretchlog.metadata.config.PeerTlsConfig;
 import io.stretchlog.monitoring.MonitoringEndpoints;
-import io.stretchlog.replication.ReplicationOptions;
-import io.stretchlog.replication.agent.NodeRuntime;
+import io.stretchlog.replication.api.ReplicationOptions;
 import io.stretchlog.storage.DataDirectory;
 import io.stretchlog.storage.disk.FileSystemDisk;
 import io.stretchlog.transport.tls.HttpsContext;

@@ -3,10 +3,10 @@ package io.stretchlog.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stretchlog.controller.api.AdminClient;
-import io.stretchlog.controller.api.AdminException;
-import io.stretchlog.controller.api.ClusterStatus;
-import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.admin.AdminClient;
+import io.stretchlog.admin.AdminException;
+import io.stretchlog.admin.ClusterStatus;
+import io.stretchlog.admin.PermitRequest;
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ClusterIdentity;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.fabric8.kubernetes.api.model.Pod;
-import io.stretchlog.controller.api.AdminClient;
+import io.stretchlog.admin.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

@@ -3,7 +3,7 @@ package io.stretchlog.deploy;
 import static io.stretchlog.deploy.Waits.waitFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.ClusterStatus.NodeStatus;
+import io.stretchlog.admin.ClusterStatus.NodeStatus;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fabric8.kubernetes.api.model.Condition;
 import io.fabric8.kubernetes.api.model.Pod;
 import io.fabric8.kubernetes.client.KubernetesClient;
-import io.stretchlog.controller.api.AdminClient;
+import io.stretchlog.admin.AdminClient;
 import io.stretchlog.kubernetes.reconcile.Workloads;
 import io.stretchlog.kubernetes.resource.StretchlogRegion;
 import io.stretchlog.metadata.config.ConfigFile;

@@ -3,7 +3,7 @@ package io.stretchlog.deploy;
 import static io.stretchlog.deploy.Waits.waitFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.AdminClient;
+import io.stretchlog.admin.AdminClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

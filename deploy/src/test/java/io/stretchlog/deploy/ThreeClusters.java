@@ -3,8 +3,8 @@ package io.stretchlog.deploy;
 import static io.stretchlog.deploy.Waits.waitFor;
 
 import io.fabric8.kubernetes.client.KubernetesClientException;
-import io.stretchlog.controller.api.AdminClient;
-import io.stretchlog.controller.api.ClusterStatus;
+import io.stretchlog.admin.AdminClient;
+import io.stretchlog.admin.ClusterStatus;
 import io.stretchlog.kubernetes.resource.Role;
 import io.stretchlog.local.wan.Direction;
 import io.stretchlog.local.wan.WanEmulator;

@@ -1,5 +1,6 @@
 package io.stretchlog.kafka;
 
+import io.stretchlog.health.HealthView;
 import io.stretchlog.kafka.admin.AclHandlers;
 import io.stretchlog.kafka.admin.BrokerHandlers;
 import io.stretchlog.kafka.admin.ConfigHandlers;
@@ -29,9 +30,8 @@ import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.HostPort;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.partition.Partitions;
 import io.stretchlog.replication.congestion.CongestionMonitor;
-import io.stretchlog.replication.health.HealthView;
-import io.stretchlog.replication.partition.Partitions;
 import io.stretchlog.transport.EventLoop;
 import java.util.List;
 import java.util.Set;

@@ -3,10 +3,10 @@ package io.stretchlog.kafka;
 import static io.stretchlog.kafka.RawClient.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.health.NodeStatus.Reason;
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.Topic;
-import io.stretchlog.replication.health.NodeStatus.Reason;
-import io.stretchlog.replication.partition.PartitionError;
+import io.stretchlog.partition.PartitionError;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package io.stretchlog.kafka;
 
-import io.stretchlog.replication.health.HealthView;
-import io.stretchlog.replication.health.NodeStatus;
-import io.stretchlog.replication.health.NodeStatus.Reason;
-import io.stretchlog.replication.health.NodeStatus.State;
-import io.stretchlog.replication.health.RegionStatus;
-import io.stretchlog.replication.proto.BrokerReport;
+import io.stretchlog.health.HealthView;
+import io.stretchlog.health.NodeStatus;
+import io.stretchlog.health.NodeStatus.Reason;
+import io.stretchlog.health.NodeStatus.State;
+import io.stretchlog.health.RegionStatus;
+import io.stretchlog.health.proto.BrokerReport;
 import io.stretchlog.transport.PeerFlags;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
-import io.stretchlog.replication.partition.Partitions;
+import io.stretchlog.partition.Partitions;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

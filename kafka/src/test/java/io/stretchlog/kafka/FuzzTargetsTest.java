@@ -1,6 +1,6 @@
 package io.stretchlog.kafka;
 
-import io.stretchlog.replication.partition.PeerMessageFuzzer;
+import io.stretchlog.partition.PeerMessageFuzzer;
 import io.stretchlog.storage.SegmentFuzzer;
 import io.stretchlog.storage.WalFuzzer;
 import io.stretchlog.transport.netty.PeerFrameFuzzer;

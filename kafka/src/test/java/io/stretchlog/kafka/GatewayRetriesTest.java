@@ -3,11 +3,11 @@ package io.stretchlog.kafka;
 import static io.stretchlog.kafka.RawClient.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.health.NodeStatus.Reason;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.NewTopic;
-import io.stretchlog.replication.health.NodeStatus.Reason;
-import io.stretchlog.replication.partition.PartitionError;
-import io.stretchlog.replication.partition.Partitions;
+import io.stretchlog.partition.PartitionError;
+import io.stretchlog.partition.Partitions;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;

@@ -4,8 +4,8 @@ import static io.stretchlog.kafka.RawClient.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.stretchlog.health.NodeStatus.Reason;
 import io.stretchlog.metadata.NewTopic;
-import io.stretchlog.replication.health.NodeStatus.Reason;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;

@@ -3,9 +3,9 @@ package io.stretchlog.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.stretchlog.health.NodeStatus.Reason;
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.Topic;
-import io.stretchlog.replication.health.NodeStatus.Reason;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -4,10 +4,10 @@ import static io.stretchlog.kafka.RawClient.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stretchlog.health.NodeStatus.Reason;
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
-import io.stretchlog.replication.health.NodeStatus.Reason;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;

@@ -3,8 +3,8 @@ package io.stretchlog.kafka;
 import static io.stretchlog.kafka.RawClient.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.health.NodeStatus.Reason;
 import io.stretchlog.metadata.NewTopic;
-import io.stretchlog.replication.health.NodeStatus.Reason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

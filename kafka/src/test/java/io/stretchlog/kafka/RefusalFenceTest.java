@@ -2,8 +2,8 @@ package io.stretchlog.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.health.NodeStatus.Reason;
 import io.stretchlog.metadata.NewTopic;
-import io.stretchlog.replication.health.NodeStatus.Reason;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

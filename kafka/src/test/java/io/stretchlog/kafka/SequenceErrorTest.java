@@ -1,13 +1,13 @@
 package io.stretchlog.kafka;
 
-import static io.stretchlog.replication.partition.PartitionError.NONE;
-import static io.stretchlog.replication.partition.PartitionError.OUT_OF_ORDER_SEQUENCE;
-import static io.stretchlog.replication.partition.PartitionError.UNKNOWN_PRODUCER_ID;
+import static io.stretchlog.partition.PartitionError.NONE;
+import static io.stretchlog.partition.PartitionError.OUT_OF_ORDER_SEQUENCE;
+import static io.stretchlog.partition.PartitionError.UNKNOWN_PRODUCER_ID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.replication.partition.BatchHeader;
-import io.stretchlog.replication.partition.PartitionError;
+import io.stretchlog.partition.PartitionError;
+import io.stretchlog.records.BatchHeader;
 import java.util.Arrays;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;

@@ -3,7 +3,7 @@ package io.stretchlog.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.replication.partition.Partitions;
+import io.stretchlog.partition.Partitions;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;

@@ -3,6 +3,7 @@ package io.stretchlog.kafka;
 import static io.stretchlog.kafka.RawClient.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.health.proto.BrokerReport;
 import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.NewTopic;
@@ -10,7 +11,6 @@ import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.TopicConfig;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.proto.BrokerReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

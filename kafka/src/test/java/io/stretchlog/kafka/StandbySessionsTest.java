@@ -3,11 +3,11 @@ package io.stretchlog.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.stretchlog.health.DiskSample;
+import io.stretchlog.health.NodeHealth;
 import io.stretchlog.kafka.routing.StandbySessions;
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.Node;
-import io.stretchlog.replication.health.DiskSample;
-import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.SimulatedNetwork;

@@ -8,7 +8,7 @@ import io.fabric8.kubernetes.client.KubernetesClientException;
 import io.fabric8.kubernetes.client.extended.leaderelection.LeaderCallbacks;
 import io.fabric8.kubernetes.client.extended.leaderelection.LeaderElectionConfigBuilder;
 import io.fabric8.kubernetes.client.extended.leaderelection.resourcelock.LeaseLock;
-import io.stretchlog.controller.api.AdminClient;
+import io.stretchlog.admin.AdminClient;
 import io.stretchlog.kubernetes.admission.AdmissionReviewer;
 import io.stretchlog.kubernetes.admission.PermitGate;
 import io.stretchlog.kubernetes.admission.WebhookServer;

@@ -2,10 +2,10 @@ package io.stretchlog.kubernetes;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.stretchlog.controller.api.Blocker;
-import io.stretchlog.controller.api.ClusterStatus;
-import io.stretchlog.controller.api.ClusterStatus.NodeStatus;
-import io.stretchlog.controller.api.PermitInfo;
+import io.stretchlog.admin.Blocker;
+import io.stretchlog.admin.ClusterStatus;
+import io.stretchlog.admin.ClusterStatus.NodeStatus;
+import io.stretchlog.admin.PermitInfo;
 import io.stretchlog.kubernetes.resource.NodePod;
 import io.stretchlog.kubernetes.resource.RestartState;
 import io.stretchlog.kubernetes.resource.Role;

@@ -1,11 +1,11 @@
 package io.stretchlog.local;
 
-import io.stretchlog.controller.api.AdminClient;
-import io.stretchlog.controller.api.AdminException;
-import io.stretchlog.controller.api.ClusterStatus;
-import io.stretchlog.controller.api.ErrorResponse;
-import io.stretchlog.controller.api.TopicInfo;
-import io.stretchlog.controller.api.UpgradeStatus;
+import io.stretchlog.admin.AdminClient;
+import io.stretchlog.admin.AdminException;
+import io.stretchlog.admin.ClusterStatus;
+import io.stretchlog.admin.ErrorResponse;
+import io.stretchlog.admin.TopicInfo;
+import io.stretchlog.admin.UpgradeStatus;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.config.ClusterConfig;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.stretchlog.local;
 
-import io.stretchlog.controller.api.AdminTokens;
-import io.stretchlog.controller.api.ClusterStatus;
+import io.stretchlog.admin.AdminTokens;
+import io.stretchlog.admin.ClusterStatus;
 import io.stretchlog.local.wan.Direction;
 import io.stretchlog.local.wan.LinkStats;
 import io.stretchlog.local.wan.WanClient;

@@ -1,6 +1,6 @@
 package io.stretchlog.local;
 
-import io.stretchlog.controller.api.ClusterStatus;
+import io.stretchlog.admin.ClusterStatus;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.NodeConfig;

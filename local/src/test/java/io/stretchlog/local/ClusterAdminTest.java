@@ -3,10 +3,10 @@ package io.stretchlog.local;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stretchlog.admin.AdminClient;
+import io.stretchlog.admin.TopicInfo;
 import io.stretchlog.controller.admin.AdminCall;
 import io.stretchlog.controller.admin.AdminHttpServer;
-import io.stretchlog.controller.api.AdminClient;
-import io.stretchlog.controller.api.TopicInfo;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataCodec;

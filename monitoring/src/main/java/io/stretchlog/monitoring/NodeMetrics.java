@@ -1,8 +1,8 @@
 package io.stretchlog.monitoring;
 
-import io.stretchlog.replication.Groups;
-import io.stretchlog.replication.ReplicationHost;
-import io.stretchlog.replication.ReplicationStats;
+import io.stretchlog.replication.api.Groups;
+import io.stretchlog.replication.api.ReplicationStats;
+import io.stretchlog.replication.host.ReplicationHost;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.storage.StorageStats;
 import io.stretchlog.transport.Transport;

@@ -2,12 +2,13 @@ package io.stretchlog.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.health.NodeStatus;
+import io.stretchlog.health.NodeStatus.Reason;
+import io.stretchlog.health.NodeStatus.State;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.ListCluster.Write;
-import io.stretchlog.replication.health.NodeStatus;
-import io.stretchlog.replication.health.NodeStatus.Reason;
-import io.stretchlog.replication.health.NodeStatus.State;
-import io.stretchlog.storage.StorageConfig;
+import io.stretchlog.replication.api.ReplicationOptions;
+import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.transport.SimulatedLoop;
 import io.stretchlog.transport.SimulatedNetwork;
 import java.util.ArrayList;

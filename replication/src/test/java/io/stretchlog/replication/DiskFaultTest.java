@@ -2,8 +2,10 @@ package io.stretchlog.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.health.NodeStatus.Reason;
 import io.stretchlog.replication.ListCluster.Write;
-import io.stretchlog.replication.health.NodeStatus.Reason;
+import io.stretchlog.replication.api.Groups;
+import io.stretchlog.replication.api.ProposalFailure;
 import io.stretchlog.storage.DataDirectory;
 import io.stretchlog.storage.DiskIdentity;
 import io.stretchlog.storage.SimulatedDisk;

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.raft.RaftOptions;
 import io.stretchlog.replication.ListCluster.Write;
-import io.stretchlog.storage.StorageConfig;
+import io.stretchlog.replication.api.GroupStatus;
+import io.stretchlog.replication.api.Groups;
+import io.stretchlog.replication.api.ProposalFailure;
+import io.stretchlog.replication.api.ReplicationOptions;
+import io.stretchlog.storage.api.StorageConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;

@@ -3,7 +3,9 @@ package io.stretchlog.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.replication.ListCluster.Write;
-import io.stretchlog.storage.StorageConfig;
+import io.stretchlog.replication.api.ProposalFailure;
+import io.stretchlog.replication.api.ReplicationOptions;
+import io.stretchlog.storage.api.StorageConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -3,7 +3,11 @@ package io.stretchlog.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.storage.StorageConfig;
+import io.stretchlog.replication.api.ProposalCallback;
+import io.stretchlog.replication.api.ProposalFailure;
+import io.stretchlog.replication.api.ReplicationOptions;
+import io.stretchlog.replication.host.ReplicationHost;
+import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.transport.SimulatedScheduler;
 import java.util.ArrayList;
 import java.util.HashMap;

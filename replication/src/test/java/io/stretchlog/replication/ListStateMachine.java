@@ -1,5 +1,6 @@
 package io.stretchlog.replication;
 
+import io.stretchlog.replication.api.StateMachine;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

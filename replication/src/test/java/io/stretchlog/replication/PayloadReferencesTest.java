@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.raft.Entry;
 import io.stretchlog.raft.Message.Append;
 import io.stretchlog.raft.ProposalId;
+import io.stretchlog.replication.api.ReplicationStats;
 import io.stretchlog.replication.forwarding.OriginTable;
 import io.stretchlog.replication.forwarding.PayloadReferences;
 import java.util.List;

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.ListCluster.Write;
+import io.stretchlog.replication.api.Groups;
+import io.stretchlog.replication.api.ProposalFailure;
 import io.stretchlog.replication.link.PeerBatchCodec;
 import io.stretchlog.replication.proto.PeerBatch;
 import io.stretchlog.storage.SimulatedDisk;
-import io.stretchlog.storage.WriteAheadLog;
+import io.stretchlog.storage.api.WriteAheadLog;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;

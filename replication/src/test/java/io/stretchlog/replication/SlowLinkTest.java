@@ -3,6 +3,7 @@ package io.stretchlog.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.replication.ListCluster.Write;
+import io.stretchlog.replication.api.ReplicationOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.storage.StorageConfig;
+import io.stretchlog.replication.api.ProposalCallback;
+import io.stretchlog.replication.api.ProposalFailure;
+import io.stretchlog.replication.api.ReplicationOptions;
+import io.stretchlog.replication.api.StateMachine;
+import io.stretchlog.replication.host.ReplicationHost;
+import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.Release;
 import java.util.Arrays;

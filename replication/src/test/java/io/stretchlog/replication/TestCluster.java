@@ -2,12 +2,16 @@ package io.stretchlog.replication;
 
 import io.stretchlog.metadata.Node;
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.replication.api.GroupLocator;
+import io.stretchlog.replication.api.ReplicationOptions;
+import io.stretchlog.replication.host.ReplicationHost;
 import io.stretchlog.storage.DataDirectory;
 import io.stretchlog.storage.SimulatedDisk;
 import io.stretchlog.storage.Storage;
-import io.stretchlog.storage.StorageConfig;
 import io.stretchlog.storage.StorageExecutors;
 import io.stretchlog.storage.TestDirectories;
+import io.stretchlog.storage.api.FormatVersion;
+import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.PeerInterest;
 import io.stretchlog.transport.Service;
@@ -230,7 +234,7 @@ public final class TestCluster {
     Executor background = createIoExecutor(nodeId, loop, backgroundIoDelayNanos);
     try {
       if (network.getFeatureLevel() >= FeatureLevel.LEVEL_1) {
-        TestDirectories.raiseFormatVersion(getDisk(nodeId), DataDirectory.MAX_FORMAT_VERSION);
+        TestDirectories.raiseFormatVersion(getDisk(nodeId), FormatVersion.MAX_SUPPORTED);
       }
       return Storage.open(
           getDisk(nodeId),

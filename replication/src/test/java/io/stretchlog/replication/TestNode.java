@@ -1,6 +1,7 @@
 package io.stretchlog.replication;
 
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.replication.host.ReplicationHost;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.transport.SimulatedLoop;
 import io.stretchlog.transport.SimulatedNode;

@@ -1,7 +1,8 @@
 package io.stretchlog.replication;
 
 import io.stretchlog.raft.RaftNode;
-import io.stretchlog.replication.replica.Replica;
+import io.stretchlog.replication.host.Replica;
+import io.stretchlog.replication.host.ReplicationHost;
 import java.lang.reflect.Field;
 import org.agrona.collections.Long2ObjectHashMap;
 

@@ -3,7 +3,7 @@ package io.stretchlog.simulator;
 import static io.stretchlog.simulator.SimulatedCluster.CONTROLLER_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.ControllerRecoveryInfo;
+import io.stretchlog.admin.ControllerRecoveryInfo;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.storage.SimulatedDisk;

@@ -2,7 +2,7 @@ package io.stretchlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.TopicInfo;
+import io.stretchlog.admin.TopicInfo;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.NewTopic;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.stretchlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.PermitInfo;
-import io.stretchlog.controller.api.UpgradeStatus;
-import io.stretchlog.controller.api.UpgradeStatus.State;
+import io.stretchlog.admin.PermitInfo;
+import io.stretchlog.admin.UpgradeStatus;
+import io.stretchlog.admin.UpgradeStatus.State;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.Release;

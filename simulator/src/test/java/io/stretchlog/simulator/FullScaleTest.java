@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.config.Tuning;
-import io.stretchlog.storage.StorageConfig;
+import io.stretchlog.storage.api.StorageConfig;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;

@@ -2,13 +2,13 @@ package io.stretchlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.RecoveryInfo.PartitionRecovery;
+import io.stretchlog.admin.RecoveryInfo.PartitionRecovery;
 import io.stretchlog.metadata.Permit;
-import io.stretchlog.replication.backfill.BackfillConfig;
-import io.stretchlog.replication.partition.ReadResult;
-import io.stretchlog.replication.partition.TestBatches;
-import io.stretchlog.storage.OffsetRange;
+import io.stretchlog.partition.ReadResult;
+import io.stretchlog.partition.TestBatches;
+import io.stretchlog.partition.backfill.BackfillConfig;
 import io.stretchlog.storage.SimulatedDisk;
+import io.stretchlog.storage.api.OffsetRange;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

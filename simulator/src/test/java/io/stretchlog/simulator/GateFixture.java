@@ -2,7 +2,7 @@ package io.stretchlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.PermitInfo;
+import io.stretchlog.admin.PermitInfo;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.Permit.State;
 

@@ -2,10 +2,11 @@ package io.stretchlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.admin.MoveInfo;
+import io.stretchlog.admin.PermitInfo;
+import io.stretchlog.admin.PermitRequest;
 import io.stretchlog.broker.BrokerNode;
-import io.stretchlog.controller.api.MoveInfo;
-import io.stretchlog.controller.api.PermitInfo;
-import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.health.NodeStatus;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Partition;
@@ -13,7 +14,6 @@ import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.Permit.State;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.config.Settings;
-import io.stretchlog.replication.health.NodeStatus;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.PeerAddress;
 import io.stretchlog.transport.PeerFlags;

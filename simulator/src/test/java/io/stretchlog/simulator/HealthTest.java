@@ -2,8 +2,8 @@ package io.stretchlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.ClusterStatus.Impairment;
-import io.stretchlog.controller.api.ClusterStatus.NodeStatus;
+import io.stretchlog.admin.ClusterStatus.Impairment;
+import io.stretchlog.admin.ClusterStatus.NodeStatus;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Permit.State;
 import io.stretchlog.transport.SimulatedLoop;

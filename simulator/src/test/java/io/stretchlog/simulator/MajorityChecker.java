@@ -2,7 +2,7 @@ package io.stretchlog.simulator;
 
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.GroupStatus;
+import io.stretchlog.replication.api.GroupStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

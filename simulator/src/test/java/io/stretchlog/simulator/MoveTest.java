@@ -2,9 +2,9 @@ package io.stretchlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.MoveInfo;
-import io.stretchlog.controller.api.RecoveryInfo;
-import io.stretchlog.controller.api.TopicInfo;
+import io.stretchlog.admin.MoveInfo;
+import io.stretchlog.admin.RecoveryInfo;
+import io.stretchlog.admin.TopicInfo;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.Move;
@@ -13,7 +13,7 @@ import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.GroupStatus;
+import io.stretchlog.replication.api.GroupStatus;
 import io.stretchlog.storage.SimulatedDisk;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package io.stretchlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.PermitInfo;
-import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.admin.PermitInfo;
+import io.stretchlog.admin.PermitRequest;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit.State;

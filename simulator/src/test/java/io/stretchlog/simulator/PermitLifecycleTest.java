@@ -2,10 +2,10 @@ package io.stretchlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.ClusterStatus;
-import io.stretchlog.controller.api.ClusterStatus.RegionStatus;
-import io.stretchlog.controller.api.PermitInfo;
-import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.admin.ClusterStatus;
+import io.stretchlog.admin.ClusterStatus.RegionStatus;
+import io.stretchlog.admin.PermitInfo;
+import io.stretchlog.admin.PermitRequest;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Permit;

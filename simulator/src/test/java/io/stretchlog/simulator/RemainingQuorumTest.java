@@ -2,15 +2,15 @@ package io.stretchlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.ClusterStatus.RegionStatus;
-import io.stretchlog.controller.api.PermitRequest;
-import io.stretchlog.controller.api.TopicInfo;
+import io.stretchlog.admin.ClusterStatus.RegionStatus;
+import io.stretchlog.admin.PermitRequest;
+import io.stretchlog.admin.TopicInfo;
+import io.stretchlog.agent.BrokerAgent;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Permit.State;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.GroupStatus;
-import io.stretchlog.replication.agent.BrokerAgent;
+import io.stretchlog.replication.api.GroupStatus;
 import org.junit.jupiter.api.Test;
 
 /** The gate, the status and the moves count only voters that can commit without the node. */

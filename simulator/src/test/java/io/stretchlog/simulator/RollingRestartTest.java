@@ -2,7 +2,7 @@ package io.stretchlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.RollingRestartInfo;
+import io.stretchlog.admin.RollingRestartInfo;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.Permit;
 import java.util.List;

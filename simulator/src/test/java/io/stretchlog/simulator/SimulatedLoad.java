@@ -3,10 +3,10 @@ package io.stretchlog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.broker.BrokerNode;
+import io.stretchlog.partition.PartitionError;
+import io.stretchlog.partition.ReadResult;
+import io.stretchlog.partition.TestBatches;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.partition.PartitionError;
-import io.stretchlog.replication.partition.ReadResult;
-import io.stretchlog.replication.partition.TestBatches;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,7 +1,7 @@
 package io.stretchlog.simulator;
 
-import io.stretchlog.controller.api.PermitInfo;
-import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.admin.PermitInfo;
+import io.stretchlog.admin.PermitRequest;
 import io.stretchlog.metadata.Permit;
 import java.util.HashSet;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.stretchlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.ClusterStatus;
-import io.stretchlog.controller.api.MoveInfo;
-import io.stretchlog.controller.api.RecoveryInfo;
+import io.stretchlog.admin.ClusterStatus;
+import io.stretchlog.admin.MoveInfo;
+import io.stretchlog.admin.RecoveryInfo;
 import io.stretchlog.metadata.ControllerError;
 import java.util.List;
 import java.util.Map;

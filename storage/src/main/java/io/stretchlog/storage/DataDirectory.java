@@ -1,5 +1,6 @@
 package io.stretchlog.storage;
 
+import io.stretchlog.storage.api.FormatVersion;
 import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.disk.AtomicFiles;
 import io.stretchlog.storage.disk.Disk;
@@ -14,15 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and creates the identity of a data directory. All methods block. */
 public final class DataDirectory {
-  /**
-   * The format version of a new directory, which the previous release can open. A format version
-   * covers every file in the directory.
-   */
-  public static final int INITIAL_FORMAT_VERSION = 1;
-
-  /** The format version that {@link Storage#raiseFormatVersion} sets. */
-  public static final int MAX_FORMAT_VERSION = 2;
-
   private static final String IDENTITY_PATH = "identity";
 
   private DataDirectory() {}
@@ -39,7 +31,7 @@ public final class DataDirectory {
   /** Returns the format version; that of a new directory if the directory has no identity. */
   public static int readFormatVersion(Disk disk) throws IOException {
     IdentityRecord record = readRecord(disk);
-    return record == null ? INITIAL_FORMAT_VERSION : record.getFormatVersion();
+    return record == null ? FormatVersion.INITIAL : record.getFormatVersion();
   }
 
   private static @Nullable IdentityRecord readRecord(Disk disk) throws IOException {
@@ -51,12 +43,15 @@ public final class DataDirectory {
       throw createUnknownOwnerError(disk, "a corrupt identity file");
     }
     IdentityRecord record = IdentityRecord.parseFrom(payload);
-    if (record.getFormatVersion() < INITIAL_FORMAT_VERSION
-        || record.getFormatVersion() > MAX_FORMAT_VERSION) {
+    if (record.getFormatVersion() < FormatVersion.INITIAL
+        || record.getFormatVersion() > FormatVersion.MAX_SUPPORTED) {
       throw new IOException(
           "Data directory %s has format version %d, but this release reads versions %d to %d"
               .formatted(
-                  disk, record.getFormatVersion(), INITIAL_FORMAT_VERSION, MAX_FORMAT_VERSION));
+                  disk,
+                  record.getFormatVersion(),
+                  FormatVersion.INITIAL,
+                  FormatVersion.MAX_SUPPORTED));
     }
     return record;
   }
@@ -113,7 +108,7 @@ public final class DataDirectory {
       }
       // Written first, so that a missing checkpoint file beside an identity means damage.
       new CheckpointFile(disk, 0).rewrite(WalRecovery.createInitialCheckpoint());
-      writeIdentity(disk, identity, INITIAL_FORMAT_VERSION);
+      writeIdentity(disk, identity, FormatVersion.INITIAL);
       return identity;
     }
   }

@@ -13,7 +13,7 @@ public interface SmallFileStore {
 
   /**
    * Replaces the value and calls {@code onDurable} on the loop, in the order of the calls for that
-   * name. A queued value is superseded by a newer one. Errors go to {@link WalListener#onFailure}.
+   * name. A queued value is superseded by a newer one. Errors go to {@code WalListener.onFailure}.
    */
   void write(String name, byte[] value, Runnable onDurable);
 }

@@ -1,5 +1,11 @@
 package io.stretchlog.storage;
 
+import io.stretchlog.storage.api.CheckpointSource;
+import io.stretchlog.storage.api.Recovery;
+import io.stretchlog.storage.api.SegmentStore;
+import io.stretchlog.storage.api.StorageConfig;
+import io.stretchlog.storage.api.WalListener;
+import io.stretchlog.storage.api.WriteAheadLog;
 import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.FreeSpaceMonitor;
@@ -276,15 +282,15 @@ public final class Storage {
   }
 
   /**
-   * Sets the format version to {@link DataDirectory#MAX_FORMAT_VERSION}, after which the previous
-   * release refuses the directory.
+   * Sets the format version to {@code newVersion}, after which the releases before that version
+   * refuse the directory.
    */
-  public void raiseFormatVersion(Runnable onDurable) {
+  public void raiseFormatVersion(int newVersion, Runnable onDurable) {
     rewriteIdentity(
         queuedIdentity,
-        DataDirectory.MAX_FORMAT_VERSION,
+        newVersion,
         () -> {
-          formatVersion = DataDirectory.MAX_FORMAT_VERSION;
+          formatVersion = newVersion;
           onDurable.run();
         });
   }

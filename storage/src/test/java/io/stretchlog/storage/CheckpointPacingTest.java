@@ -3,6 +3,9 @@ package io.stretchlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.raft.Entry;
+import io.stretchlog.storage.api.GroupState;
+import io.stretchlog.storage.api.Recovery;
+import io.stretchlog.storage.api.StorageConfig;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,5 +1,7 @@
 package io.stretchlog.storage;
 
+import io.stretchlog.storage.api.PartitionLog;
+import io.stretchlog.storage.api.SegmentStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,6 +3,7 @@ package io.stretchlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stretchlog.storage.api.FormatVersion;
 import java.io.IOException;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,7 @@ class CrashRecoveryTest {
   private static final int SEED_COUNT = Integer.getInteger("storage.seedCount", 60);
 
   @ParameterizedTest
-  @ValueSource(ints = {DataDirectory.INITIAL_FORMAT_VERSION, DataDirectory.MAX_FORMAT_VERSION})
+  @ValueSource(ints = {FormatVersion.INITIAL, FormatVersion.MAX_SUPPORTED})
   void recoversFromPowerLossAtEveryDiskOperation(int formatVersion) throws IOException {
     for (int operationCount = 0; ; operationCount++) {
       CrashWorkload workload = new CrashWorkload(1);
@@ -62,8 +63,8 @@ class CrashRecoveryTest {
     for (int crashCount = 0; crashCount < 12; crashCount++) {
       workload.node.formatVersion =
           crashCount < initialFormatCrashCount
-              ? DataDirectory.INITIAL_FORMAT_VERSION
-              : DataDirectory.MAX_FORMAT_VERSION;
+              ? FormatVersion.INITIAL
+              : FormatVersion.MAX_SUPPORTED;
       disk.crashAfterOperations(random.nextInt(random.nextBoolean() ? 30 : 400));
       if (tryRecover(workload)) {
         workload.run(random.nextInt(600));

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stretchlog.raft.Entry;
+import io.stretchlog.storage.api.GroupState;
+import io.stretchlog.storage.api.Recovery;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;

@@ -2,6 +2,12 @@ package io.stretchlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.storage.api.FormatVersion;
+import io.stretchlog.storage.api.GroupState;
+import io.stretchlog.storage.api.OffsetRange;
+import io.stretchlog.storage.api.PartitionLog;
+import io.stretchlog.storage.api.StorageConfig;
+import io.stretchlog.storage.api.StoredBatch;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -183,12 +189,13 @@ class ExtentTest {
   @Test
   void writesExtentsOnlyAfterTheFormatVersionIsRaised() throws IOException {
     node.disk.wipe();
-    node.formatVersion = DataDirectory.INITIAL_FORMAT_VERSION;
+    node.formatVersion = FormatVersion.INITIAL;
     node.open();
     appendToAllLogs(3);
     assertThat(node.disk.getPaths("extents/")).isEmpty();
 
-    node.awaitCompletion(node.storage::raiseFormatVersion);
+    node.awaitCompletion(
+        onDurable -> node.storage.raiseFormatVersion(FormatVersion.MAX_SUPPORTED, onDurable));
     appendToAllLogs(3);
     assertThat(node.disk.getPaths("extents/")).isNotEmpty();
     node.restartAfterPowerLoss();

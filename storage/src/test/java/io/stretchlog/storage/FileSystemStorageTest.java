@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stretchlog.raft.Entry;
+import io.stretchlog.storage.api.GroupState;
+import io.stretchlog.storage.api.ReadResult;
+import io.stretchlog.storage.api.Recovery;
+import io.stretchlog.storage.api.StorageConfig;
+import io.stretchlog.storage.api.StoredBatch;
+import io.stretchlog.storage.api.WalListener;
 import io.stretchlog.storage.disk.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,6 +2,10 @@ package io.stretchlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.storage.api.FormatVersion;
+import io.stretchlog.storage.api.OffsetRange;
+import io.stretchlog.storage.api.PartitionLog;
+import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.checkpoint.CheckpointKey;
 import java.io.IOException;
@@ -27,13 +31,14 @@ class IndexFileTest {
 
   @BeforeEach
   void fillSegmentsInInitialFormat() throws IOException {
-    node.formatVersion = DataDirectory.INITIAL_FORMAT_VERSION;
+    node.formatVersion = FormatVersion.INITIAL;
     restart();
     log.setSegmentBytes(SEGMENT_BLOCK_COUNT * BLOCK_BYTES);
     node.awaitCompletion(done -> log.backfill(0, BATCH_COUNT, BATCHES, done));
     node.runMaintenance();
     assertThat(node.disk.getPaths("indexes/")).isEmpty();
-    node.awaitCompletion(node.storage::raiseFormatVersion);
+    node.awaitCompletion(
+        onDurable -> node.storage.raiseFormatVersion(FormatVersion.MAX_SUPPORTED, onDurable));
   }
 
   @Test

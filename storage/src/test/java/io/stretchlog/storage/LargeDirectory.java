@@ -1,5 +1,7 @@
 package io.stretchlog.storage;
 
+import io.stretchlog.storage.api.SegmentStore;
+import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.disk.FileSystemDisk;

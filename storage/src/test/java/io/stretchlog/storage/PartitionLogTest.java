@@ -3,6 +3,11 @@ package io.stretchlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stretchlog.storage.api.FormatVersion;
+import io.stretchlog.storage.api.OffsetRange;
+import io.stretchlog.storage.api.PartitionLog;
+import io.stretchlog.storage.api.ReadResult;
+import io.stretchlog.storage.api.StoredBatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,7 +151,7 @@ class PartitionLogTest {
 
   @Test
   void writesToNoDamagedFileAfterAStart() throws IOException {
-    node.formatVersion = DataDirectory.INITIAL_FORMAT_VERSION;
+    node.formatVersion = FormatVersion.INITIAL;
     node.disk.wipe();
     openLog();
     append(0, 5);

@@ -1,5 +1,8 @@
 package io.stretchlog.storage;
 
+import io.stretchlog.storage.api.PartitionLog;
+import io.stretchlog.storage.api.ReadResult;
+import io.stretchlog.storage.api.SegmentStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

@@ -2,6 +2,8 @@ package io.stretchlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.storage.api.PartitionLog;
+import io.stretchlog.storage.api.StoredBatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

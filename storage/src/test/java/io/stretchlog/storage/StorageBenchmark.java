@@ -1,6 +1,10 @@
 package io.stretchlog.storage;
 
 import io.stretchlog.raft.Entry;
+import io.stretchlog.storage.api.GroupState;
+import io.stretchlog.storage.api.StoredBatch;
+import io.stretchlog.storage.api.WalListener;
+import io.stretchlog.storage.api.WriteAheadLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

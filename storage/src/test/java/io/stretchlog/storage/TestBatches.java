@@ -1,5 +1,6 @@
 package io.stretchlog.storage;
 
+import io.stretchlog.storage.api.StoredBatch;
 import java.nio.ByteBuffer;
 import java.util.Random;
 import java.util.zip.CRC32C;

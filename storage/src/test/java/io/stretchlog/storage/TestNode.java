@@ -2,6 +2,16 @@ package io.stretchlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.storage.api.CheckpointSource;
+import io.stretchlog.storage.api.FormatVersion;
+import io.stretchlog.storage.api.GroupState;
+import io.stretchlog.storage.api.PartitionLog;
+import io.stretchlog.storage.api.ReadResult;
+import io.stretchlog.storage.api.Recovery;
+import io.stretchlog.storage.api.StorageConfig;
+import io.stretchlog.storage.api.StoredBatch;
+import io.stretchlog.storage.api.WalListener;
+import io.stretchlog.storage.api.WriteAheadLog;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,7 +28,7 @@ final class TestNode implements WalListener {
   final Map<Long, GroupState> openGroups = new TreeMap<>();
   final List<Throwable> failures = new ArrayList<>();
   StorageConfig config = StorageConfig.SIMULATION;
-  int formatVersion = DataDirectory.MAX_FORMAT_VERSION;
+  int formatVersion = FormatVersion.MAX_SUPPORTED;
   Storage storage;
   WriteAheadLog wal;
   long durablePosition;

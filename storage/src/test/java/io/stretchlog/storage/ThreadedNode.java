@@ -1,5 +1,7 @@
 package io.stretchlog.storage;
 
+import io.stretchlog.storage.api.FormatVersion;
+import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.FileSystemDisk;
 import java.io.IOException;
@@ -27,7 +29,7 @@ final class ThreadedNode implements AutoCloseable {
     Random random = new Random();
     DataDirectory.initialize(disk, "cluster", 1, "a", random);
     TestDirectories.raiseFormatVersion(
-        disk, Integer.getInteger("formatVersion", DataDirectory.MAX_FORMAT_VERSION));
+        disk, Integer.getInteger("formatVersion", FormatVersion.MAX_SUPPORTED));
     storage = Storage.open(disk, config, threads.getExecutors(loop), System::nanoTime, random);
   }
 

@@ -3,6 +3,8 @@ package io.stretchlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.raft.Entry;
+import io.stretchlog.storage.api.GroupState;
+import io.stretchlog.storage.api.Recovery;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stretchlog.raft.Entry;
+import io.stretchlog.storage.api.GroupState;
+import io.stretchlog.storage.api.PartitionLog;
 import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.DiskFile;
 import java.io.IOException;

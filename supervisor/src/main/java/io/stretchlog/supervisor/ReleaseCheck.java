@@ -2,6 +2,7 @@ package io.stretchlog.supervisor;
 
 import io.stretchlog.metadata.config.NodeConfig;
 import io.stretchlog.storage.DataDirectory;
+import io.stretchlog.storage.api.FormatVersion;
 import io.stretchlog.storage.disk.FileSystemDisk;
 import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.Release;
@@ -57,7 +58,7 @@ public final class ReleaseCheck {
     try {
       return Files.isDirectory(node.dataDirectory())
           && DataDirectory.readFormatVersion(new FileSystemDisk(node.dataDirectory()))
-              == DataDirectory.MAX_FORMAT_VERSION;
+              == FormatVersion.MAX_SUPPORTED;
     } catch (IOException e) {
       // A damaged directory says nothing of the feature level, and its node reports the damage.
       return false;

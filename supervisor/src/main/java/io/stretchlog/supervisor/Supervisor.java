@@ -1,6 +1,6 @@
 package io.stretchlog.supervisor;
 
-import io.stretchlog.controller.api.AdminClient;
+import io.stretchlog.admin.AdminClient;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ConfigFile;
 import io.stretchlog.supervisor.process.JavaLauncher;

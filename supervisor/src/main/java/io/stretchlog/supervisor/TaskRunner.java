@@ -1,10 +1,10 @@
 package io.stretchlog.supervisor;
 
-import io.stretchlog.controller.api.AdminClient;
-import io.stretchlog.controller.api.AdminException;
-import io.stretchlog.controller.api.ClusterStatus;
-import io.stretchlog.controller.api.PermitInfo;
-import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.admin.AdminClient;
+import io.stretchlog.admin.AdminException;
+import io.stretchlog.admin.ClusterStatus;
+import io.stretchlog.admin.PermitInfo;
+import io.stretchlog.admin.PermitRequest;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.config.BrokerConfig;

@@ -1,5 +1,6 @@
 package io.stretchlog.storage;
 
+import io.stretchlog.storage.api.FormatVersion;
 import io.stretchlog.storage.disk.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,6 +13,6 @@ public final class FinalizedDirectories {
     DataDirectory.writeIdentity(
         new FileSystemDisk(directory),
         new DiskIdentity("test", nodeId, "a", 1),
-        DataDirectory.MAX_FORMAT_VERSION);
+        FormatVersion.MAX_SUPPORTED);
   }
 }

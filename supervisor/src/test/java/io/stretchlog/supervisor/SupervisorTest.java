@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.stretchlog.controller.api.AdminTokens;
-import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.admin.AdminTokens;
+import io.stretchlog.admin.PermitRequest;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.config.BrokerConfig;

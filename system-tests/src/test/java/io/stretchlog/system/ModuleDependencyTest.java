@@ -1,11 +1,12 @@
 package io.stretchlog.system;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.stretchlog.replication.agent.NodeRuntime;
+import io.stretchlog.agent.NodeRuntime;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -21,9 +22,12 @@ class ModuleDependencyTest {
           List.of("local"),
           List.of("supervisor", "kubernetes"),
           List.of("broker", "controller"),
-          List.of("kafka", "monitoring"),
-          List.of("replication"),
-          List.of("metadata"),
+          List.of("coordinator"),
+          List.of("kafka", "agent", "monitoring"),
+          List.of("partition"),
+          List.of("replication", "admin"),
+          List.of("health"),
+          List.of("metadata", "records"),
           List.of("storage", "transport"),
           List.of("raft"));
 
@@ -53,12 +57,23 @@ class ModuleDependencyTest {
     }
   }
 
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("io.stretchlog.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
   /** {@link NodeRuntime} is the exception: it supplies the real ones to a server process. */
   @Test
   void raftAndReplicationHaveNoClockThreadRandomnessOrIoOfTheirOwn() {
     noClasses()
         .that()
-        .resideInAnyPackage(getPackage("raft"), getPackage("replication"))
+        .resideInAnyPackage(
+            getPackage("raft"),
+            getPackage("health"),
+            getPackage("replication"),
+            getPackage("records"),
+            getPackage("partition"),
+            getPackage("agent"))
         .and()
         .doNotBelongToAnyOf(NodeRuntime.class)
         .should()

@@ -11,8 +11,10 @@ public final class FeatureLevel {
 
   public static final int LEVEL_1 = 1;
 
+  public static final int LEVEL_2 = 2;
+
   /** The highest level that this release supports, and the level of a new cluster. */
-  public static final int MAX_SUPPORTED = LEVEL_1;
+  public static final int MAX_SUPPORTED = LEVEL_2;
 
   private FeatureLevel() {}
 }

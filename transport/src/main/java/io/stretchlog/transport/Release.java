@@ -11,10 +11,10 @@ public record Release(String version, int maxFeatureLevel) {
   /** The release of a peer that reports none. */
   public static final Release FIRST = new Release("0.1.0", FeatureLevel.INITIAL);
 
-  public static final Release CURRENT = new Release("0.2.1", FeatureLevel.MAX_SUPPORTED);
+  public static final Release CURRENT = new Release("0.3.0", FeatureLevel.MAX_SUPPORTED);
 
   /** Indexed by feature level. */
-  private static final List<String> MIN_VERSIONS = List.of(FIRST.version(), "0.2.0");
+  private static final List<String> MIN_VERSIONS = List.of(FIRST.version(), "0.2.0", "0.3.0");
 
   /** Returns the version of the oldest release that supports {@code featureLevel}. */
   public static String getMinVersion(int featureLevel) {

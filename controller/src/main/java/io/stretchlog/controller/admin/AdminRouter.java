@@ -1,12 +1,12 @@
 package io.stretchlog.controller.admin;
 
-import io.stretchlog.controller.api.MoveInfo;
-import io.stretchlog.controller.api.PermitInfo;
-import io.stretchlog.controller.api.PermitRequest;
-import io.stretchlog.controller.api.RecoveryInfo;
-import io.stretchlog.controller.api.RollingRestartInfo;
-import io.stretchlog.controller.api.TopicInfo;
-import io.stretchlog.controller.api.UpgradeStatus;
+import io.stretchlog.admin.MoveInfo;
+import io.stretchlog.admin.PermitInfo;
+import io.stretchlog.admin.PermitRequest;
+import io.stretchlog.admin.RecoveryInfo;
+import io.stretchlog.admin.RollingRestartInfo;
+import io.stretchlog.admin.TopicInfo;
+import io.stretchlog.admin.UpgradeStatus;
 import io.stretchlog.controller.gate.PermitChanges;
 import io.stretchlog.controller.gate.PermitCoordinator;
 import io.stretchlog.controller.move.MoveChanges;

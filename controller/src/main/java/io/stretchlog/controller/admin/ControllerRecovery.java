@@ -2,7 +2,9 @@ package io.stretchlog.controller.admin;
 
 import static io.stretchlog.metadata.MetadataHistory.VERSIONS_PER_EPOCH;
 
-import io.stretchlog.controller.api.ControllerRecoveryInfo;
+import io.stretchlog.admin.ControllerRecoveryInfo;
+import io.stretchlog.agent.ControllerChannel;
+import io.stretchlog.agent.LoopbackRpc;
 import io.stretchlog.controller.state.MetadataWriter;
 import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.controller.state.RequestException;
@@ -16,9 +18,7 @@ import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.Groups;
-import io.stretchlog.replication.agent.ControllerChannel;
-import io.stretchlog.replication.agent.LoopbackRpc;
+import io.stretchlog.replication.api.Groups;
 import io.stretchlog.storage.SmallFileStore;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;

@@ -1,7 +1,7 @@
 package io.stretchlog.controller.admin;
 
-import io.stretchlog.controller.api.UpgradeStatus;
-import io.stretchlog.controller.api.UpgradeStatus.State;
+import io.stretchlog.admin.UpgradeStatus;
+import io.stretchlog.admin.UpgradeStatus.State;
 import io.stretchlog.controller.state.MetadataWriter;
 import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.controller.state.RequestException;

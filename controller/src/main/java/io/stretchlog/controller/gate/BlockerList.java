@@ -1,13 +1,13 @@
 package io.stretchlog.controller.gate;
 
-import io.stretchlog.controller.api.Blocker;
+import io.stretchlog.admin.Blocker;
 import io.stretchlog.controller.state.RequestException;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.Groups;
+import io.stretchlog.replication.api.Groups;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;

@@ -1,6 +1,6 @@
 package io.stretchlog.controller.gate;
 
-import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.admin.PermitRequest;
 import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.controller.state.RequestException;
 import io.stretchlog.metadata.ControllerError;

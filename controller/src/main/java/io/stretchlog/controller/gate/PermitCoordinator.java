@@ -1,7 +1,7 @@
 package io.stretchlog.controller.gate;
 
-import io.stretchlog.controller.api.Blocker;
-import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.admin.Blocker;
+import io.stretchlog.admin.PermitRequest;
 import io.stretchlog.controller.state.MetadataWriter;
 import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.controller.state.RequestException;
@@ -15,7 +15,7 @@ import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.metadata.wire.Wire;
-import io.stretchlog.replication.Groups;
+import io.stretchlog.replication.api.Groups;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
 import java.util.ArrayList;

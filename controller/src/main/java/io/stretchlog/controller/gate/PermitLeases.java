@@ -1,6 +1,6 @@
 package io.stretchlog.controller.gate;
 
-import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.admin.PermitRequest;
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.transport.EventLoop;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package io.stretchlog.controller.gate;
 
+import io.stretchlog.agent.LoopbackRpc;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.agent.LoopbackRpc;
 import io.stretchlog.transport.EventLoop;
 import java.util.Collection;
 import java.util.LinkedHashSet;

@@ -1,6 +1,7 @@
 package io.stretchlog.controller.gate;
 
 import io.stretchlog.controller.state.NodeReports;
+import io.stretchlog.health.NodeStatus;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Node;
@@ -8,8 +9,7 @@ import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.Groups;
-import io.stretchlog.replication.health.NodeStatus;
+import io.stretchlog.replication.api.Groups;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

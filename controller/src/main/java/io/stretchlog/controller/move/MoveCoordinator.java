@@ -1,6 +1,6 @@
 package io.stretchlog.controller.move;
 
-import io.stretchlog.controller.api.Blocker;
+import io.stretchlog.admin.Blocker;
 import io.stretchlog.controller.gate.BlockerList;
 import io.stretchlog.controller.gate.Evidence;
 import io.stretchlog.controller.gate.Prober;

@@ -10,7 +10,7 @@ import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.Groups;
+import io.stretchlog.replication.api.Groups;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;

@@ -1,5 +1,6 @@
 package io.stretchlog.controller.move;
 
+import io.stretchlog.agent.OffsetRangeCodec;
 import io.stretchlog.controller.gate.Evidence;
 import io.stretchlog.controller.gate.GroupView;
 import io.stretchlog.metadata.MetadataCodec;
@@ -7,8 +8,7 @@ import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.agent.OffsetRangeCodec;
-import io.stretchlog.storage.OffsetRange;
+import io.stretchlog.storage.api.OffsetRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,7 @@
 package io.stretchlog.controller.move;
 
-import io.stretchlog.controller.api.RecoveryInfo;
+import io.stretchlog.admin.RecoveryInfo;
+import io.stretchlog.agent.OffsetRangeCodec;
 import io.stretchlog.controller.gate.BlockerList;
 import io.stretchlog.controller.gate.Evidence;
 import io.stretchlog.controller.gate.Prober;
@@ -16,7 +17,6 @@ import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.agent.OffsetRangeCodec;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;

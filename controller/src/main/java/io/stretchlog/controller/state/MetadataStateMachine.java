@@ -8,7 +8,7 @@ import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.MetadataListener;
 import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.wire.Wire;
-import io.stretchlog.replication.StateMachine;
+import io.stretchlog.replication.api.StateMachine;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

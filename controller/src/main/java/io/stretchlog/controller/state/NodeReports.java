@@ -1,12 +1,12 @@
 package io.stretchlog.controller.state;
 
+import io.stretchlog.agent.BrokerAgent;
+import io.stretchlog.agent.NodeAgent;
+import io.stretchlog.health.HealthView;
+import io.stretchlog.health.NodeStatus;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.wire.Wire;
-import io.stretchlog.replication.agent.BrokerAgent;
-import io.stretchlog.replication.agent.NodeAgent;
-import io.stretchlog.replication.health.HealthView;
-import io.stretchlog.replication.health.NodeStatus;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.Transport;

@@ -5,7 +5,7 @@ import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.Groups;
+import io.stretchlog.replication.api.Groups;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

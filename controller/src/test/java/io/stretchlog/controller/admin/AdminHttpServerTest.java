@@ -2,8 +2,8 @@ package io.stretchlog.controller.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.AdminClient;
-import io.stretchlog.controller.api.AdminTokens;
+import io.stretchlog.admin.AdminClient;
+import io.stretchlog.admin.AdminTokens;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

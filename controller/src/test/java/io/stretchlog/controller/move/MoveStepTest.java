@@ -2,8 +2,8 @@ package io.stretchlog.controller.move;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.admin.Blocker;
 import io.stretchlog.controller.TestImages;
-import io.stretchlog.controller.api.Blocker;
 import io.stretchlog.controller.gate.BlockerList;
 import io.stretchlog.controller.gate.Evidence;
 import io.stretchlog.metadata.MetadataCodec;

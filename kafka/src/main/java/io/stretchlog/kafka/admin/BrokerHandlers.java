@@ -5,7 +5,7 @@ import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.kafka.security.AuthorizedOperations;
-import io.stretchlog.replication.partition.Partitions;
+import io.stretchlog.partition.Partitions;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;

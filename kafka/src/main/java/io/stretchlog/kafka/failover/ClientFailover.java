@@ -1,11 +1,11 @@
 package io.stretchlog.kafka.failover;
 
+import io.stretchlog.health.HealthView;
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
 import io.stretchlog.kafka.routing.ClusterView;
-import io.stretchlog.replication.health.HealthView;
 import io.stretchlog.transport.EventLoop;
 import java.util.EnumSet;
 import java.util.List;

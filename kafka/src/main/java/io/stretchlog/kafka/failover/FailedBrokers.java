@@ -1,8 +1,8 @@
 package io.stretchlog.kafka.failover;
 
+import io.stretchlog.health.HealthView;
+import io.stretchlog.health.NodeStatus;
 import io.stretchlog.kafka.routing.ClusterView;
-import io.stretchlog.replication.health.HealthView;
-import io.stretchlog.replication.health.NodeStatus;
 import io.stretchlog.transport.EventLoop;
 import java.util.Collection;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.stretchlog.kafka.fetch;
 
 import io.stretchlog.kafka.network.MemoryBudget;
 import io.stretchlog.kafka.routing.ClusterView;
-import io.stretchlog.replication.partition.Partitions;
+import io.stretchlog.partition.Partitions;
 import io.stretchlog.transport.EventLoop;
 
 /**

@@ -9,7 +9,7 @@ import io.stretchlog.kafka.security.ByteRateQuota;
 import io.stretchlog.kafka.security.QuotaType;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
-import io.stretchlog.replication.partition.Partitions;
+import io.stretchlog.partition.Partitions;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;

@@ -2,7 +2,7 @@ package io.stretchlog.kafka.network;
 
 import com.google.protobuf.ByteString;
 import io.stretchlog.kafka.network.proto.EarlierWriteQuery;
-import io.stretchlog.replication.partition.BatchHeader;
+import io.stretchlog.records.BatchHeader;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;

@@ -2,7 +2,7 @@ package io.stretchlog.kafka.produce;
 
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
-import io.stretchlog.replication.partition.BatchHeader;
+import io.stretchlog.records.BatchHeader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -1,8 +1,8 @@
 package io.stretchlog.kafka.produce;
 
-import io.stretchlog.replication.partition.BatchHeader;
-import io.stretchlog.replication.partition.BatchRecords;
-import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.records.BatchHeader;
+import io.stretchlog.records.BatchRecords;
+import io.stretchlog.storage.api.StoredBatch;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 

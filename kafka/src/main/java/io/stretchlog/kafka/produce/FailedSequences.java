@@ -2,9 +2,9 @@ package io.stretchlog.kafka.produce;
 
 import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
-import io.stretchlog.replication.partition.BatchHeader;
-import io.stretchlog.replication.partition.PartitionError;
-import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.partition.PartitionError;
+import io.stretchlog.records.BatchHeader;
+import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.FeatureLevel;
 import java.util.LinkedHashMap;

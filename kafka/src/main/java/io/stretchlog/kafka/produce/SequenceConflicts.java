@@ -1,13 +1,13 @@
 package io.stretchlog.kafka.produce;
 
-import io.stretchlog.replication.partition.AppendCallback;
-import io.stretchlog.replication.partition.BatchHeader;
-import io.stretchlog.replication.partition.BatchRecords;
-import io.stretchlog.replication.partition.PartitionError;
-import io.stretchlog.replication.partition.Partitions;
-import io.stretchlog.replication.partition.ProducerBatch;
-import io.stretchlog.replication.partition.ReadResult;
-import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.partition.AppendCallback;
+import io.stretchlog.partition.PartitionError;
+import io.stretchlog.partition.Partitions;
+import io.stretchlog.partition.ProducerBatch;
+import io.stretchlog.partition.ReadResult;
+import io.stretchlog.records.BatchHeader;
+import io.stretchlog.records.BatchRecords;
+import io.stretchlog.storage.api.StoredBatch;
 import java.io.UncheckedIOException;
 import java.util.SplittableRandom;
 

@@ -1,7 +1,7 @@
 package io.stretchlog.kafka.produce;
 
 import io.stretchlog.kafka.api.Connection;
-import io.stretchlog.replication.partition.BatchHeader;
+import io.stretchlog.records.BatchHeader;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.record.internal.RecordBatch;

@@ -1,5 +1,9 @@
 package io.stretchlog.kafka.routing;
 
+import io.stretchlog.health.HealthView;
+import io.stretchlog.health.NodeStatus;
+import io.stretchlog.health.RoutingPolicy;
+import io.stretchlog.health.proto.BrokerReport;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RoutingView;
@@ -11,10 +15,6 @@ import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.config.HostPort;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.health.HealthView;
-import io.stretchlog.replication.health.NodeStatus;
-import io.stretchlog.replication.health.RoutingPolicy;
-import io.stretchlog.replication.proto.BrokerReport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package io.stretchlog.kafka.routing;
 
+import io.stretchlog.health.HealthView;
+import io.stretchlog.health.proto.BrokerReport;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.Topic;
-import io.stretchlog.replication.health.HealthView;
-import io.stretchlog.replication.proto.BrokerReport;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

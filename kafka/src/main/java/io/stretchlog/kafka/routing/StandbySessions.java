@@ -1,11 +1,11 @@
 package io.stretchlog.kafka.routing;
 
+import io.stretchlog.health.HealthView;
+import io.stretchlog.health.NodeStatus;
 import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.health.HealthView;
-import io.stretchlog.replication.health.NodeStatus;
 import io.stretchlog.transport.PeerInterest;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;

@@ -4,7 +4,7 @@ import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.TopicConfig;
 import io.stretchlog.metadata.TopicConfigKey;
-import io.stretchlog.replication.Groups;
+import io.stretchlog.replication.api.Groups;
 import java.util.Arrays;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.CompressionType;

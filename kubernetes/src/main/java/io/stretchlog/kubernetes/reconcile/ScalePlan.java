@@ -1,6 +1,6 @@
 package io.stretchlog.kubernetes.reconcile;
 
-import io.stretchlog.controller.api.ClusterStatus;
+import io.stretchlog.admin.ClusterStatus;
 import io.stretchlog.kubernetes.resource.NodePod;
 import io.stretchlog.kubernetes.resource.RegionSpec;
 import io.stretchlog.kubernetes.resource.Role;

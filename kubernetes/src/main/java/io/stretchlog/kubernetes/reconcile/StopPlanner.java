@@ -1,8 +1,8 @@
 package io.stretchlog.kubernetes.reconcile;
 
-import io.stretchlog.controller.api.ClusterStatus;
-import io.stretchlog.controller.api.PermitInfo;
-import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.admin.ClusterStatus;
+import io.stretchlog.admin.PermitInfo;
+import io.stretchlog.admin.PermitRequest;
 import io.stretchlog.kubernetes.resource.Claims;
 import io.stretchlog.kubernetes.resource.NodePod;
 import io.stretchlog.kubernetes.resource.PermitReasons;

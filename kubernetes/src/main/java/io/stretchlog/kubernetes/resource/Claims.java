@@ -1,7 +1,7 @@
 package io.stretchlog.kubernetes.resource;
 
 import io.fabric8.kubernetes.api.model.PersistentVolumeClaim;
-import io.stretchlog.controller.api.ClusterStatus;
+import io.stretchlog.admin.ClusterStatus;
 import io.stretchlog.metadata.Node;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -7,7 +7,7 @@ import io.fabric8.kubernetes.api.model.Pod;
 import io.fabric8.kubernetes.api.model.PodCondition;
 import io.fabric8.kubernetes.api.model.PodStatus;
 import io.fabric8.kubernetes.api.model.apps.StatefulSet;
-import io.stretchlog.controller.api.ClusterStatus;
+import io.stretchlog.admin.ClusterStatus;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;

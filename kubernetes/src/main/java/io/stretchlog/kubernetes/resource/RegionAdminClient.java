@@ -1,10 +1,10 @@
 package io.stretchlog.kubernetes.resource;
 
-import io.stretchlog.controller.api.AdminClient;
-import io.stretchlog.controller.api.ClusterStatus;
-import io.stretchlog.controller.api.ClusterStatus.NodeStatus;
-import io.stretchlog.controller.api.PermitInfo;
-import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.admin.AdminClient;
+import io.stretchlog.admin.ClusterStatus;
+import io.stretchlog.admin.ClusterStatus.NodeStatus;
+import io.stretchlog.admin.PermitInfo;
+import io.stretchlog.admin.PermitRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;

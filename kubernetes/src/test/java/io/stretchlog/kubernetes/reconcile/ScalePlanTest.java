@@ -6,7 +6,7 @@ import static io.stretchlog.kubernetes.Fixtures.createStatus;
 import static io.stretchlog.kubernetes.Fixtures.createUpNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.ClusterStatus.NodeStatus;
+import io.stretchlog.admin.ClusterStatus.NodeStatus;
 import io.stretchlog.kubernetes.resource.NodePod;
 import io.stretchlog.kubernetes.resource.RegionSpec;
 import io.stretchlog.metadata.Node.State;

@@ -10,9 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabric8.kubernetes.api.model.ContainerStateBuilder;
 import io.fabric8.kubernetes.api.model.PodBuilder;
-import io.stretchlog.controller.api.ClusterStatus.NodeStatus;
-import io.stretchlog.controller.api.PermitInfo;
-import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.admin.ClusterStatus.NodeStatus;
+import io.stretchlog.admin.PermitInfo;
+import io.stretchlog.admin.PermitRequest;
 import io.stretchlog.kubernetes.Fixtures;
 import io.stretchlog.kubernetes.reconcile.StopPlanner.ConfirmAndDelete;
 import io.stretchlog.kubernetes.reconcile.StopPlanner.DeleteStoppedPod;

@@ -44,7 +44,7 @@ public final class CongestionMonitor {
    * What the monitor reads from the rest of the node.
    *
    * @param maxRoundTripNanos the longest round trip to a peer, without queueing
-   * @param storagePressure see {@link io.stretchlog.storage.WriteAheadLog#getPressure}
+   * @param storagePressure see {@link io.stretchlog.storage.api.WriteAheadLog#getPressure}
    * @param isImpaired selects the nodes with a fault of their own, which writes no longer wait for
    */
   public record Signals(

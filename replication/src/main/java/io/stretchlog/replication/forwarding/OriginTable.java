@@ -49,7 +49,7 @@ public final class OriginTable {
   private final List<Origin> origins = new ArrayList<>(0);
   private long resultCount;
 
-  static long createOrigin(int nodeId, RandomGenerator random) {
+  public static long createOrigin(int nodeId, RandomGenerator random) {
     return ((long) nodeId << RANDOM_BITS) | (random.nextLong() >>> (Long.SIZE - RANDOM_BITS));
   }
 

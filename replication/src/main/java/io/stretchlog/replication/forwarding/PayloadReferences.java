@@ -3,7 +3,7 @@ package io.stretchlog.replication.forwarding;
 import io.stretchlog.raft.Entry;
 import io.stretchlog.raft.Message.Append;
 import io.stretchlog.raft.ProposalId;
-import io.stretchlog.replication.ReplicationStats;
+import io.stretchlog.replication.api.ReplicationStats;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

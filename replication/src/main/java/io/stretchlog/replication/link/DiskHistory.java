@@ -3,9 +3,8 @@ package io.stretchlog.replication.link;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stretchlog.replication.proto.DiskPosition;
 import io.stretchlog.replication.proto.DiskPositions;
-import io.stretchlog.replication.replica.ElectionGuard;
-import io.stretchlog.storage.Recovery;
-import io.stretchlog.storage.WriteAheadLog;
+import io.stretchlog.storage.api.Recovery;
+import io.stretchlog.storage.api.WriteAheadLog;
 import io.stretchlog.transport.NodeInfo;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -18,7 +17,7 @@ import org.agrona.collections.IntHashSet;
  * Detects a node that has gone back in time: a restored disk, or a resumed snapshot of its machine.
  * Each node stores the boots of its own disk, and the latest (boot, WAL position) of every peer's
  * recent disks. A position that a peer saw and that this node never sent proves a rollback, however
- * much has been written since. {@link ElectionGuard} covers the writes that no peer saw.
+ * much has been written since. {@code ElectionGuard} covers the writes that no peer saw.
  */
 public final class DiskHistory {
   private static final String BOOTS_KEY = "boots";

@@ -1,15 +1,15 @@
 package io.stretchlog.replication.link;
 
 import com.google.protobuf.ByteString;
-import io.stretchlog.replication.ReplicationOptions;
+import io.stretchlog.health.NodeHealth;
+import io.stretchlog.replication.api.ReplicationOptions;
 import io.stretchlog.replication.congestion.BacklogShaper;
 import io.stretchlog.replication.congestion.CongestionMonitor;
-import io.stretchlog.replication.health.NodeHealth;
 import io.stretchlog.replication.proto.DiskPosition;
 import io.stretchlog.replication.proto.Fragment;
 import io.stretchlog.replication.proto.GroupMessage;
 import io.stretchlog.replication.proto.PeerBatch;
-import io.stretchlog.storage.WriteAheadLog;
+import io.stretchlog.storage.api.WriteAheadLog;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;

@@ -3,7 +3,7 @@ package io.stretchlog.simulator.faults;
 import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
 
 import io.stretchlog.metadata.NewTopic;
-import io.stretchlog.replication.partition.PartitionSettings;
+import io.stretchlog.partition.PartitionSettings;
 import java.util.List;
 import java.util.Map;
 

@@ -2,9 +2,9 @@ package io.stretchlog.simulator.faults;
 
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.partition.backfill.BackfillConfig;
 import io.stretchlog.raft.RaftOptions;
-import io.stretchlog.replication.ReplicationOptions;
-import io.stretchlog.replication.backfill.BackfillConfig;
+import io.stretchlog.replication.api.ReplicationOptions;
 import java.util.random.RandomGenerator;
 
 /**

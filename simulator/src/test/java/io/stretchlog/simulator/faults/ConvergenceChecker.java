@@ -6,8 +6,8 @@ import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.raft.RaftNode;
-import io.stretchlog.storage.PartitionLog;
-import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.storage.api.PartitionLog;
+import io.stretchlog.storage.api.StoredBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -63,7 +63,7 @@ final class ConvergenceChecker {
     List<StoredBatch> batches = new ArrayList<>();
     long offset = log.getStartOffset();
     while (offset < log.getEndOffset()) {
-      List<io.stretchlog.storage.ReadResult> results = new ArrayList<>();
+      List<io.stretchlog.storage.api.ReadResult> results = new ArrayList<>();
       stored.read(offset, Long.MAX_VALUE, 1 << 20, results::add);
       if (!cluster.scheduler.tryRunUntil(() -> !results.isEmpty(), 1_000)
           || results.getFirst().nextOffset() == offset) {

@@ -65,7 +65,7 @@ final class DegradationTest {
     assertThat(SeedRunner.runTestSeeds(relaxedFactory, failedSeeds).failures()).isEmpty();
   }
 
-  /** The known issues of README.md. */
+  /** The rows of docs/known-issues.md. */
   private static Set<Bound> getFailingBounds(long seed, long faultMillis) {
     return switch (DegradationScenario.getFault(seed).kind()) {
       case POWER_OFF ->

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stretchlog.metadata.Permit;
+import io.stretchlog.partition.OffsetResult;
+import io.stretchlog.partition.PartitionError;
 import io.stretchlog.raft.RaftNode;
-import io.stretchlog.replication.partition.OffsetResult;
-import io.stretchlog.replication.partition.PartitionError;
 import io.stretchlog.simulator.faults.FaultInjector.Kind;
 import io.stretchlog.storage.SimulatedDisk;
 import io.stretchlog.transport.Channel;

@@ -3,11 +3,11 @@ package io.stretchlog.simulator.faults;
 import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
 
 import io.stretchlog.storage.DataDirectory;
-import io.stretchlog.storage.GroupState;
-import io.stretchlog.storage.PartitionLog;
 import io.stretchlog.storage.SimulatedDisk;
 import io.stretchlog.storage.Storage;
-import io.stretchlog.storage.StorageConfig;
+import io.stretchlog.storage.api.GroupState;
+import io.stretchlog.storage.api.PartitionLog;
+import io.stretchlog.storage.api.StorageConfig;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package io.stretchlog.simulator.faults;
 import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.replication.partition.PartitionError;
+import io.stretchlog.partition.PartitionError;
 import io.stretchlog.simulator.faults.FaultInjector.Kind;
 import java.util.List;
 import java.util.Map;

@@ -8,7 +8,7 @@ import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Topic;
-import io.stretchlog.replication.partition.PartitionHost;
+import io.stretchlog.partition.PartitionHost;
 import io.stretchlog.simulator.SimulatedAdmin;
 import io.stretchlog.simulator.SimulatedCluster;
 import io.stretchlog.simulator.clients.SimulatedClient;

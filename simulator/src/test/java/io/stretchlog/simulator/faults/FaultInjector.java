@@ -3,7 +3,7 @@ package io.stretchlog.simulator.faults;
 import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
 
 import io.stretchlog.storage.SimulatedDisk;
-import io.stretchlog.storage.StorageConfig;
+import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.SimulatedLoop;
 import io.stretchlog.transport.SimulatedNetwork;

@@ -1,8 +1,8 @@
 package io.stretchlog.simulator.faults;
 
-import io.stretchlog.replication.partition.OffsetResult;
-import io.stretchlog.replication.partition.PartitionError;
-import io.stretchlog.replication.partition.Partitions;
+import io.stretchlog.partition.OffsetResult;
+import io.stretchlog.partition.PartitionError;
+import io.stretchlog.partition.Partitions;
 
 /** Polls the latest offset, which must be linearizable. */
 final class LatestOffsetReader extends ModelClient {

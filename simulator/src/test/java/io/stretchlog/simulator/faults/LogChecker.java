@@ -1,13 +1,13 @@
 package io.stretchlog.simulator.faults;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.stretchlog.partition.AppendListener;
+import io.stretchlog.partition.PartitionHost;
+import io.stretchlog.partition.PartitionProto.ControlCommand;
+import io.stretchlog.partition.PartitionSettings;
 import io.stretchlog.raft.Entry;
 import io.stretchlog.raft.RaftNode;
-import io.stretchlog.replication.partition.AppendListener;
-import io.stretchlog.replication.partition.PartitionHost;
-import io.stretchlog.replication.partition.PartitionProto.ControlCommand;
-import io.stretchlog.replication.partition.PartitionSettings;
-import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.storage.api.StoredBatch;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;

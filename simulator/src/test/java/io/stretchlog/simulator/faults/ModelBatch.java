@@ -1,7 +1,7 @@
 package io.stretchlog.simulator.faults;
 
-import io.stretchlog.replication.partition.BatchHeader;
-import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.records.BatchHeader;
+import io.stretchlog.storage.api.StoredBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

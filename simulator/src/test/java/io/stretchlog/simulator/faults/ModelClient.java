@@ -1,6 +1,6 @@
 package io.stretchlog.simulator.faults;
 
-import io.stretchlog.replication.partition.PartitionHost;
+import io.stretchlog.partition.PartitionHost;
 import io.stretchlog.simulator.SimulatedProcess;
 import java.util.List;
 import java.util.function.BiConsumer;

@@ -1,7 +1,7 @@
 package io.stretchlog.simulator.faults;
 
-import io.stretchlog.replication.partition.PartitionError;
-import io.stretchlog.replication.partition.ReadResult;
+import io.stretchlog.partition.PartitionError;
+import io.stretchlog.partition.ReadResult;
 
 /**
  * A consumer that changes its broker often, and sometimes rewinds or jumps to the committed end.

@@ -2,10 +2,10 @@ package io.stretchlog.simulator.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.stretchlog.replication.partition.PartitionSettings;
-import io.stretchlog.replication.partition.TestBatches;
-import io.stretchlog.replication.partition.TestBatches.DecodedRecord;
-import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.partition.PartitionSettings;
+import io.stretchlog.partition.TestBatches;
+import io.stretchlog.partition.TestBatches.DecodedRecord;
+import io.stretchlog.storage.api.StoredBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

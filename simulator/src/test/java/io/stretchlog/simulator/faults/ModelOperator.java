@@ -2,11 +2,11 @@ package io.stretchlog.simulator.faults;
 
 import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
 
-import io.stretchlog.controller.api.MoveInfo;
-import io.stretchlog.controller.api.TopicInfo;
+import io.stretchlog.admin.MoveInfo;
+import io.stretchlog.admin.TopicInfo;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Topic;
-import io.stretchlog.replication.partition.PartitionSettings;
+import io.stretchlog.partition.PartitionSettings;
 import io.stretchlog.simulator.SimulatedProcess;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.stretchlog.simulator.faults;
 
-import io.stretchlog.replication.partition.AppendCallback;
-import io.stretchlog.replication.partition.PartitionError;
-import io.stretchlog.replication.partition.Partitions;
+import io.stretchlog.partition.AppendCallback;
+import io.stretchlog.partition.PartitionError;
+import io.stretchlog.partition.Partitions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;

@@ -1,6 +1,6 @@
 package io.stretchlog.simulator.faults;
 
-import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.admin.PermitRequest;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.simulator.SimulatedProcess;

@@ -6,7 +6,7 @@ import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.simulator.faults.FaultInjector.Kind;
-import io.stretchlog.storage.StorageConfig;
+import io.stretchlog.storage.api.StorageConfig;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

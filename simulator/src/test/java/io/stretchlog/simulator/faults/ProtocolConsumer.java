@@ -1,7 +1,7 @@
 package io.stretchlog.simulator.faults;
 
 import io.stretchlog.simulator.clients.SimulatedClient;
-import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.storage.api.StoredBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

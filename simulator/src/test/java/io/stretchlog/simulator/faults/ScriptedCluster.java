@@ -2,14 +2,14 @@ package io.stretchlog.simulator.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.controller.api.MoveInfo;
+import io.stretchlog.admin.MoveInfo;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.Partition;
+import io.stretchlog.partition.PartitionError;
+import io.stretchlog.partition.PartitionHost;
+import io.stretchlog.partition.ReadResult;
 import io.stretchlog.raft.Configuration;
 import io.stretchlog.raft.RaftNode;
-import io.stretchlog.replication.partition.PartitionError;
-import io.stretchlog.replication.partition.PartitionHost;
-import io.stretchlog.replication.partition.ReadResult;
 import io.stretchlog.simulator.faults.FaultInjector.Kind;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,7 @@ import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
 
 import io.stretchlog.metadata.Node;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.ReplicationStats;
+import io.stretchlog.replication.api.ReplicationStats;
 import io.stretchlog.simulator.SimulatedProcess;
 import io.stretchlog.simulator.clients.SimulatedClient;
 import io.stretchlog.simulator.clients.SimulatedClient.Library;

@@ -2,11 +2,11 @@ package io.stretchlog.simulator.faults;
 
 import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
 
-import io.stretchlog.controller.api.RecoveryInfo;
-import io.stretchlog.replication.partition.ReadResult;
+import io.stretchlog.admin.RecoveryInfo;
+import io.stretchlog.partition.ReadResult;
 import io.stretchlog.simulator.faults.FaultInjector.Kind;
-import io.stretchlog.storage.PartitionLog;
-import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.storage.api.PartitionLog;
+import io.stretchlog.storage.api.StoredBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.stretchlog.storage.segment;
 
-import io.stretchlog.storage.ReadResult;
-import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.storage.api.ReadResult;
+import io.stretchlog.storage.api.StoredBatch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,6 +1,6 @@
 package io.stretchlog.storage.segment;
 
-import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.storage.api.StoredBatch;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 

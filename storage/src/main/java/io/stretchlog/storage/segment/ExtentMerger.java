@@ -9,8 +9,8 @@ import java.util.function.DoubleSupplier;
 
 /**
  * Moves extents into their segment files, oldest first, so that history is contiguous per log and
- * shared files are short-lived. Each {@link io.stretchlog.storage.StorageConfig#getMergeBytes} of
- * new extents pays for the merge of one file, so the rate of syncs follows the rate of bytes. No
+ * shared files are short-lived. Each {@link io.stretchlog.storage.api.StorageConfig#getMergeBytes}
+ * of new extents pays for the merge of one file, so the rate of syncs follows the rate of bytes. No
  * checkpoint waits for a merge, and a burst of writes postpones them. Loop-owned.
  */
 final class ExtentMerger {

@@ -1,8 +1,8 @@
 package io.stretchlog.storage.segment;
 
-import io.stretchlog.storage.OffsetRange;
-import io.stretchlog.storage.ReadResult;
-import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.storage.api.OffsetRange;
+import io.stretchlog.storage.api.ReadResult;
+import io.stretchlog.storage.api.StoredBatch;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -1,8 +1,8 @@
 package io.stretchlog.storage.segment;
 
-import io.stretchlog.storage.PartitionLog.BatchFilter;
-import io.stretchlog.storage.ReadResult;
-import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.storage.api.PartitionLog.BatchFilter;
+import io.stretchlog.storage.api.ReadResult;
+import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.DiskFile;
 import io.stretchlog.storage.disk.DiskFullException;

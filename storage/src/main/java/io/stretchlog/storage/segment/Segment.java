@@ -1,7 +1,7 @@
 package io.stretchlog.storage.segment;
 
-import io.stretchlog.storage.OffsetRange;
-import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.storage.api.OffsetRange;
+import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.proto.Mutation;
 import io.stretchlog.storage.proto.SegmentRecord;

@@ -1,7 +1,7 @@
 package io.stretchlog.storage.segment;
 
-import io.stretchlog.storage.DataDirectory;
-import io.stretchlog.storage.StorageConfig;
+import io.stretchlog.storage.api.FormatVersion;
+import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.disk.IoContext;
 import java.util.function.IntSupplier;
@@ -45,7 +45,7 @@ final class SegmentContext {
 
   /** Returns whether extent files and index files may be written. */
   boolean isFormatRaised() {
-    return formatVersion.getAsInt() > DataDirectory.INITIAL_FORMAT_VERSION;
+    return formatVersion.getAsInt() > FormatVersion.INITIAL;
   }
 
   /** Returns an empty segment on a file that does not exist yet. */

@@ -1,6 +1,6 @@
 package io.stretchlog.storage.segment;
 
-import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.proto.ExtentsRecord;
 import io.stretchlog.storage.proto.Mutation;

@@ -1,6 +1,6 @@
 package io.stretchlog.storage.segment;
 
-import io.stretchlog.storage.OffsetRange;
+import io.stretchlog.storage.api.OffsetRange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

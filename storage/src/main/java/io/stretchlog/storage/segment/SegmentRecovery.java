@@ -1,7 +1,7 @@
 package io.stretchlog.storage.segment;
 
 import com.google.protobuf.ByteString;
-import io.stretchlog.storage.OffsetRange;
+import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.disk.Disk;

@@ -1,6 +1,6 @@
 package io.stretchlog.storage.segment;
 
-import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,9 +1,9 @@
 package io.stretchlog.storage.segment;
 
-import io.stretchlog.storage.OffsetRange;
-import io.stretchlog.storage.PartitionLog;
-import io.stretchlog.storage.ReadResult;
-import io.stretchlog.storage.StoredBatch;
+import io.stretchlog.storage.api.OffsetRange;
+import io.stretchlog.storage.api.PartitionLog;
+import io.stretchlog.storage.api.ReadResult;
+import io.stretchlog.storage.api.StoredBatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.stretchlog.storage.segment;
 
-import io.stretchlog.storage.PartitionLog;
-import io.stretchlog.storage.SegmentStore;
-import io.stretchlog.storage.StorageConfig;
+import io.stretchlog.storage.api.PartitionLog;
+import io.stretchlog.storage.api.SegmentStore;
+import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.disk.IoContext;
 import io.stretchlog.storage.proto.Mutation;

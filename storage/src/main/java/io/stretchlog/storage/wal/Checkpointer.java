@@ -1,9 +1,9 @@
 package io.stretchlog.storage.wal;
 
 import io.stretchlog.raft.Entry;
-import io.stretchlog.storage.CheckpointSource;
-import io.stretchlog.storage.GroupState;
-import io.stretchlog.storage.StorageConfig;
+import io.stretchlog.storage.api.CheckpointSource;
+import io.stretchlog.storage.api.GroupState;
+import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.disk.IoContext;

@@ -1,8 +1,8 @@
 package io.stretchlog.storage.wal;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.stretchlog.storage.CheckpointSource;
-import io.stretchlog.storage.GroupState;
+import io.stretchlog.storage.api.CheckpointSource;
+import io.stretchlog.storage.api.GroupState;
 import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.proto.Mutation;
 import java.util.ArrayDeque;

@@ -1,7 +1,7 @@
 package io.stretchlog.storage.wal;
 
 import io.stretchlog.raft.Entry;
-import io.stretchlog.storage.GroupState;
+import io.stretchlog.storage.api.GroupState;
 import io.stretchlog.storage.proto.EntryRecord;
 import io.stretchlog.storage.proto.GroupRecord;
 import io.stretchlog.storage.proto.HardStateRecord;

@@ -5,7 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.stretchlog.raft.Entry;
 import io.stretchlog.raft.ProposalId;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.storage.GroupState;
+import io.stretchlog.storage.api.GroupState;
 import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.checkpoint.SharedBytes;
 import io.stretchlog.storage.proto.EntryRecord;

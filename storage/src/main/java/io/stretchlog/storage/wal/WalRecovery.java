@@ -1,9 +1,9 @@
 package io.stretchlog.storage.wal;
 
 import com.google.protobuf.ByteString;
-import io.stretchlog.storage.GroupState;
-import io.stretchlog.storage.Recovery;
-import io.stretchlog.storage.StorageConfig;
+import io.stretchlog.storage.api.GroupState;
+import io.stretchlog.storage.api.Recovery;
+import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.checkpoint.SharedBytes;

@@ -2,9 +2,9 @@ package io.stretchlog.storage.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.storage.ReadResult;
-import io.stretchlog.storage.StoredBatch;
 import io.stretchlog.storage.TestBatches;
+import io.stretchlog.storage.api.ReadResult;
+import io.stretchlog.storage.api.StoredBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

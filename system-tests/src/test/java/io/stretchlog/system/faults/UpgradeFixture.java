@@ -5,7 +5,7 @@ import static io.stretchlog.system.faults.RecordedClients.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.stretchlog.controller.api.UpgradeStatus;
+import io.stretchlog.admin.UpgradeStatus;
 import io.stretchlog.local.ClusterAdmin;
 import io.stretchlog.local.LocalCluster;
 import io.stretchlog.metadata.config.NodeConfig;

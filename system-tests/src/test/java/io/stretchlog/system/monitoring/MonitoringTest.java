@@ -3,8 +3,8 @@ package io.stretchlog.system.monitoring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.stretchlog.controller.api.ClusterStatus.RegionStatus;
-import io.stretchlog.controller.api.PermitRequest;
+import io.stretchlog.admin.ClusterStatus.RegionStatus;
+import io.stretchlog.admin.PermitRequest;
 import io.stretchlog.local.ClusterAdmin;
 import io.stretchlog.local.LocalCluster;
 import io.stretchlog.local.LocalInfo;

@@ -1,0 +1,61 @@
+package io.stretchlog.admin;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.stretchlog.storage.api.OffsetRange;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The plan, or the outcome, of a recovery from a single copy.
+ *
+ * @param isExecuted false if this is only the plan
+ * @param warning what may be lost
+ * @param partitions the partitions without a majority whose best reachable voter is on the broker,
+ *     and those with records that no replica holds
+ * @param planId a digest of what the plan discards; null from a controller before release 0.2.1
+ */
+public record RecoveryInfo(
+    boolean isExecuted,
+    String warning,
+    List<PartitionRecovery> partitions,
+    @Nullable String planId) {
+
+  /**
+   * One partition.
+   *
+   * @param lastIndex the last log entry that the surviving copy holds
+   * @param abandonedBrokerIds the brokers whose copies are discarded
+   * @param lostRanges the committed offsets that no remaining replica holds; consumers will skip
+   *     them
+   */
+  public record PartitionRecovery(
+      String partition,
+      long lastIndex,
+      List<Integer> abandonedBrokerIds,
+      List<OffsetRange> lostRanges) {
+    public PartitionRecovery {
+      // A controller of the previous release omits it.
+      lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
+    }
+  }
+
+  /**
+   * The body of {@code POST /v1/recoveries}.
+   *
+   * @param topic null for all topics
+   * @param acceptDataLoss false to get only the plan
+   * @param planId the plan to execute; required with {@code acceptDataLoss}
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Request(
+      int survivorBrokerId,
+      @Nullable String topic,
+      boolean acceptDataLoss,
+      @Nullable String planId) {
+    /** Executes the plan {@code planId}, or asks for a plan if it is null. */
+    public Request(int survivorBrokerId, @Nullable String topic, @Nullable String planId) {
+      this(survivorBrokerId, topic, planId != null, planId);
+    }
+  }
+}

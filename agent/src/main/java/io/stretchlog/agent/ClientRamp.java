@@ -1,0 +1,231 @@
+package io.stretchlog.agent;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.stretchlog.health.NodeHealth;
+import io.stretchlog.metadata.MetadataSource;
+import io.stretchlog.metadata.Node;
+import io.stretchlog.replication.api.GroupStatus;
+import io.stretchlog.replication.api.Groups;
+import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.PeerFlags;
+import io.stretchlog.transport.Transport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a starting broker takes its clients. While the rest of its region can carry them, it
+ * first catches up, and then takes one share of its groups at a time, so that the JVM compiles the
+ * request path under a fraction of the load. See journal/rolling-restart.md.
+ */
+final class ClientRamp {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientRamp.class);
+  private static final long LEADER_TIMEOUT_MILLIS = 3_000;
+  private static final long LEADER_POLL_MILLIS = 20;
+  private static final long CATCH_UP_TIMEOUT_NANOS = MILLISECONDS.toNanos(15_000);
+  private static final long CATCH_UP_POLL_MILLIS = 200;
+
+  /** A slower ReadIndex means that a backlog is still arriving, which writes would queue behind. */
+  private static final long MAX_READ_NANOS = MILLISECONDS.toNanos(300);
+
+  private static final int MAX_READ_COUNT = 64;
+
+  /** How long the first broker of a region leaves the clients of starting brokers to them. */
+  private static final long REGION_START_MILLIS = 10_000;
+
+  /** The first share loads the request path's classes. Meanwhile the write rate is measured. */
+  private static final long FIRST_STEP_MILLIS = 500;
+
+  /** The replicated entries per second from which the ramp takes its longest time. */
+  private static final long FULL_RAMP_ENTRY_RATE = 8_000;
+
+  private final EventLoop loop;
+  private final Transport transport;
+  private final Groups groups;
+  private final NodeHealth health;
+  private final LocalReplicas replicas;
+  private final MetadataSource metadata;
+  private final long maxStepMillis;
+  private final Runnable startServing;
+  private boolean isClosed;
+
+  ClientRamp(
+      EventLoop loop,
+      Transport transport,
+      Groups groups,
+      LocalReplicas replicas,
+      MetadataSource metadata,
+      long maxRampMillis,
+      Runnable startServing) {
+    this.loop = loop;
+    this.transport = transport;
+    this.groups = groups;
+    health = groups.getHealth();
+    this.replicas = replicas;
+    this.metadata = metadata;
+    this.maxStepMillis = maxRampMillis / PeerFlags.SHARE_COUNT;
+    this.startServing = startServing;
+  }
+
+  /** Call it once, when the replicas are open. */
+  void start() {
+    awaitLeaders(
+        new ArrayList<>(replicas.listGroupIds()), LEADER_TIMEOUT_MILLIS / LEADER_POLL_MILLIS);
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  /** Until a replica knows its leader, another broker of the region serves its clients faster. */
+  private void awaitLeaders(List<Long> groupIds, long remainingPollCount) {
+    groupIds.removeIf(this::hasLeader);
+    if (groupIds.isEmpty() || remainingPollCount == 0) {
+      awaitCatchUp(loop.nanoTime() + CATCH_UP_TIMEOUT_NANOS);
+    } else {
+      schedule(LEADER_POLL_MILLIS, () -> awaitLeaders(groupIds, remainingPollCount - 1));
+    }
+  }
+
+  private void awaitCatchUp(long deadlineNanos) {
+    Runnable retry = () -> schedule(CATCH_UP_POLL_MILLIS, () -> awaitCatchUp(deadlineNanos));
+    if (maxStepMillis == 0 || !canRegionCarryClients()) {
+      if (countServingBrokers() == 0) {
+        health.setStartingRegion(true);
+        schedule(REGION_START_MILLIS, () -> endRegionStart(REGION_START_MILLIS));
+      }
+      // No other broker has served this one's producers meanwhile.
+      groups.getCongestionMonitor().markBacklog();
+      startServing.run();
+    } else if (loop.nanoTime() - deadlineNanos >= 0) {
+      LOGGER.info("Broker {} takes clients before it has caught up", getNodeId());
+      startRamp();
+    } else {
+      new ReadCheck(retry).start();
+    }
+  }
+
+  /** When a whole region starts, waiting would leave all its clients to the first few brokers. */
+  private boolean canRegionCarryClients() {
+    long servingCount = countServingBrokers();
+    return servingCount > 0 && servingCount * 2 >= listRegionBrokers().size();
+  }
+
+  /** Waits up to {@code remainingMillis} more for brokers that are running but not yet serving. */
+  private void endRegionStart(long remainingMillis) {
+    boolean isAnyBrokerStarting =
+        listRegionBrokers().stream()
+            .map(broker -> health.getStatus(broker.nodeId()))
+            .anyMatch(status -> status.isReachable() && !status.isServingClients());
+    if (isAnyBrokerStarting && remainingMillis > 0) {
+      schedule(CATCH_UP_POLL_MILLIS, () -> endRegionStart(remainingMillis - CATCH_UP_POLL_MILLIS));
+    } else {
+      health.setStartingRegion(false);
+    }
+  }
+
+  private long countServingBrokers() {
+    return listRegionBrokers().stream()
+        .map(Node::nodeId)
+        .filter(nodeId -> nodeId != getNodeId() && !health.isStartingRegion(nodeId))
+        .filter(nodeId -> health.getStatus(nodeId).servesAllClients())
+        .count();
+  }
+
+  private List<Node> listRegionBrokers() {
+    return metadata.getImage().getBrokers(transport.getLocalNode().region());
+  }
+
+  private void startRamp() {
+    health.setWithheldShareCount(PeerFlags.SHARE_COUNT - 1);
+    startServing.run();
+    long startEntryCount = countCommittedEntries();
+    schedule(
+        FIRST_STEP_MILLIS,
+        () -> {
+          long entryRate = (countCommittedEntries() - startEntryCount) * 1_000 / FIRST_STEP_MILLIS;
+          takeShare(
+              1, Math.clamp(maxStepMillis * entryRate / FULL_RAMP_ENTRY_RATE, 0, maxStepMillis));
+        });
+  }
+
+  private void takeShare(int shareIndex, long stepMillis) {
+    health.setWithheldShareCount(PeerFlags.SHARE_COUNT - 1 - shareIndex);
+    if (shareIndex + 1 < PeerFlags.SHARE_COUNT) {
+      schedule(stepMillis, () -> takeShare(shareIndex + 1, stepMillis));
+    } else {
+      LOGGER.info(
+          "Broker {} has taken all its clients, in steps of {} ms", getNodeId(), stepMillis);
+    }
+  }
+
+  private long countCommittedEntries() {
+    return replicas.listGroupIds().stream()
+        .map(groups::getStatus)
+        .filter(Objects::nonNull)
+        .mapToLong(GroupStatus::commitIndex)
+        .sum();
+  }
+
+  private boolean hasLeader(long groupId) {
+    return groups.getLeaderNodeId(groupId) != Groups.NO_NODE;
+  }
+
+  private int getNodeId() {
+    return transport.getLocalNode().nodeId();
+  }
+
+  private void schedule(long delayMillis, Runnable task) {
+    loop.scheduleMillis(
+        delayMillis,
+        () -> {
+          if (!isClosed) {
+            task.run();
+          }
+        });
+  }
+
+  /**
+   * Times a ReadIndex on a sample of the groups, and starts the ramp if the broker has caught up.
+   */
+  private final class ReadCheck {
+    private final Runnable retry;
+    private final long startNanos = loop.nanoTime();
+    private int outstandingCount = 1;
+    private boolean hasFailed;
+
+    ReadCheck(Runnable retry) {
+      this.retry = retry;
+    }
+
+    void start() {
+      List<Long> groupIds = new ArrayList<>(replicas.listGroupIds());
+      groupIds.removeIf(groupId -> !hasLeader(groupId) || groups.isDetached(groupId));
+      Collections.shuffle(groupIds, loop.getRandom());
+      for (long groupId : groupIds.subList(0, Math.min(groupIds.size(), MAX_READ_COUNT))) {
+        outstandingCount++;
+        groups.confirmRead(groupId, this::completeRead);
+      }
+      completeRead(true);
+    }
+
+    private void completeRead(boolean isConfirmed) {
+      hasFailed |= !isConfirmed;
+      if (--outstandingCount > 0) {
+        return;
+      }
+      // Gaps are checked last, because a read may have waited for the snapshot that creates one.
+      if (hasFailed
+          || loop.nanoTime() - startNanos > MAX_READ_NANOS
+          || replicas.listGroupIds().stream().anyMatch(groups::hasGaps)) {
+        retry.run();
+      } else {
+        schedule(0, ClientRamp.this::startRamp);
+      }
+    }
+  }
+}

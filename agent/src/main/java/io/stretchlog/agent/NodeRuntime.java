@@ -1,0 +1,185 @@
+package io.stretchlog.agent;
+
+import io.stretchlog.metadata.config.ClusterConfig;
+import io.stretchlog.metadata.config.Settings;
+import io.stretchlog.metadata.config.TransportConfigs;
+import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.storage.DataDirectory;
+import io.stretchlog.storage.DirectoryOrigin;
+import io.stretchlog.storage.Storage;
+import io.stretchlog.storage.StorageThreads;
+import io.stretchlog.storage.api.StorageConfig;
+import io.stretchlog.storage.disk.Disk;
+import io.stretchlog.storage.disk.FileSystemDisk;
+import io.stretchlog.transport.Transport;
+import io.stretchlog.transport.netty.NettyEventLoop;
+import io.stretchlog.transport.netty.NettyTransport;
+import io.stretchlog.transport.tls.ReloadingSslContext.Expiry;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The real disk, threads and peer sockets of a broker or controller process, and its fatal error.
+ * The blocking methods must not be called on the event loop.
+ */
+public final class NodeRuntime implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
+
+  private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private final StorageThreads storageThreads = new StorageThreads();
+  private final NettyEventLoop loop;
+  private final Storage storage;
+  private final NettyTransport transport;
+
+  private NodeRuntime(ClusterConfig config, int nodeId) throws IOException {
+    Disk disk = new FileSystemDisk(config.getNode(nodeId).dataDirectory());
+    SecureRandom random = new SecureRandom();
+    DataDirectory.initialize(
+        disk, config.getClusterId(), nodeId, config.getRegionOf(nodeId), random);
+    Tuning tuning = config.getTuning(config.getRegionOf(nodeId));
+    loop =
+        NettyEventLoop.startPaced(
+            "core-" + nodeId,
+            tuning.get(Settings.TRANSPORT_POLL_INTERVAL_MICROS) * 1000L,
+            tuning.get(Settings.TRANSPORT_DEFER_COMPLETIONS),
+            this::fail);
+    try {
+      storage =
+          Storage.open(
+              disk,
+              StorageConfig.createForHeap(Runtime.getRuntime().maxMemory()),
+              storageThreads.getExecutors(loop),
+              System::nanoTime,
+              random);
+      DirectoryOrigin origin = new DirectoryOrigin(config.getNode(nodeId).dataDirectory(), disk);
+      if (origin.detectCopy()) {
+        storage.markAsCopy(origin::recordAsOriginal);
+      }
+      transport =
+          NettyTransport.bind(
+              loop, TransportConfigs.create(config, nodeId, storage.getIdentity().diskId()));
+    } catch (IOException | RuntimeException e) {
+      stopThreads();
+      throw e;
+    }
+  }
+
+  /** Recovers the data directory, formatting it if it is empty, and binds the peer port. */
+  public static NodeRuntime open(ClusterConfig config, int nodeId) throws IOException {
+    return new NodeRuntime(config, nodeId);
+  }
+
+  public NettyEventLoop getLoop() {
+    return loop;
+  }
+
+  public Transport getTransport() {
+    return transport.getTransport();
+  }
+
+  /** Returns null without peer TLS. Thread-safe. */
+  public @Nullable Expiry getCertificateExpiry() {
+    return transport.getCertificateExpiry();
+  }
+
+  public Storage getStorage() {
+    return storage;
+  }
+
+  /** Returns an executor for CPU-bound work that must stay off the loop. */
+  public Executor getWorker() {
+    return storageThreads.getExecutors(loop).read();
+  }
+
+  /** Starts dialing and accepting peers. Call it after every service has its handler. */
+  public void startTransport() {
+    transport.start();
+  }
+
+  /** Runs {@code task} on the loop and returns its result. Its failure is fatal to the node. */
+  public <T> T callOnLoop(Callable<T> task) throws IOException {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    loop.execute(() -> {
+      try {
+        result.complete(task.call());
+      } catch (Exception e) {
+        loop.reportFatalError(e);
+      }
+    });
+    return awaitResult(result);
+  }
+
+  /** Runs {@code operation} on the loop, and waits until it has run its argument. */
+  public void awaitOnLoop(Consumer<Runnable> operation) throws IOException {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    loop.execute(() -> operation.accept(() -> result.complete(true)));
+    awaitResult(result);
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> result) throws IOException {
+    try {
+      CompletableFuture.anyOf(result, termination).join();
+    } catch (CompletionException e) {
+      throw convertFailure(e);
+    }
+    if (!result.isDone()) {
+      throw new IOException("the node has stopped");
+    }
+    return result.join();
+  }
+
+  /** Records a fatal error, which ends {@link #awaitTermination}. May be called on any thread. */
+  public void fail(Throwable error) {
+    if (!termination.completeExceptionally(error)) {
+      LOG.debug("Error after the node had stopped", error);
+    } else if (loop.inEventLoop()) {
+      loop.reportFatalError(error);
+    } else {
+      loop.execute(() -> loop.reportFatalError(error));
+    }
+  }
+
+  /**
+   * Waits for {@link #close}.
+   *
+   * @throws IOException as soon as the node has failed; the process must then exit
+   */
+  public void awaitTermination() throws IOException {
+    try {
+      termination.join();
+    } catch (CompletionException e) {
+      throw convertFailure(e);
+    }
+  }
+
+  public boolean isTerminated() {
+    return termination.isDone();
+  }
+
+  private static IOException convertFailure(CompletionException failure) {
+    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+    return cause instanceof IOException ioException ? ioException : new IOException(cause);
+  }
+
+  /** Releases the sockets and threads. Close the node's storage first, unless it has failed. */
+  @Override
+  public void close() {
+    transport.close();
+    stopThreads();
+    termination.complete(null);
+  }
+
+  private void stopThreads() {
+    loop.close();
+    storageThreads.close();
+  }
+}

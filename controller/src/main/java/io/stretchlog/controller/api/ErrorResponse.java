@@ -1,4 +1,0 @@
-package io.stretchlog.controller.api;
-
-/** The body of every response whose HTTP status is not 200. */
-public record ErrorResponse(String error, String message) {}

@@ -1,4 +1,0 @@
-package io.stretchlog.controller.api;
-
-/** The controller that leads, as confirmed by a majority after the request. */
-public record LeaderInfo(int leaderControllerId) {}

@@ -1,4 +1,0 @@
-package io.stretchlog.controller.api;
-
-/** Whether a node has a session with the controller leader and has finished starting. */
-public record NodeLiveness(int nodeId, boolean isUp) {}

@@ -1,0 +1,419 @@
+package io.stretchlog.coordinator;
+
+import io.stretchlog.coordinator.ImpairedRegions.Rank;
+import io.stretchlog.coordinator.proto.MemberRecord;
+import io.stretchlog.coordinator.proto.MemberState;
+import io.stretchlog.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tracks the region through which each member of a shard connects, and keeps a member of an
+ * impaired region out of its group while members with a better {@link Rank} can take over.
+ *
+ * <p>Members of Kafka Streams leave only at their session timeout. An evicted one still writes its
+ * changelogs, over those of its successor: see journal/streams-counts-regress.md.
+ *
+ * <p>A classic group is persisted only when a rebalance ends, so a successor coordinator can load
+ * members that have already left, and would wait a session timeout for them. Departures are
+ * therefore replicated at once, and {@link #load} repeats them.
+ */
+final class MemberRegions {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberRegions.class);
+
+  /**
+   * librdkafka waits 60 s for a response from a silent broker, and keeps its metadata meanwhile.
+   */
+  private static final long STALL_MILLIS = 65_000;
+
+  private static final int DEFAULT_SESSION_TIMEOUT_MILLIS = 45_000;
+
+  private final EventLoop loop;
+  private final GroupCoordinatorShard shard;
+  private final ShardWriter writer;
+  private final ImpairedRegions regions;
+  private final RebalanceWatches watches;
+  private final StoredMembers storedMembers;
+  private final Consumer<CoordinatorResult<?, CoordinatorRecord>> resultWriter;
+  private final Map<MemberKey, MemberRecord> members = new LinkedHashMap<>();
+
+  /** The members that had departed at the last {@link #sweep} and have not returned since. */
+  private final Set<MemberKey> expiringMembers = new LinkedHashSet<>();
+
+  /** The members whose gateway is silent, and that have sent no heartbeat through another. */
+  private final Set<MemberKey> disconnectedMembers = new LinkedHashSet<>();
+
+  /** By group id, the region whose evicted members would still fetch from a silent broker. */
+  private final Map<String, String> stalledRegions = new HashMap<>();
+
+  /** The present members whose gateway is outside their client's region. */
+  private final Map<MemberKey, MemberSilence> movedMembers = new HashMap<>();
+
+  /** The last join of each present classic member, which is stored only when a rebalance ends. */
+  private final Map<MemberKey, Supplier<TopicSubscription>> joinedSubscriptions = new HashMap<>();
+
+  private int evictedCount;
+
+  MemberRegions(
+      EventLoop loop,
+      GroupCoordinatorShard shard,
+      ShardWriter writer,
+      Consumer<CoordinatorResult<?, CoordinatorRecord>> resultWriter,
+      ImpairedRegions regions,
+      RebalanceWatches watches,
+      StoredMembers storedMembers) {
+    this.storedMembers = storedMembers;
+    this.regions = regions;
+    this.watches = watches;
+    this.loop = loop;
+    this.shard = shard;
+    this.writer = writer;
+    this.resultWriter = resultWriter;
+  }
+
+  void load(Collection<MemberRecord> records) {
+    records.forEach(this::applyRecord);
+    findMembers(member -> !isPresent(member))
+        .forEach((groupId, memberIds) ->
+            removeFromGroup(groupId, memberIds, "departed under an earlier coordinator"));
+  }
+
+  /** Records the regions of a valid member's request. */
+  void recordRegion(String groupId, String memberId, ShardCall call) {
+    MemberKey key = new MemberKey(groupId, memberId);
+    disconnectedMembers.remove(key);
+    String region = call.getGatewayRegion();
+    String clientRegion = call.getRequest().getClientRegion();
+    MemberRecord record =
+        createRecord(key, MemberState.MEMBER_STATE_PRESENT)
+            .setRegion(region)
+            .setClientRegion(clientRegion.equals(region) ? "" : clientRegion)
+            .build();
+    if (!Objects.equals(record, members.get(key))) {
+      expiringMembers.remove(key);
+      putMember(record);
+    }
+    recordActivity(groupId, memberId, call);
+  }
+
+  void recordActivity(String groupId, String memberId, ShardCall call) {
+    MemberSilence silence = movedMembers.get(new MemberKey(groupId, memberId));
+    if (silence != null) {
+      silence.recordCall(call);
+    }
+  }
+
+  /**
+   * Records an accepted classic join; {@code memberId} is empty if the library has generated it.
+   */
+  void recordJoin(
+      String groupId, String memberId, ShardCall call, Supplier<TopicSubscription> subscription) {
+    List<String> memberIds =
+        memberId.isEmpty()
+            ? listMemberIds(groupId).stream()
+                .filter(id -> !members.containsKey(new MemberKey(groupId, id)))
+                .toList()
+            : List.of(memberId);
+    for (String id : memberIds) {
+      recordRegion(groupId, id, call);
+      joinedSubscriptions.put(new MemberKey(groupId, id), subscription);
+    }
+  }
+
+  void recordDeparture(String groupId, String memberId) {
+    MemberKey key = new MemberKey(groupId, memberId);
+    if (members.containsKey(key) || storedMembers.findClassicMember(key) != null) {
+      putMember(createRecord(key, MemberState.MEMBER_STATE_DEPARTED).build());
+    }
+  }
+
+  void removeUnusedId(MemberKey key) {
+    removeFromGroup(key.groupId(), List.of(key.memberId()), "its member id was not used");
+    recordDeparture(key.groupId(), key.memberId());
+  }
+
+  boolean isEvictionPending() {
+    return regions.isEvictionPending();
+  }
+
+  /**
+   * Throws a retriable error if a member that joins through {@code region} would delay the group.
+   */
+  void checkJoin(
+      String groupId, String memberId, String region, Supplier<TopicSubscription> subscription) {
+    MemberRecord known = members.get(new MemberKey(groupId, memberId));
+    boolean mayBeStalled =
+        region.equals(stalledRegions.get(groupId)) && (known == null || !isPresent(known));
+    Rank rank =
+        mayBeStalled && !regions.isExcluded(region) ? Rank.DEGRADED : regions.getRank(region);
+    if (rank != Rank.HEALTHY
+        && createTakeoverTest(groupId, rank, Set.of(memberId)).test(subscription)) {
+      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
+          "region " + region + " is degraded; its members can join when it has recovered");
+    }
+  }
+
+  /** Evicts the members of impaired regions. Runs once per tick. */
+  void evictMembers() {
+    movedMembers.values().forEach(MemberSilence::countTick);
+    if (!regions.hasExcludedRegion()) {
+      return;
+    }
+    findMembers(member -> isPresent(member) && getRank(member) == Rank.UNREACHABLE)
+        .forEach((groupId, memberIds) ->
+            evictIfReplaceable(
+                groupId, memberIds, Rank.UNREACHABLE, "their region is unreachable"));
+    findMembers(member -> isPresent(member) && getRank(member) == Rank.DEGRADED)
+        .forEach((groupId, memberIds) -> {
+          // A member that has only received its id has no subscription yet, and its join is
+          // checked.
+          memberIds.retainAll(listMemberIds(groupId));
+          evictIfReplaceable(groupId, memberIds, Rank.DEGRADED, "their region is degraded");
+        });
+  }
+
+  /**
+   * Evicts the members that a silent broker of {@code region} stalls.
+   *
+   * @param wasGateway whether that broker was the region's gateway for this shard
+   */
+  void evictStalledMembers(String region, StalledMemberFinder finder, boolean wasGateway) {
+    for (var group :
+        findMembers(member -> isPresent(member) && member.getRegion().equals(region)).entrySet()) {
+      String groupId = group.getKey();
+      if (wasGateway) {
+        group.getValue().forEach(id -> disconnectedMembers.add(new MemberKey(groupId, id)));
+      }
+      Set<String> stalledIds = finder.findStalledMemberIds(groupId);
+      stalledIds.retainAll(Set.copyOf(group.getValue()));
+      if (!stalledIds.isEmpty()
+          && evictIfReplaceable(
+              groupId,
+              stalledIds,
+              Rank.DEGRADED,
+              "broker " + finder.silentNodeId() + " is silent")) {
+        stalledRegions.put(groupId, region);
+        loop.scheduleMillis(STALL_MILLIS, () -> stalledRegions.remove(groupId, region));
+      }
+    }
+  }
+
+  /** Keeps a classic rebalance from waiting for members that cannot learn of it. */
+  void evictDisconnectedMembers(String groupId) {
+    List<String> memberIds =
+        disconnectedMembers.stream()
+            .filter(key -> key.groupId().equals(groupId))
+            .map(MemberKey::memberId)
+            .toList();
+    if (!memberIds.isEmpty() && !storedMembers.isStreamsGroup(groupId)) {
+      evictFromGroup(groupId, memberIds, "their gateway is silent");
+    }
+  }
+
+  /** Returns the number of evictions since the previous call. */
+  int takeEvictedCount() {
+    int count = evictedCount;
+    evictedCount = 0;
+    return count;
+  }
+
+  private void evictFromGroup(String groupId, List<String> memberIds, String reason) {
+    LOG.info("Evicting {} members of group {}: {}", memberIds.size(), groupId, reason);
+    evictedCount += removeFromGroup(groupId, memberIds, reason);
+    memberIds.forEach(memberId -> recordDeparture(groupId, memberId));
+  }
+
+  /**
+   * Evicts those of {@code memberIds} from which others can take over, and returns whether there
+   * were any.
+   */
+  private boolean evictIfReplaceable(
+      String groupId, Collection<String> memberIds, Rank rank, String reason) {
+    var takeoverTest = createTakeoverTest(groupId, rank, new HashSet<>(memberIds));
+    List<String> evictedIds =
+        memberIds.stream()
+            .filter(id -> takeoverTest.test(() -> getSubscription(new MemberKey(groupId, id))))
+            .toList();
+    if (!evictedIds.isEmpty()) {
+      evictFromGroup(groupId, evictedIds, reason);
+    }
+    return !evictedIds.isEmpty();
+  }
+
+  /**
+   * Returns a test of whether the group's members other than {@code ignoredIds} can take over from
+   * one with {@code rank} and a given subscription. Eviction and admission share it, or they would
+   * alternate. A degraded member still reads, so better ones must subscribe to all its topics. An
+   * unreachable one cannot commit, and would only hold up rebalances.
+   */
+  private Predicate<Supplier<TopicSubscription>> createTakeoverTest(
+      String groupId, Rank rank, Set<String> ignoredIds) {
+    if (storedMembers.isStreamsGroup(groupId)) {
+      return _ -> false;
+    }
+    List<MemberKey> successors =
+        listMemberIds(groupId).stream()
+            .filter(id -> !ignoredIds.contains(id))
+            .map(id -> new MemberKey(groupId, id))
+            .filter(key -> {
+              MemberRecord member = members.get(key);
+              return member != null && isPresent(member) && getRank(member).compareTo(rank) < 0;
+            })
+            .toList();
+    if (successors.isEmpty() || rank == Rank.UNREACHABLE) {
+      return _ -> !successors.isEmpty();
+    }
+    TopicSubscription merged =
+        TopicSubscription.mergeAll(successors.stream().map(this::getSubscription).toList());
+    return subscription -> merged.covers(subscription.get());
+  }
+
+  /**
+   * A member of an impaired region can work through another region's gateway, until it goes silent.
+   */
+  private Rank getRank(MemberRecord member) {
+    if (!member.getClientRegion().isEmpty() && regions.isExcluded(member.getClientRegion())) {
+      MemberKey key = MemberKey.of(member);
+      var stored = storedMembers.findClassicMember(key);
+      int sessionTimeoutMillis =
+          stored == null ? DEFAULT_SESSION_TIMEOUT_MILLIS : stored.sessionTimeout();
+      if (Objects.requireNonNull(movedMembers.get(key)).isSilent(sessionTimeoutMillis)) {
+        return Rank.UNREACHABLE;
+      }
+    }
+    return regions.getRank(member.getRegion());
+  }
+
+  private TopicSubscription getSubscription(MemberKey key) {
+    Supplier<TopicSubscription> joined = joinedSubscriptions.get(key);
+    return joined != null ? joined.get() : storedMembers.getSubscription(key);
+  }
+
+  /**
+   * Marks the members that the library has dropped as departed. The next sweep forgets them, unless
+   * the stored group still has them.
+   */
+  void sweep() {
+    expiringMembers.stream()
+        .filter(key -> storedMembers.findClassicMember(key) == null)
+        .forEach(key -> putMember(createRecord(key, MemberState.MEMBER_STATE_FORGOTTEN).build()));
+    expiringMembers.clear();
+    findMembers(MemberRegions::isPresent)
+        .forEach((groupId, memberIds) -> {
+          memberIds.removeAll(listMemberIds(groupId));
+          memberIds.forEach(memberId -> recordDeparture(groupId, memberId));
+        });
+    members.values().stream()
+        .filter(member -> !isPresent(member))
+        .map(MemberKey::of)
+        .forEach(expiringMembers::add);
+  }
+
+  private static boolean isPresent(MemberRecord member) {
+    return member.getState() == MemberState.MEMBER_STATE_PRESENT;
+  }
+
+  private static MemberRecord.Builder createRecord(MemberKey key, MemberState state) {
+    return MemberRecord.newBuilder()
+        .setGroupId(key.groupId())
+        .setMemberId(key.memberId())
+        .setState(state);
+  }
+
+  private void putMember(MemberRecord record) {
+    applyRecord(record);
+    writer.appendMember(record);
+  }
+
+  private void applyRecord(MemberRecord record) {
+    MemberKey key = MemberKey.of(record);
+    if (record.getState() == MemberState.MEMBER_STATE_FORGOTTEN) {
+      members.remove(key);
+    } else {
+      members.put(key, record);
+    }
+    disconnectedMembers.remove(key);
+    if (isPresent(record)) {
+      regions.addRegion(record.getRegion());
+    } else {
+      joinedSubscriptions.remove(key);
+    }
+    if (record.getClientRegion().isEmpty()) {
+      movedMembers.remove(key);
+    } else {
+      regions.addRegion(record.getClientRegion());
+      movedMembers.computeIfAbsent(key, _ -> new MemberSilence());
+    }
+  }
+
+  /** Returns the ids of the matching members by group id. */
+  private Map<String, List<String>> findMembers(Predicate<MemberRecord> filter) {
+    Map<String, List<String>> memberIdsByGroupId = new LinkedHashMap<>();
+    for (MemberRecord member : members.values()) {
+      if (filter.test(member)) {
+        memberIdsByGroupId
+            .computeIfAbsent(member.getGroupId(), unused -> new ArrayList<>())
+            .add(member.getMemberId());
+      }
+    }
+    return memberIdsByGroupId;
+  }
+
+  /**
+   * Returns the members of a group of either protocol; a description of the other type has none.
+   */
+  Set<String> listMemberIds(String groupId) {
+    Set<String> memberIds = new LinkedHashSet<>();
+    shard
+        .describeGroups(ClientContext.INTERNAL, List.of(groupId), ShardRuntime.LATEST_STATE)
+        .getFirst()
+        .members()
+        .forEach(member -> memberIds.add(member.memberId()));
+    shard
+        .consumerGroupDescribe(List.of(groupId), ShardRuntime.LATEST_STATE)
+        .getFirst()
+        .members()
+        .forEach(member -> memberIds.add(member.memberId()));
+    return memberIds;
+  }
+
+  /** Removes members of either protocol, and returns how many of them the group had. */
+  private int removeFromGroup(String groupId, List<String> memberIds, String reason) {
+    LeaveGroupRequestData request = new LeaveGroupRequestData().setGroupId(groupId);
+    memberIds.forEach(memberId ->
+        request.members().add(new MemberIdentity().setMemberId(memberId).setReason(reason)));
+    CoordinatorResult<LeaveGroupResponseData, CoordinatorRecord> result;
+    try {
+      result = shard.classicGroupLeave(ClientContext.INTERNAL, request);
+    } catch (UnknownMemberIdException groupNotFound) {
+      return 0;
+    }
+    resultWriter.accept(result);
+    watches.notifyGroupChanged(groupId);
+    return (int)
+        result.response().members().stream()
+            .filter(member -> member.errorCode() == Errors.NONE.code())
+            .count();
+  }
+}

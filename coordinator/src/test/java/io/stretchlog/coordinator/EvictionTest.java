@@ -1,0 +1,194 @@
+package io.stretchlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.coordinator.TestMember.Protocol;
+import io.stretchlog.health.RegionStatus;
+import io.stretchlog.transport.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Members are evicted only if others can take over, and survive it. Test members fail on a fatal
+ * error.
+ */
+class EvictionTest {
+  private static final String GROUP_ID = GroupCluster.createGroupId(0);
+
+  private final GroupCluster cluster = new GroupCluster(1);
+
+  @ParameterizedTest
+  @EnumSource(names = {"CLASSIC", "CONSUMER"})
+  void degradedRegionKeepsAndAddsTheOnlySubscribersOfATopic(Protocol protocol) {
+    TestMember.start(cluster, protocol, 0, GROUP_ID).topics = List.of("other");
+    TestMember first = TestMember.start(cluster, protocol, 2, GROUP_ID);
+    cluster.scheduler.runForMillis(10_000);
+    setRoundTripMillis("c", 400);
+    cluster.scheduler.runForMillis(10_000);
+    TestMember second = TestMember.start(cluster, protocol, 2, GROUP_ID);
+    cluster.scheduler.runForMillis(10_000);
+
+    assertThat(cluster.getStats(0).evictedMemberCount()).isZero();
+    assertThat(List.of(first.partitions, second.partitions)).noneMatch(List::isEmpty);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CLASSIC", "CONSUMER"})
+  void silentBrokerDoesNotEvictTheOnlySubscriberOfATopic(Protocol protocol) {
+    GroupCluster.Broker substitute = cluster.getBroker(5);
+    substitute
+        .node()
+        .getLoop()
+        .execute(() -> substitute.groups().getHealth().watchBrokers(List.of(1, 2, 3)));
+    TestMember.start(cluster, protocol, 0, GROUP_ID).topics = List.of("other");
+    TestMember member = TestMember.start(cluster, protocol, 2, GROUP_ID);
+    cluster.scheduler.runForMillis(10_000);
+    assertThat(member.partitions).isNotEmpty();
+
+    cluster.powerOff(2);
+    cluster.scheduler.runForMillis(10_000);
+
+    assertThat(cluster.getStats(0).evictedMemberCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CLASSIC", "CONSUMER"})
+  void membersOfADegradedRegionTakeOverFromAnUnreachableOne(Protocol protocol) {
+    List<TestMember> members = cluster.startMembers(protocol, GROUP_ID, 1, 2);
+    SimulatedNode degraded = cluster.getBroker(1).node();
+    for (int startMillis = 0; startMillis < 60_000; startMillis += 700) {
+      cluster.scheduler.scheduleMillis(startMillis, degraded::pause);
+      cluster.scheduler.scheduleMillis(startMillis + 300, degraded::resume);
+    }
+    cluster.awaitBalance(members.subList(1, 2), 30_000);
+
+    cluster.network.isolateRegion("c");
+
+    cluster.awaitBalance(members.subList(0, 1), 10_000);
+    assertThat(cluster.getBroker(0).groups().getHealth().getRegionStatus("b"))
+        .isEqualTo(RegionStatus.DEGRADED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CLASSIC", "CONSUMER"})
+  void memberBehindAnotherRegionsGatewayIsEvictedOnlyWhenItGoesSilent(Protocol protocol) {
+    cluster.kill(1);
+    cluster.kill(4);
+    TestMember local = TestMember.start(cluster, protocol, 0, GROUP_ID);
+    TestMember moved = TestMember.start(cluster, protocol, 2, GROUP_ID);
+    moved.connection.clientRegion = "b";
+    cluster.scheduler.runForMillis(60_000);
+    cluster.awaitBalance(List.of(local, moved), 0);
+    assertThat(cluster.getStats(0).evictedMemberCount()).isZero();
+
+    moved.stop();
+
+    cluster.awaitBalance(List.of(local), 10_000);
+  }
+
+  @Test
+  void evictedMemberRejoinsAGroupThatHasBecomeClassic() {
+    TestMember consumer = cluster.startMembers(Protocol.CONSUMER, GROUP_ID, 2).getFirst();
+    TestMember classic = TestMember.start(cluster, Protocol.CLASSIC, 0, GROUP_ID);
+    cluster.awaitBalance(List.of(consumer, classic), 15_000);
+    cluster.network.isolateRegion("c");
+    cluster.awaitBalance(List.of(classic), 10_000);
+
+    cluster.network.heal();
+
+    cluster.awaitBalance(List.of(consumer, classic), 30_000);
+  }
+
+  @Test
+  void memberRejoinsAGroupThatWasDeletedDuringItsOutage() {
+    TestMember member = cluster.startMembers(Protocol.CONSUMER, GROUP_ID, 2).getFirst();
+    cluster.network.isolateRegion("c");
+    cluster.scheduler.runForMillis(130_000);
+    TestConnection connection = cluster.connect(0);
+    assertThat(connection.await(connection.sendCommit(member, 1)))
+        .isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+
+    cluster.network.heal();
+
+    cluster.scheduler.runUntil(() -> member.partitions.isEmpty(), 10_000);
+    cluster.awaitBalance(List.of(member), 10_000);
+  }
+
+  @Test
+  void consumerProtocolMemberWaitsForAClassicGroupThatIsForming() {
+    TestMember classic = TestMember.start(cluster, Protocol.CLASSIC, 0, GROUP_ID);
+    cluster.scheduler.runForMillis(1_000);
+    TestMember consumer = TestMember.start(cluster, Protocol.CONSUMER, 1, GROUP_ID);
+
+    cluster.awaitBalance(List.of(classic, consumer), 15_000);
+  }
+
+  /** The long delay outlasts the two sweeps after which departures are forgotten. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 130_000})
+  void staticMemberThatRestartedDuringARebalanceSurvivesAFailover(int delayMillis) {
+    List<TestMember> members =
+        new ArrayList<>(cluster.startMembers(Protocol.CLASSIC_STATIC, GROUP_ID, 1, 2));
+    ClassicTestMember survivor = (ClassicTestMember) members.getFirst();
+    survivor.withholdsSync = true;
+    members.getLast().stop();
+    ClassicTestMember added =
+        (ClassicTestMember) TestMember.start(cluster, Protocol.CLASSIC, 1, GROUP_ID);
+    added.withholdsSync = true;
+    cluster.scheduler.runForMillis(500);
+    ClassicTestMember restarted =
+        new ClassicTestMember(cluster, 2, GROUP_ID, members.getLast().instanceId, 9);
+    restarted.withholdsSync = true;
+    restarted.join();
+    cluster.scheduler.runUntil(() -> restarted.epoch > 0, 5_000);
+    cluster.scheduler.runForMillis(delayMillis);
+
+    cluster.kill(0);
+    List.of(survivor, added, restarted).forEach(member -> member.withholdsSync = false);
+
+    cluster.awaitBalance(List.of(survivor, added, restarted), 15_000);
+  }
+
+  @Test
+  void streamsMemberKeepsItsTasksUntilItsSessionTimeout() {
+    List<TestMember> members =
+        List.of(
+            TestMember.start(cluster, Protocol.CLASSIC, 0, GROUP_ID),
+            TestMember.start(cluster, Protocol.CLASSIC, 2, GROUP_ID));
+    members.forEach(member -> ((ClassicTestMember) member).protocolName = "stream");
+    cluster.awaitBalance(members, 15_000);
+
+    cluster.network.isolateRegion("c");
+
+    assertThat(
+            cluster.scheduler.runUntil(
+                () -> members.getFirst().partitions.size() == GroupCluster.PARTITION_COUNT, 50_000))
+        .isGreaterThan(42_000);
+  }
+
+  @Test
+  void successorDoesNotWaitForAStaticMemberThatWasRemovedByItsInstanceId() {
+    List<TestMember> members = cluster.startMembers(Protocol.CLASSIC_STATIC, GROUP_ID, 1, 2);
+    members.getLast().stop();
+    var removed =
+        new LeaveGroupRequestData.MemberIdentity().setGroupInstanceId(members.getLast().instanceId);
+    cluster
+        .connect(1)
+        .call(new LeaveGroupRequestData().setGroupId(GROUP_ID).setMembers(List.of(removed)), 4);
+    cluster.kill(0);
+
+    cluster.awaitBalance(members.subList(0, 1), 10_000);
+  }
+
+  private void setRoundTripMillis(String region, int millis) {
+    GroupCluster.REGIONS.stream()
+        .filter(other -> !other.equals(region))
+        .forEach(other -> cluster.network.setRoundTripMillis(region, other, millis));
+  }
+}

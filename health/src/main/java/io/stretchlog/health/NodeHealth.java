@@ -1,0 +1,538 @@
+package io.stretchlog.health;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stretchlog.health.NodeStatus.Reason;
+import io.stretchlog.health.NodeStatus.State;
+import io.stretchlog.health.proto.BrokerReport;
+import io.stretchlog.health.proto.HealthProbe;
+import io.stretchlog.health.proto.HealthReport;
+import io.stretchlog.metadata.Node;
+import io.stretchlog.transport.Channel;
+import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.FeatureLevel;
+import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.PeerFlags;
+import io.stretchlog.transport.PeerInterest;
+import io.stretchlog.transport.Service;
+import io.stretchlog.transport.SessionListener;
+import io.stretchlog.transport.Transport;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns every health signal into a {@link NodeStatus} per node, and is the only writer of this
+ * node's {@link PeerFlags}. A status decides where work goes, never what is committed. Confined to
+ * the event loop. See docs/health.md and journal/degraded-nodes.md.
+ */
+public final class NodeHealth implements HealthView {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeHealth.class);
+  private static final HealthProbe PROBE = HealthProbe.getDefaultInstance();
+  private static final HealthProbe RESPONSE = HealthProbe.newBuilder().setIsResponse(true).build();
+
+  private final EventLoop loop;
+  private final Transport transport;
+  private final Supplier<DiskSample> disk;
+  private final NodeInfo self;
+  private final HealthTimeouts timeouts;
+  private final LocalMonitor local;
+  private final PeerMonitors peers;
+  private final RegionAgreement regionAgreement;
+  private final Int2ObjectHashMap<NodeStatus> statuses = new Int2ObjectHashMap<>();
+  private final Set<Integer> startedBrokerIds = new HashSet<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private final Map<Integer, BrokerReport> brokerReports = new HashMap<>();
+  private @Nullable Supplier<BrokerReport> brokerReporter;
+  private Set<Integer> activePeerIds = Set.of();
+  private List<Integer> watchedNodeIds = List.of();
+
+  /** The {@link PeerFlags} that other components have set. */
+  private int declaredFlags;
+
+  private long lastTickNanos;
+  private long nextTickNanos;
+
+  /** The loop's time at the start, plus all lateness of the tick since: see {@link #readClock}. */
+  private long clockOffsetNanos;
+
+  private long lastRingProbeNanos;
+  private long lastAbsenceNanos;
+  private boolean hasImpairedDisk;
+  private boolean hasLostAllSessions;
+  private boolean hearsOnlyControllers;
+  private boolean hasLinkFault;
+  private boolean hasDrainingRemotePeer;
+  private boolean hasUnreportedChange;
+
+  /**
+   * Starts to monitor the node and its peers. Call it in the task that creates the node.
+   *
+   * @param leaderReturnDelayMillis how long a peer is {@link State#RECOVERING} after a fault
+   */
+  public NodeHealth(
+      EventLoop loop,
+      Transport transport,
+      Node.Role role,
+      Supplier<DiskSample> disk,
+      long leaderReturnDelayMillis) {
+    this.loop = loop;
+    this.transport = transport;
+    this.disk = disk;
+    self = transport.getLocalNode();
+    timeouts = HealthTimeouts.deriveFrom(role, transport.getOptions(), leaderReturnDelayMillis);
+    local = new LocalMonitor(timeouts);
+    peers = new PeerMonitors(transport, timeouts);
+    regionAgreement = new RegionAgreement(timeouts);
+    clockOffsetNanos = loop.nanoTime();
+    lastAbsenceNanos = clockOffsetNanos;
+    statuses.put(self.nodeId(), createStatus(Condition.HEALTHY, 0));
+    transport.registerHandler(Service.HEALTH_PROBE, HealthProbe.parser(), this::handleProbe);
+    SessionEvents events = new SessionEvents();
+    transport.addSessionListener(events);
+    scheduleTick();
+    transport.getPeers().forEach(events::onSessionUp);
+  }
+
+  @Override
+  public NodeStatus getStatus(int nodeId) {
+    return statuses.getOrDefault(nodeId, NodeStatus.UNREACHABLE);
+  }
+
+  @Override
+  public RegionStatus getRegionStatus(String region) {
+    long nowNanos = readClock();
+    if (region.equals(self.region()) || isIsolated(nowNanos)) {
+      return RegionStatus.HEALTHY;
+    }
+    RegionStatus status = RegionStatus.UNREACHABLE;
+    int drainedCount = 0;
+    boolean isHeard = false;
+    for (PeerMonitor peer : peers.getAll()) {
+      if (!peer.region.equals(region)) {
+        continue;
+      }
+      boolean isServing = peer.isHeard(nowNanos) && peer.hasFlag(PeerFlags.SERVING_CLIENTS);
+      if (isServing && !getStatus(peer.nodeId).isDegraded() && !peer.isUnproven(nowNanos)) {
+        return RegionStatus.HEALTHY;
+      }
+      status = isServing ? RegionStatus.DEGRADED : status;
+      drainedCount += peer.hasDrained ? 1 : 0;
+      isHeard |= peer.isHeard(nowNanos);
+    }
+    // This node has sessions with only a few brokers, and the gate never stops all of a region's.
+    return status == RegionStatus.UNREACHABLE && isHeard && drainedCount > 1
+        ? RegionStatus.HEALTHY
+        : status;
+  }
+
+  @Override
+  public boolean isAssumedToServe(int nodeId) {
+    return hasLostAllSessions
+        || (hearsOnlyControllers && startedBrokerIds.contains(nodeId))
+        || ((declaredFlags & PeerFlags.REGION_STARTING) != 0 && !startedBrokerIds.contains(nodeId));
+  }
+
+  @Override
+  public boolean hasLostAllSessions() {
+    return hasLostAllSessions;
+  }
+
+  @Override
+  public long getLastAbsenceNanos() {
+    long nowNanos = loop.nanoTime();
+    return nowNanos - lastTickNanos > timeouts.unresponsiveNanos() ? nowNanos : lastAbsenceNanos;
+  }
+
+  @Override
+  public void setBrokerReporter(Supplier<BrokerReport> reporter) {
+    brokerReporter = reporter;
+    setBrokerReport(self.nodeId(), reporter.get());
+  }
+
+  @Override
+  public @Nullable BrokerReport findBrokerReport(int nodeId) {
+    return brokerReports.get(nodeId);
+  }
+
+  @Override
+  public Collection<BrokerReport> listBrokerReports() {
+    return brokerReports.values();
+  }
+
+  private void setBrokerReport(int nodeId, @Nullable BrokerReport report) {
+    BrokerReport previous =
+        report == null ? brokerReports.remove(nodeId) : brokerReports.put(nodeId, report);
+    hasUnreportedChange |= brokerReporter != null && !Objects.equals(previous, report);
+  }
+
+  @Override
+  public void watchBrokers(List<Integer> nodeIds) {
+    for (int nodeId : watchedNodeIds) {
+      if (!nodeIds.contains(nodeId)) {
+        transport.setInterest(Service.CLIENT_ROUTING, nodeId, PeerInterest.NONE);
+      }
+    }
+    nodeIds.forEach(
+        nodeId -> transport.setInterest(Service.CLIENT_ROUTING, nodeId, PeerInterest.SLOW));
+    watchedNodeIds = nodeIds;
+  }
+
+  @Override
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Returns whether this disk is slow or full, so that others store an entry much sooner. */
+  public boolean hasImpairedDisk() {
+    return hasImpairedDisk;
+  }
+
+  /** Returns whether the link to {@code nodeId} is cut or slow while the third region's is not. */
+  public boolean hasLinkFault(int nodeId) {
+    PeerMonitor peer = hasLinkFault ? peers.find(nodeId) : null;
+    return peer != null && peer.hasLinkFault(readClock());
+  }
+
+  /** Returns whether {@link #hasLinkFault} holds for any peer. */
+  public boolean hasAnyLinkFault() {
+    return hasLinkFault;
+  }
+
+  /** Returns whether any node is impaired, but can still lead because it has a session. */
+  public boolean hasImpairedNode() {
+    return statuses.values().stream()
+        .anyMatch(status -> status.isImpaired() && status.isReachable());
+  }
+
+  /** Returns whether a peer suspects a node, or the link to it. */
+  public boolean isSuspectedBy(int observerNodeId, int suspectNodeId) {
+    PeerMonitor observer = peers.find(observerNodeId);
+    return observer != null && observer.getReportedSuspicion(suspectNodeId) != Reason.NONE;
+  }
+
+  /** Returns whether a peer has just begun to serve, with no broker of its region before it. */
+  public boolean isStartingRegion(int nodeId) {
+    PeerMonitor peer = peers.find(nodeId);
+    return peer != null && peer.hasFlag(PeerFlags.REGION_STARTING);
+  }
+
+  public boolean hasDrainingRemotePeer() {
+    return hasDrainingRemotePeer;
+  }
+
+  /** Sets the nodes that share a group with recent work. Only those are probed across regions. */
+  public void setActivePeers(Set<Integer> nodeIds) {
+    if (activePeerIds.equals(nodeIds)) {
+      return;
+    }
+    activePeerIds = nodeIds;
+    for (PeerMonitor peer : peers.getAll()) {
+      peer.isActive = nodeIds.contains(peer.nodeId);
+      if (!peer.isActive) {
+        peer.probes.clearResponses();
+      }
+    }
+    peers.updateReferences();
+  }
+
+  public boolean hasActivePeers() {
+    return !activePeerIds.isEmpty();
+  }
+
+  public void setServingClients(boolean isServing) {
+    declareFlag(PeerFlags.SERVING_CLIENTS, isServing);
+  }
+
+  public void setDraining(boolean isDraining) {
+    declareFlag(PeerFlags.DRAINING, isDraining);
+  }
+
+  public boolean isBackfilling() {
+    return (declaredFlags & PeerFlags.BACKFILLING) != 0;
+  }
+
+  public void setBackfilling(boolean isBackfilling) {
+    declareFlag(PeerFlags.BACKFILLING, isBackfilling);
+  }
+
+  /** See {@link #isStartingRegion}. */
+  public void setStartingRegion(boolean isStarting) {
+    declareFlag(PeerFlags.REGION_STARTING, isStarting);
+  }
+
+  /** See {@link NodeStatus#withheldShareCount}. */
+  public void setWithheldShareCount(int shareCount) {
+    declareFlags(PeerFlags.WITHHELD_SHARES, PeerFlags.encodeWithheldShares(shareCount));
+  }
+
+  private void declareFlag(int flag, boolean isSet) {
+    declareFlags(flag, isSet ? flag : 0);
+  }
+
+  private void declareFlags(int mask, int bits) {
+    if ((declaredFlags & mask) != bits) {
+      declaredFlags = (declaredFlags & ~mask) | bits;
+      hasUnreportedChange = true;
+      updateStatuses();
+    }
+  }
+
+  /**
+   * Returns the time since the start, without this loop's pauses. A peer's response may have been
+   * waiting in the socket during one.
+   */
+  private long readClock() {
+    return Math.min(loop.nanoTime() - clockOffsetNanos, nextTickNanos - clockOffsetNanos);
+  }
+
+  private void scheduleTick() {
+    long periodNanos = hasActivePeers() ? timeouts.activeTickNanos() : timeouts.idleTickNanos();
+    // A fixed period could stay in phase with a periodic pause, and never sample it.
+    long delayNanos = periodNanos + loop.getRandom().nextLong(-periodNanos / 8, periodNanos / 8);
+    lastTickNanos = loop.nanoTime();
+    nextTickNanos = lastTickNanos + delayNanos;
+    loop.scheduleNanos(delayNanos, this::runTick);
+  }
+
+  private void runTick() {
+    hasUnreportedChange |= getLastAbsenceNanos() != lastAbsenceNanos;
+    lastAbsenceNanos = hasLostAllSessions ? loop.nanoTime() : getLastAbsenceNanos();
+    long elapsedNanos = loop.nanoTime() - lastTickNanos;
+    long latenessNanos = Math.max(0, lastTickNanos + elapsedNanos - nextTickNanos);
+    clockOffsetNanos += latenessNanos;
+    scheduleTick();
+    long nowNanos = readClock();
+    peers.judgePeers(nowNanos);
+    local.sampleLoop(latenessNanos, this::getUsualLoopLevel, elapsedNanos, nowNanos);
+    local.sampleDisk(
+        disk.get(),
+        latenessNanos,
+        peers.getPeerLevel(PeerFlags.WRITE_LATENCY),
+        elapsedNanos,
+        nowNanos);
+    if (transport.getFeatureLevel() >= FeatureLevel.LEVEL_1) {
+      sendProbes(nowNanos);
+    }
+    if (brokerReporter != null) {
+      setBrokerReport(self.nodeId(), brokerReporter.get());
+    }
+    updateStatuses();
+  }
+
+  /** A burst of one region's clients slows all its brokers, and is no fault of any. */
+  private int getUsualLoopLevel() {
+    return Math.max(
+        peers.getPeerLevel(PeerFlags.LOOP_LATENCY), peers.getNeighborLevel(PeerFlags.LOOP_LATENCY));
+  }
+
+  private void sendProbes(long nowNanos) {
+    for (PeerMonitor peer : peers.getAll()) {
+      if (peer.isActive || (peer.isAccused() && !peers.isLocal(peer))) {
+        sendProbe(peer, nowNanos);
+      }
+    }
+    if (getStatus(self.nodeId()).isServingClients()
+        && nowNanos - lastRingProbeNanos > timeouts.idleTickNanos() * 3 / 4) {
+      lastRingProbeNanos = nowNanos;
+      peers.listRingSuccessors(nowNanos).forEach(peer -> sendProbe(peer, nowNanos));
+    }
+  }
+
+  private void sendProbe(PeerMonitor peer, long nowNanos) {
+    if (transport.send(peer.nodeId, Channel.LIVE, Service.HEALTH_PROBE, PROBE)) {
+      peer.probes.recordProbe(nowNanos);
+    }
+  }
+
+  private void handleProbe(NodeInfo peer, HealthProbe probe) {
+    if (probe.getIsResponse()) {
+      peers.getOrCreate(peer).onProbeResponse(readClock());
+    } else {
+      transport.send(peer.nodeId(), Channel.LIVE, Service.HEALTH_PROBE, RESPONSE);
+    }
+  }
+
+  private boolean isIsolated(long nowNanos) {
+    return nowNanos - peers.getLastRemoteContactNanos() >= timeouts.silenceNanos();
+  }
+
+  private void updateStatuses() {
+    long nowNanos = readClock();
+    HealthReport.Builder report = HealthReport.newBuilder();
+    BrokerReport brokerReport = findBrokerReport(self.nodeId());
+    if (brokerReport != null) {
+      report.setBroker(brokerReport);
+    }
+    peers.collectSuspicions(report, nowNanos);
+    int flags = declaredFlags | local.getFlags() | (isIsolated(nowNanos) ? PeerFlags.ISOLATED : 0);
+    Condition condition =
+        combineEvidence(self.nodeId(), self.region(), flags, local.getCondition(nowNanos));
+    publishCondition(flags, condition, report);
+
+    Map<Integer, Condition> regionConditions = new TreeMap<>(Map.of(self.nodeId(), condition));
+    boolean hasSession = false;
+    boolean heardOnlyControllers = hearsOnlyControllers;
+    hearsOnlyControllers = !isIsolated(nowNanos);
+    boolean hadLinkFault = hasLinkFault;
+    hasLinkFault = false;
+    hasDrainingRemotePeer = false;
+    for (PeerMonitor peer : peers.getAll()) {
+      hasSession |= peer.isConnected();
+      hearsOnlyControllers &= !peer.hasFlag(PeerFlags.SERVING_CLIENTS);
+      hasLinkFault |= peer.hasLinkFault(nowNanos);
+      hasDrainingRemotePeer |= !peers.isLocal(peer) && peer.hasFlag(PeerFlags.DRAINING);
+      if (peers.isLocal(peer) && peer.hasFlag(PeerFlags.SERVING_CLIENTS)) {
+        startedBrokerIds.add(peer.nodeId);
+        regionConditions.put(peer.nodeId, judgePeer(peer, nowNanos));
+      } else {
+        setStatus(peer.nodeId, createStatus(judgePeer(peer, nowNanos), peer.flags));
+      }
+    }
+    regionAgreement.adjustConditions(regionConditions, nowNanos);
+    regionConditions.forEach((nodeId, nodeCondition) -> {
+      PeerMonitor peer = peers.find(nodeId);
+      setStatus(nodeId, createStatus(nodeCondition, peer == null ? flags : peer.flags));
+    });
+    hasUnreportedChange |= hearsOnlyControllers != heardOnlyControllers;
+    hasUnreportedChange |= hasLostAllSessions != (!hasSession && isIsolated(nowNanos));
+    hasLostAllSessions = !hasSession && isIsolated(nowNanos);
+    hasUnreportedChange |=
+        hasLinkFault != hadLinkFault || hasImpairedDisk != local.hasImpairedDisk(nowNanos);
+    hasImpairedDisk = local.hasImpairedDisk(nowNanos);
+    if (hasUnreportedChange) {
+      hasUnreportedChange = false;
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  private void publishCondition(int flags, Condition condition, HealthReport.Builder report) {
+    transport.setLocalStatus(
+        condition.state() == State.DEGRADED && condition.reason() != Reason.ISOLATED
+            ? flags | PeerFlags.DEGRADED
+            : flags,
+        report
+            .setState(condition.state().ordinal())
+            .setReason(condition.reason().ordinal())
+            .build()
+            .toByteString());
+  }
+
+  private Condition judgePeer(PeerMonitor peer, long nowNanos) {
+    if (!peer.isConnected()) {
+      boolean wasSilent =
+          getStatus(peer.nodeId).reason() == Reason.UNRESPONSIVE
+              || (peers.isLocal(peer)
+                  && peers.findVerdict(peer.nodeId, peer.region).reason() == Reason.UNRESPONSIVE);
+      return Condition.of(State.UNREACHABLE, wasSilent ? Reason.UNRESPONSIVE : Reason.NO_SESSION);
+    }
+    Condition condition =
+        combineEvidence(peer.nodeId, peer.region, peer.flags, peer.getReportedCondition());
+    if (condition.state().isWorseThan(State.RECOVERING)) {
+      peer.recordImpairment(nowNanos);
+    }
+    return peer.isStable(nowNanos)
+        ? condition
+        : condition.selectWorse(Condition.of(State.RECOVERING, Reason.RECENT_FAILURE));
+  }
+
+  /** Among equally bad conditions, the node's own explains the most, unless it is out of date. */
+  private Condition combineEvidence(int nodeId, String region, int flags, Condition ownCondition) {
+    Condition verdict = peers.findVerdict(nodeId, region);
+    if (verdict.reason() == Reason.UNRESPONSIVE) {
+      return verdict;
+    }
+    return decodeFlag(flags, PeerFlags.DISK_FULL, State.DEGRADED, Reason.DISK_FULL)
+        .selectWorse(decodeFlag(flags, PeerFlags.ISOLATED, State.DEGRADED, Reason.ISOLATED))
+        .selectWorse(ownCondition)
+        .selectWorse(verdict)
+        .selectWorse(decodeFlag(flags, PeerFlags.DEGRADED, State.DEGRADED, Reason.SLOW_DISK))
+        .selectWorse(
+            decodeFlag(flags, PeerFlags.BACKFILLING, State.RECOVERING, Reason.BACKFILLING));
+  }
+
+  private static Condition decodeFlag(int flags, int flag, State state, Reason reason) {
+    return (flags & flag) == 0 ? Condition.HEALTHY : Condition.of(state, reason);
+  }
+
+  private static NodeStatus createStatus(Condition condition, int flags) {
+    return new NodeStatus(
+        condition.state(),
+        condition.reason(),
+        (flags & PeerFlags.SERVING_CLIENTS) != 0,
+        (flags & PeerFlags.DRAINING) != 0,
+        Integer.bitCount(flags & PeerFlags.WITHHELD_SHARES));
+  }
+
+  private void setStatus(int nodeId, NodeStatus status) {
+    NodeStatus previous = getStatus(nodeId);
+    if (status.equals(previous)) {
+      return;
+    }
+    statuses.put(nodeId, status);
+    hasUnreportedChange = true;
+    if (previous.isImpaired() && previous.isReachable() && !status.isImpaired()) {
+      LOG.info("Node {} judges node {} no longer impaired", self.nodeId(), nodeId);
+    } else if (status.state() != previous.state() && status.isImpaired() && status.isReachable()) {
+      LOG.info(
+          "Node {} judges node {} {}: {}",
+          self.nodeId(),
+          nodeId,
+          status.state().name().toLowerCase(Locale.ROOT),
+          status.reason().getDescription());
+    }
+  }
+
+  private final class SessionEvents implements SessionListener {
+    @Override
+    public void onSessionUp(NodeInfo peer) {
+      PeerMonitor monitor = peers.getOrCreate(peer);
+      monitor.onConnected(peer, readClock());
+      monitor.isActive = activePeerIds.contains(peer.nodeId());
+      peers.updateReferences();
+      onStatusChanged(peer);
+    }
+
+    @Override
+    public void onHeartbeatTimeout(NodeInfo peer) {
+      PeerMonitor monitor = peers.getOrCreate(peer);
+      monitor.awaitsHeartbeat =
+          peers.isLocal(monitor)
+              && monitor.hasFlag(PeerFlags.SERVING_CLIENTS)
+              && getStatus(peer.nodeId()).reason() != Reason.UNRESPONSIVE;
+    }
+
+    @Override
+    public void onSessionDown(NodeInfo peer) {
+      peers.getOrCreate(peer).onDisconnected(readClock());
+      setBrokerReport(peer.nodeId(), null);
+      peers.updateReferences();
+      updateStatuses();
+    }
+
+    @Override
+    public void onStatusChanged(NodeInfo peer) {
+      PeerMonitor monitor = peers.getOrCreate(peer);
+      monitor.flags = transport.getPeerFlags(peer.nodeId());
+      try {
+        monitor.report = HealthReport.parseFrom(transport.getPeerHealthReport(peer.nodeId()));
+      } catch (InvalidProtocolBufferException e) {
+        transport.endSession(peer.nodeId(), "malformed health report: " + e.getMessage());
+      }
+      setBrokerReport(
+          peer.nodeId(), monitor.report.hasBroker() ? monitor.report.getBroker() : null);
+      updateStatuses();
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.stretchlog.health;
+
+import java.util.Arrays;
+import org.agrona.collections.LongArrayQueue;
+
+/** The lag of the recent probes to one peer: their round trips beyond the path's usual one. */
+final class ProbeHistory {
+  private static final int WINDOW_PROBE_COUNT = 40;
+
+  /** A path with 1% loss delays one of this many messages almost surely. */
+  private static final int PEAK_MESSAGE_COUNT = 500;
+
+  private final HealthTimeouts timeouts;
+
+  /** Responses arrive in the order of their probes. */
+  private final LongArrayQueue unansweredSendNanos = new LongArrayQueue();
+
+  private final long[] lagNanos = new long[WINDOW_PROBE_COUNT];
+  private final LongArrayQueue interruptionNanos = new LongArrayQueue();
+  private boolean isInterrupted;
+  private int nextIndex;
+  private long currentPeakNanos;
+  private long previousPeakNanos;
+  private long peakStartNanos;
+  private long peakMessageCount;
+
+  ProbeHistory(HealthTimeouts timeouts) {
+    this.timeouts = timeouts;
+  }
+
+  void recordProbe(long nowNanos) {
+    unansweredSendNanos.addLong(nowNanos);
+  }
+
+  void recordResponse(long baselineNanos, long nowNanos) {
+    if (!unansweredSendNanos.isEmpty()) {
+      lagNanos[nextIndex] = getPendingLagNanos(baselineNanos, nowNanos);
+      currentPeakNanos = Math.max(currentPeakNanos, lagNanos[nextIndex]);
+      boolean wasInterrupted = isInterrupted;
+      isInterrupted = lagNanos[nextIndex] > timeouts.interruptionNanos();
+      if (isInterrupted && !wasInterrupted) {
+        interruptionNanos.addLong(nowNanos);
+      }
+      nextIndex = (nextIndex + 1) % lagNanos.length;
+      unansweredSendNanos.removeLong();
+    }
+  }
+
+  /** Ages the history by {@code messageCount} further messages from the peer. */
+  void recordMessages(long messageCount, long nowNanos) {
+    while (!interruptionNanos.isEmpty()
+        && nowNanos - interruptionNanos.peekLong() > timeouts.flappingNanos()) {
+      interruptionNanos.removeLong();
+    }
+    peakMessageCount += messageCount;
+    if (peakMessageCount >= PEAK_MESSAGE_COUNT
+        && nowNanos - peakStartNanos >= timeouts.holdNanos()) {
+      previousPeakNanos = currentPeakNanos;
+      currentPeakNanos = 0;
+      peakMessageCount = 0;
+      peakStartNanos = nowNanos;
+    }
+  }
+
+  /** Forgets the answered probes, but not their peak. */
+  void clearResponses() {
+    Arrays.fill(lagNanos, 0);
+    interruptionNanos.clear();
+  }
+
+  void clearUnansweredProbes() {
+    unansweredSendNanos.clear();
+  }
+
+  /** Returns the lag that the oldest unanswered probe has reached. */
+  long getPendingLagNanos(long baselineNanos, long nowNanos) {
+    return unansweredSendNanos.isEmpty()
+        ? 0
+        : Math.max(0, nowNanos - unansweredSendNanos.peekLong() - baselineNanos);
+  }
+
+  /** Returns the longest lag of the last seconds. */
+  long getPeakLagNanos(long baselineNanos, long nowNanos) {
+    return Math.max(
+        Math.max(currentPeakNanos, previousPeakNanos), getPendingLagNanos(baselineNanos, nowNanos));
+  }
+
+  /** Returns the number of recent series of very late responses. */
+  int getInterruptionCount() {
+    return interruptionNanos.size();
+  }
+
+  /** Counts the recent probes, answered or not, whose lag exceeds {@code limitNanos}. */
+  int countLateProbes(long limitNanos, long baselineNanos, long nowNanos) {
+    int lateCount = 0;
+    for (long lag : lagNanos) {
+      lateCount += lag > limitNanos ? 1 : 0;
+    }
+    long overdueNanos = getPendingLagNanos(baselineNanos, nowNanos) - limitNanos;
+    long overdueCount = Math.ceilDiv(overdueNanos, timeouts.activeTickNanos());
+    return lateCount + Math.clamp(overdueCount, 0, unansweredSendNanos.size());
+  }
+}

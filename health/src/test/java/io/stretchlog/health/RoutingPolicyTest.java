@@ -1,0 +1,98 @@
+package io.stretchlog.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.health.NodeStatus.Reason;
+import io.stretchlog.health.NodeStatus.State;
+import io.stretchlog.health.RoutingPolicy.Voter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each case lists the statuses of nodes 0, 1, 2 and so on. */
+class RoutingPolicyTest {
+  private static final Map<String, NodeStatus> STATUSES =
+      Map.of(
+          "healthy", createStatus(State.HEALTHY, Reason.NONE),
+          "returned", createStatus(State.RECOVERING, Reason.RECENT_FAILURE),
+          "backfilling", createStatus(State.RECOVERING, Reason.BACKFILLING),
+          "slow", createStatus(State.SLOW, Reason.SLOW_DISK),
+          "throttled", createStatus(State.DEGRADED, Reason.SLOW_PROCESS),
+          "flapping", createStatus(State.DEGRADED, Reason.FLAPPING),
+          "distant", createStatus(State.DEGRADED, Reason.SLOW_LINK),
+          "full", createStatus(State.DEGRADED, Reason.DISK_FULL),
+          "draining", new NodeStatus(State.HEALTHY, Reason.NONE, true, true, 0),
+          "down", NodeStatus.UNREACHABLE);
+
+  @ParameterizedTest
+  @CsvSource({
+    "healthy healthy healthy, 2, 2",
+    "healthy healthy returned, 2, 0",
+    "healthy healthy backfilling, 2, 0",
+    "healthy healthy draining, 2, 0",
+    "slow backfilling healthy, 1, 2",
+    "slow backfilling returned, 0, 2",
+    "slow healthy down, 0, 0",
+    "slow healthy full, 0, 0",
+    "flapping slow healthy, 0, 2",
+    "full healthy down, 0, 1",
+    "draining flapping full, 0, 1",
+    "draining draining down, 0, 0"
+  })
+  void selectsTheLeaderThatSucceedsNodeZero(String names, int preferredNodeId, int expectedNodeId) {
+    List<NodeStatus> statuses = parseStatuses(names);
+    List<Voter> voters =
+        listNodeIds(statuses).stream()
+            .map(id -> new Voter(id, statuses.get(id), false, false))
+            .toList();
+    for (long groupId = 0; groupId < 6; groupId++) {
+      assertThat(
+              RoutingPolicy.selectLeader(
+                  groupId, voters.getFirst(), voters.subList(1, 3), preferredNodeId))
+          .isEqualTo(expectedNodeId);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "healthy slow backfilling | [0, 1, 2]",
+        "throttled healthy | [1]",
+        "full flapping healthy | [2]",
+        "throttled throttled full healthy | [0, 1, 3]",
+        "distant flapping full healthy | [0, 1, 3]",
+        "full flapping | [1]",
+        "full full | [0, 1]"
+      })
+  void avoidsAGatewayOnlyForABetterOne(String names, String expectedNodeIds) {
+    List<NodeStatus> statuses = parseStatuses(names);
+    assertThat(RoutingPolicy.selectGatewayCandidates(listNodeIds(statuses), statuses::get))
+        .hasToString(expectedNodeIds);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"slow healthy healthy | [0, 1, 2]", "full down healthy | [2, 0]"})
+  void asksADegradedReplicaLastEvenIfItIsNearest(String names, String expectedNodeIds) {
+    List<NodeStatus> statuses = parseStatuses(names);
+    assertThat(RoutingPolicy.selectReplicaPath(listNodeIds(statuses), statuses::get, id -> id))
+        .hasToString(expectedNodeIds);
+  }
+
+  private static List<NodeStatus> parseStatuses(String names) {
+    return Arrays.stream(names.split(" ")).map(STATUSES::get).toList();
+  }
+
+  private static List<Integer> listNodeIds(List<NodeStatus> statuses) {
+    return IntStream.range(0, statuses.size()).boxed().toList();
+  }
+
+  private static NodeStatus createStatus(State state, Reason reason) {
+    return new NodeStatus(state, reason, true, false, 0);
+  }
+}

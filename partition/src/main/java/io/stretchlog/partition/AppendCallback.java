@@ -1,0 +1,22 @@
+package io.stretchlog.partition;
+
+import java.util.function.LongConsumer;
+
+/** Receives the outcome of one append. */
+@FunctionalInterface
+public interface AppendCallback {
+  /**
+   * @param error {@code NONE} if the batch, or an earlier copy of it, is durable in two regions
+   * @param baseOffset the offset of its first record, or {@link Partitions#UNKNOWN} with an error
+   */
+  void onComplete(PartitionError error, long baseOffset);
+
+  /**
+   * Called before a batch without a producer id fails with {@code OUTCOME_UNKNOWN}. The result
+   * later receives the batch's base offset, or {@link Partitions#UNKNOWN} if it was not stored or
+   * no leader answered for minutes. It must not retain the batch.
+   */
+  default LongConsumer createOutcomeListener() {
+    return baseOffset -> {};
+  }
+}

@@ -1,0 +1,210 @@
+package io.stretchlog.partition;
+
+import io.stretchlog.transport.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+
+/**
+ * Decides which local replicas to compact and how far, and runs one pass at a time. The head of a
+ * log, which corresponds to Kafka's active segment, is neither compacted nor supersedes older
+ * records. See journal/compaction-head.md.
+ */
+final class Compactor {
+  /** What a sweep saw of a replica. A pass removes only what was removable then. */
+  private record Candidate(
+      PartitionReplica replica,
+      PartitionSettings settings,
+      long confirmedTimeMillis,
+      long headOffset,
+      long endOffset) {}
+
+  private final EventLoop loop;
+  private final Executor worker;
+  private final SettingsConfirmer confirmer;
+  private final BooleanSupplier isDiskFull;
+
+  /** By group id. Their settings have been confirmed. */
+  private final SequencedMap<Long, Candidate> candidates = new LinkedHashMap<>();
+
+  private boolean isRunning;
+  private long passCount;
+
+  Compactor(
+      EventLoop loop, Executor worker, SettingsConfirmer confirmer, BooleanSupplier isDiskFull) {
+    this.loop = loop;
+    this.worker = worker;
+    this.confirmer = confirmer;
+    this.isDiskFull = isDiskFull;
+  }
+
+  /** {@code replica} must belong to a compacted topic. */
+  void compactIfNeeded(PartitionReplica replica, long confirmedTimeMillis) {
+    if (!canCompact(replica)) {
+      return;
+    }
+    long headOffset =
+        Math.min(findHeadOffset(replica, confirmedTimeMillis), replica.getGapFreeOffset());
+    if (mayBeOverdue(replica, confirmedTimeMillis) || isPassNeeded(replica, headOffset)) {
+      Candidate candidate =
+          new Candidate(
+              replica,
+              replica.getSettings(),
+              confirmedTimeMillis,
+              headOffset,
+              replica.getEndOffset());
+      confirmer.runIfConfirmed(replica, candidate.settings(), () -> addCandidate(candidate));
+    }
+  }
+
+  private void addCandidate(Candidate candidate) {
+    candidates.put(candidate.replica().getGroupId(), candidate);
+    if (!isRunning) {
+      startNextPass();
+    }
+  }
+
+  long getPassCount() {
+    return passCount;
+  }
+
+  /**
+   * A replica with a gap waits for backfill, except on a full disk, where backfill waits for space.
+   * It then compacts up to its first gap.
+   */
+  private boolean canCompact(PartitionReplica replica) {
+    return !replica.hasGaps() || isDiskFull.getAsBoolean();
+  }
+
+  private static long getDirtyOffset(PartitionReplica replica) {
+    return Math.max(replica.getCompaction().getCompactedOffset(), replica.getLogStartOffset());
+  }
+
+  private static boolean mayBeOverdue(PartitionReplica replica, long confirmedTimeMillis) {
+    return replica.getSettings().maxCompactionLagMillis() < confirmedTimeMillis
+        && getDirtyOffset(replica) < replica.getEndOffset();
+  }
+
+  /**
+   * Returns where the records start that are within both {@code segment.bytes} and {@code
+   * segment.ms} of the end.
+   */
+  private static long findHeadOffset(PartitionReplica replica, long confirmedTimeMillis) {
+    PartitionSettings settings = replica.getSettings();
+    long endOffset = replica.getEndOffset();
+    long offset =
+        Math.max(
+            replica.getLog().findRetentionOffset(-1, settings.segmentBytes()),
+            replica
+                .getTimeline()
+                .findOffsetOlderThan(settings.segmentMillis(), confirmedTimeMillis));
+    // A pass copies the head too, so the head advances by at least half its length at a time.
+    long dirtyOffset = getDirtyOffset(replica);
+    if (offset - dirtyOffset < (endOffset - offset) / 2) {
+      offset = dirtyOffset;
+    }
+    return Math.clamp(offset, replica.getState().getTombstoneMark().getOffset(), endOffset);
+  }
+
+  private static boolean isPassNeeded(PartitionReplica replica, long limitOffset) {
+    CompactionProgress progress = replica.getCompaction();
+    long horizon = Math.min(replica.getPurgeableOffset(), limitOffset);
+    if (horizon > progress.getPurgedHorizon()) {
+      return true;
+    }
+    long dirtyOffset = getDirtyOffset(replica);
+    if (limitOffset <= dirtyOffset) {
+      return false;
+    }
+    long sizeBytes = replica.getLog().getSizeBytes();
+    long dirtyBytes =
+        progress.getCompactedOffset() <= replica.getLogStartOffset()
+            ? sizeBytes
+            : progress.getDirtyBytes();
+    double eligibleFraction =
+        (double) (limitOffset - dirtyOffset) / (replica.getEndOffset() - dirtyOffset);
+    double cleanableBytes = dirtyBytes * eligibleFraction;
+    double cleanBytes = Math.max(0, sizeBytes - dirtyBytes);
+    return cleanableBytes
+        >= replica.getSettings().minCleanableDirtyRatio() * (cleanableBytes + cleanBytes);
+  }
+
+  private void startNextPass() {
+    isRunning = !candidates.isEmpty();
+    if (!isRunning) {
+      return;
+    }
+    Candidate candidate = candidates.pollFirstEntry().getValue();
+    PartitionSettings settings = candidate.settings();
+    findOffsetByAge(
+        candidate,
+        settings.maxCompactionLagMillis(),
+        overdueOffset -> {
+          boolean isOverdue = overdueOffset > getDirtyOffset(candidate.replica());
+          // Stopping at overdueOffset would make another pass overdue at every sweep.
+          findOffsetByAge(
+              candidate,
+              isOverdue ? settings.maxCompactionLagMillis() / 2 : 0,
+              maxOffset ->
+                  findOffsetByLag(
+                      candidate,
+                      settings.minCompactionLagMillis(),
+                      offset -> startPass(candidate, Math.min(offset, maxOffset), isOverdue)));
+        });
+  }
+
+  /**
+   * As {@link #findOffsetByLag}, but the time since the append counts too: one timestamp in the
+   * future would hide the age of all later records.
+   */
+  private static void findOffsetByAge(Candidate candidate, long ageMillis, LongConsumer callback) {
+    long appendedOffset =
+        Math.min(
+            candidate.endOffset(),
+            candidate
+                .replica()
+                .getTimeline()
+                .findOffsetOlderThan(ageMillis, candidate.confirmedTimeMillis()));
+    findOffsetByLag(
+        candidate, ageMillis, offset -> callback.accept(Math.max(offset, appendedOffset)));
+  }
+
+  /** Passes the offset below which all timestamps are at least {@code lagMillis} old. */
+  private static void findOffsetByLag(Candidate candidate, long lagMillis, LongConsumer callback) {
+    if (lagMillis == 0) {
+      callback.accept(candidate.endOffset());
+    } else if (lagMillis >= candidate.confirmedTimeMillis()) {
+      callback.accept(0);
+    } else {
+      candidate
+          .replica()
+          .findOffsetByTimestamp(
+              candidate.confirmedTimeMillis() - lagMillis,
+              offset -> callback.accept(Math.min(offset, candidate.endOffset())));
+    }
+  }
+
+  private void startPass(Candidate candidate, long maxOffset, boolean isOverdue) {
+    PartitionReplica replica = candidate.replica();
+    long limitOffset = Math.min(maxOffset, replica.getGapFreeOffset());
+    if (!isOverdue) {
+      limitOffset = Math.min(limitOffset, candidate.headOffset());
+    }
+    boolean isForced = isOverdue && limitOffset > getDirtyOffset(replica);
+    if (!replica.isOpenWith(candidate.settings())
+        || !canCompact(replica)
+        || !(isForced || isPassNeeded(replica, limitOffset))) {
+      loop.execute(this::startNextPass);
+      return;
+    }
+    Runnable onFinished =
+        () -> {
+          passCount++;
+          loop.execute(this::startNextPass);
+        };
+    new CompactionPass(loop, worker, replica, candidate.settings(), limitOffset, onFinished)
+        .indexNextBatches();
+  }
+}

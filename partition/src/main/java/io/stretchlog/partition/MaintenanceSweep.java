@@ -1,0 +1,105 @@
+package io.stretchlog.partition;
+
+import io.stretchlog.replication.api.GroupLocator;
+import io.stretchlog.replication.api.Groups;
+import io.stretchlog.transport.ClusterClock;
+import io.stretchlog.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Visits every local replica once per sweep, for retention, compaction and producer eviction. One
+ * timer serves all replicas, and each tick takes a slice of them, so the loop never pauses long.
+ */
+final class MaintenanceSweep {
+  private static final long TICK_MILLIS = 250;
+  private static final int TICKS_PER_SWEEP = 20;
+
+  private final EventLoop loop;
+  private final ClusterClock clock;
+  private final SettingsConfirmer confirmer;
+  private final BooleanSupplier isDiskFull;
+  private final Retention retention;
+  private final Collection<PartitionReplica> replicas;
+  private final Compactor compactor;
+  private final TombstoneHorizon horizon;
+  private final ProducerEvictor evictor;
+  private final ArrayDeque<PartitionReplica> remainingReplicas = new ArrayDeque<>();
+  private int remainingTickCount;
+  private boolean wasDiskFull;
+
+  MaintenanceSweep(
+      EventLoop loop,
+      ClusterClock clock,
+      Groups groups,
+      GroupLocator locator,
+      Collection<PartitionReplica> replicas,
+      ReplicaClient client,
+      SettingsSource settingsSource,
+      BooleanSupplier isDiskFull,
+      Executor worker,
+      long maxProducerCount) {
+    this.loop = loop;
+    this.clock = clock;
+    this.replicas = replicas;
+    this.isDiskFull = isDiskFull;
+    confirmer = new SettingsConfirmer(settingsSource);
+    retention = new Retention(groups, client, confirmer, isDiskFull);
+    compactor = new Compactor(loop, worker, confirmer, isDiskFull);
+    horizon = new TombstoneHorizon(clock, groups, locator, client, confirmer);
+    evictor = new ProducerEvictor(groups, maxProducerCount);
+    loop.scheduleAligned(TICK_MILLIS, this::runTick);
+  }
+
+  Compactor getCompactor() {
+    return compactor;
+  }
+
+  ProducerEvictor getEvictor() {
+    return evictor;
+  }
+
+  private void runTick() {
+    loop.scheduleAligned(TICK_MILLIS, this::runTick);
+    if (isDiskFull.getAsBoolean() != wasDiskFull) {
+      wasDiskFull = !wasDiskFull;
+      List.copyOf(replicas).forEach(PartitionReplica::notifyIfFullFollower);
+    }
+    if (remainingTickCount == 0) {
+      evictor.finishSweep();
+      remainingReplicas.addAll(replicas);
+      remainingTickCount = TICKS_PER_SWEEP;
+    }
+    int sliceSize = Math.ceilDiv(remainingReplicas.size(), remainingTickCount--);
+    for (int i = 0; i < sliceSize; i++) {
+      PartitionReplica replica = remainingReplicas.removeFirst();
+      if (!replica.isDeleted()) {
+        maintainReplica(replica);
+      }
+    }
+    confirmer.refreshIfNeeded();
+  }
+
+  private void maintainReplica(PartitionReplica replica) {
+    PartitionSettings settings = replica.getSettings();
+    boolean isLeader = replica.getLeaderTerm() != PartitionReplica.NO_TERM;
+    // An unknown time precedes all others, so nothing expires by it.
+    long confirmedTimeMillis = clock.getConfirmedTimeMillis();
+    if (confirmedTimeMillis != ClusterClock.UNKNOWN) {
+      replica.getTimeline().addSample(replica.getState().getEndOffset(), clock.getTimeMillis());
+    }
+    evictor.evictIfNeeded(replica, confirmedTimeMillis);
+    if (settings.isDeleteEnabled()) {
+      retention.deleteExpiredRecords(replica, confirmedTimeMillis);
+    }
+    if (settings.isCompactEnabled()) {
+      compactor.compactIfNeeded(replica, confirmedTimeMillis);
+      if (isLeader) {
+        horizon.advanceIfDue(replica);
+      }
+    }
+  }
+}

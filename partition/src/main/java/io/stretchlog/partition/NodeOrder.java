@@ -1,0 +1,29 @@
+package io.stretchlog.partition;
+
+import io.stretchlog.health.HealthView;
+import io.stretchlog.health.RoutingPolicy;
+import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.Transport;
+import java.util.List;
+
+/** Orders the nodes that can answer for a partition. */
+final class NodeOrder {
+  private NodeOrder() {}
+
+  /** Returns the connected nodes among {@code nodeIds}, in the order in which to ask them. */
+  static List<Integer> sortConnectedNodes(
+      Transport transport, HealthView health, List<Integer> nodeIds) {
+    return RoutingPolicy.selectReplicaPath(
+        nodeIds,
+        health::getStatus,
+        nodeId ->
+            isInLocalRegion(transport, nodeId)
+                ? -1
+                : transport.getRoundTripTime(nodeId).minNanos());
+  }
+
+  static boolean isInLocalRegion(Transport transport, int nodeId) {
+    NodeInfo peer = transport.getPeer(nodeId);
+    return peer != null && peer.region().equals(transport.getLocalNode().region());
+  }
+}

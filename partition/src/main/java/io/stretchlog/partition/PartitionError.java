@@ -1,0 +1,23 @@
+package io.stretchlog.partition;
+
+/** The outcome of a partition operation. The ordinals are part of the peer format. */
+public enum PartitionError {
+  NONE,
+  /** Retriable: no leader or no replica answered. Nothing was written. */
+  UNAVAILABLE,
+  /** Retriable: the write may still take effect. */
+  OUTCOME_UNKNOWN,
+  /** Retriable: the broker's memory or disk budget is exhausted. Nothing was written. */
+  OVERLOADED,
+  /** The partition is unknown or was deleted. */
+  UNKNOWN_PARTITION,
+  OFFSET_OUT_OF_RANGE,
+  /** The batch's sequence does not follow the producer's last one. */
+  OUT_OF_ORDER_SEQUENCE,
+  /** The batch's sequence precedes the producer's last five batches; it was written earlier. */
+  DUPLICATE_SEQUENCE,
+  /** The producer has already written with a higher epoch. */
+  INVALID_PRODUCER_EPOCH,
+  /** The producer's state was evicted, or never existed, and its sequence is not zero. */
+  UNKNOWN_PRODUCER_ID
+}

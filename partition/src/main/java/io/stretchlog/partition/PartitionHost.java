@@ -1,0 +1,431 @@
+package io.stretchlog.partition;
+
+import io.stretchlog.partition.PartitionProto.ControlCommand;
+import io.stretchlog.partition.PartitionProto.ReplicaRequest;
+import io.stretchlog.partition.PartitionProto.ReplicaResponse;
+import io.stretchlog.partition.backfill.Backfill;
+import io.stretchlog.partition.backfill.BackfillConfig;
+import io.stretchlog.partition.backfill.SourceGenerations;
+import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.records.BatchHeader;
+import io.stretchlog.replication.api.GroupLocator;
+import io.stretchlog.replication.api.GroupStatus;
+import io.stretchlog.replication.api.Groups;
+import io.stretchlog.storage.Storage;
+import io.stretchlog.transport.ClusterClock;
+import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.FeatureLevel;
+import io.stretchlog.transport.Rpc;
+import io.stretchlog.transport.Service;
+import io.stretchlog.transport.Transport;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The partition replicas of one broker; routes each call to one of them or to another broker. */
+public final class PartitionHost implements Partitions {
+  /** How long a replica may take to apply a batch that another one has acknowledged. */
+  private static final int APPEND_TIME_WAIT_MILLIS = 1_000;
+
+  private final Transport transport;
+  private final Groups groups;
+  private final GroupLocator locator;
+  private final SourceGenerations assignedGenerations;
+  private final Long2ObjectHashMap<PartitionReplica> replicas =
+      new Long2ObjectHashMap<>(64, 0.6f, false);
+  private final PartitionReplica.Services services;
+  private final ReplicaReader reader;
+  private final ReplicaClient client;
+  private final MaintenanceSweep sweep;
+  private final ClusterClock clock;
+  private final FeatureLevelProposer featureLevels;
+
+  /**
+   * Registers the peer services and starts the timers. Call it in the task that creates the node.
+   *
+   * @param assignedGenerations the members that the metadata names
+   * @param worker decodes records for compaction and lookups off the loop
+   * @param maxProducerCount limit on the producer states of all replicas together
+   */
+  public PartitionHost(
+      EventLoop loop,
+      Transport transport,
+      Groups groups,
+      GroupLocator locator,
+      SourceGenerations assignedGenerations,
+      SettingsSource settingsSource,
+      Storage storage,
+      Executor worker,
+      BackfillConfig config,
+      long maxProducerCount) {
+    this.transport = transport;
+    this.groups = groups;
+    this.locator = locator;
+    this.assignedGenerations = assignedGenerations;
+    Backfill backfill =
+        new Backfill(
+            loop,
+            transport,
+            groups.getHealth(),
+            groups.getCongestionMonitor(),
+            storage,
+            config,
+            this::getSourceGeneration,
+            replicas);
+    services =
+        new PartitionReplica.Services(
+            loop,
+            worker,
+            groups,
+            storage.getSegments(),
+            backfill,
+            new LookupQueue(loop),
+            storage::isUnverifiedCopy,
+            storage.getWal()::isFull);
+    reader = new ReplicaReader(loop, transport, groups, backfill);
+    Rpc<ReplicaRequest, ReplicaResponse> rpc =
+        new Rpc<>(
+            loop,
+            transport,
+            Service.PARTITION_READ,
+            ReplicaRequest.parser(),
+            ReplicaResponse.parser());
+    rpc.setHandler(new ReplicaServer(transport, groups, locator, replicas, reader));
+    client =
+        new ReplicaClient(
+            loop, transport, groups.getHealth(), rpc, backfill, this::getSourceGeneration);
+    clock = new ClusterClock(loop, transport);
+    new ClockSkewStore(loop, clock, storage).startStoring();
+    featureLevels = new FeatureLevelProposer(transport, groups);
+    sweep =
+        new MaintenanceSweep(
+            loop,
+            clock,
+            groups,
+            locator,
+            replicas.values(),
+            client,
+            settingsSource,
+            storage.getWal()::isFull,
+            worker,
+            maxProducerCount);
+  }
+
+  /** Either the metadata or the group's own configuration can be the newer one. */
+  private int getSourceGeneration(long groupId, int nodeId) {
+    int generation = assignedGenerations.getGeneration(groupId, nodeId);
+    GroupStatus status = groups.getStatus(groupId);
+    if (status != null) {
+      for (ReplicaId member : PartitionReplica.listMembers(status)) {
+        if (member.nodeId() == nodeId) {
+          generation = Math.max(generation, member.generation());
+        }
+      }
+    }
+    return generation;
+  }
+
+  /** Returns the ids of all partition logs on this disk, whether or not they are open. */
+  public List<Long> listStoredPartitionIds() {
+    return services.segments().getLogIds();
+  }
+
+  /**
+   * Returns the counters. Its cost grows with the number of gaps, so do not call it per request.
+   */
+  public PartitionStats getStats() {
+    return new PartitionStats(
+        replicas.size(),
+        sweep.getEvictor().getProducerCount(),
+        reader.getDiskReadCount(),
+        reader.getGapReadCount(),
+        client.getForwardedReadCount(),
+        sweep.getCompactor().getPassCount(),
+        services.backfill().getStats());
+  }
+
+  @Override
+  public void openPartition(
+      long groupId,
+      ReplicaId self,
+      List<ReplicaId> initialVoters,
+      int preferredLeaderNodeId,
+      PartitionSettings settings) {
+    if (hasReplica(groupId)) {
+      throw new IllegalStateException("partition of group " + groupId + " is already open");
+    }
+    PartitionReplica replica = new PartitionReplica(groupId, self, settings, services);
+    replicas.put(groupId, replica);
+    groups.openGroup(groupId, self, initialVoters, preferredLeaderNodeId, replica);
+    replica.discardInheritedLogIfUnsafe();
+  }
+
+  @Override
+  public void deletePartition(long groupId) {
+    PartitionReplica replica = replicas.remove(groupId);
+    groups.deleteGroup(groupId);
+    featureLevels.forgetPartition(groupId);
+    if (replica == null) {
+      services.segments().openLog(groupId).delete();
+    } else {
+      replica.deleteReplica();
+    }
+  }
+
+  @Override
+  public void updateSettings(long groupId, PartitionSettings settings) {
+    PartitionReplica replica = replicas.get(groupId);
+    if (replica != null) {
+      replica.setSettings(settings);
+    }
+  }
+
+  @Override
+  public boolean hasReplica(long groupId) {
+    return replicas.containsKey(groupId);
+  }
+
+  @Override
+  public void append(long groupId, byte[] batch, AppendCallback callback) {
+    // A committed command that cannot be applied would stop every replica, so check it here.
+    if (!BatchHeader.isBatch(batch) || BatchHeader.getLastOffsetDelta(batch) < 0) {
+      throw new IllegalArgumentException(
+          "batch of " + batch.length + " bytes for group " + groupId + " has an invalid header");
+    }
+    byte[] command = batch;
+    if (BatchHeader.hasLogAppendTime(batch)) {
+      // An early stamp would expire early, and a late one would pin the partition's time.
+      if (!hasAgreedTime()) {
+        client.keepSessions(locator.getReplicaNodeIds(groupId));
+        callback.onComplete(PartitionError.UNAVAILABLE, UNKNOWN);
+        return;
+      }
+      command = correctAppendTime(batch);
+    }
+    featureLevels.proposeIfNeeded(groupId, replicas.get(groupId));
+    groups.propose(groupId, command, new ProposalAdapter(callback));
+  }
+
+  private boolean hasAgreedTime() {
+    return clock.isTimeAgreed() || hasPeerWithoutClock();
+  }
+
+  /**
+   * Beside 0.1.0, which reports no clock, waiting for an agreed time would stop all such writes.
+   */
+  private boolean hasPeerWithoutClock() {
+    return transport.getFeatureLevel() == FeatureLevel.INITIAL
+        && transport.getPeers().stream()
+            .anyMatch(peer ->
+                !NodeOrder.isInLocalRegion(transport, peer.nodeId())
+                    && transport.getPeerClockMillis(peer.nodeId()) == ClusterClock.NOT_REPORTED);
+  }
+
+  /** A gateway retries a batch with the stamp of its first attempt. */
+  private byte[] correctAppendTime(byte[] batch) {
+    long timeMillis = clock.getTimeMillis();
+    return ClusterClock.isWithinTolerance(BatchHeader.getMaxTimestamp(batch), timeMillis)
+        ? batch
+        : BatchHeader.copyWithMaxTimestamp(batch, timeMillis);
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return clock.getTimeMillis();
+  }
+
+  @Override
+  public boolean isAgreedTime(long timeMillis) {
+    return hasAgreedTime() && ClusterClock.isWithinTolerance(timeMillis, clock.getTimeMillis());
+  }
+
+  @Override
+  public void findAppendTime(long groupId, long baseOffset, LongConsumer callback) {
+    readAppendedBatch(
+        groupId, baseOffset, result -> callback.accept(result.findAppendTime(baseOffset)));
+  }
+
+  @Override
+  public void verifyBatch(
+      long groupId, long baseOffset, byte[] batch, Consumer<PartitionError> callback) {
+    BatchVerifier verifier = new BatchVerifier(services.loop(), services.worker());
+    readAppendedBatch(
+        groupId, baseOffset, result -> verifier.verifyBatch(result, baseOffset, batch, callback));
+  }
+
+  @Override
+  public void findLastBatch(long groupId, long producerId, Consumer<ProducerBatch> callback) {
+    PartitionReplica replica = replicas.get(groupId);
+    if (replica == null || !replica.isTrusted()) {
+      client.findLastBatch(groupId, locator.getReplicaNodeIds(groupId), producerId, callback);
+      return;
+    }
+    groups.confirmRead(
+        groupId,
+        isConfirmed -> {
+          if (isConfirmed) {
+            callback.accept(replica.getState().getProducers().findLastBatch(producerId));
+          } else {
+            client.findLastBatch(groupId, replica.getSourceNodeIds(), producerId, callback);
+          }
+        });
+  }
+
+  private void readAppendedBatch(long groupId, long baseOffset, Consumer<ReadResult> onRead) {
+    PartitionReplica replica = replicas.get(groupId);
+    if (replica != null && replica.getEndOffset() <= baseOffset) {
+      // The leader has answered for this replica, which may be far behind.
+      client.read(
+          groupId, replica.getSourceNodeIds(), baseOffset, 1, APPEND_TIME_WAIT_MILLIS, onRead);
+    } else {
+      read(groupId, baseOffset, 1, APPEND_TIME_WAIT_MILLIS, onRead);
+    }
+  }
+
+  @Override
+  public @Nullable ReadResult readFromMemory(long groupId, long offset, int maxBytes) {
+    PartitionReplica replica = replicas.get(groupId);
+    return replica == null || !replica.isTrusted() || replica.isFullFollower()
+        ? null
+        : ReplicaReader.readFromMemory(replica, offset, maxBytes);
+  }
+
+  @Override
+  public void read(
+      long groupId, long offset, int maxBytes, int maxWaitMillis, Consumer<ReadResult> callback) {
+    PartitionReplica replica = replicas.get(groupId);
+    if (replica == null || !replica.isTrusted()) {
+      forwardRead(groupId, offset, maxBytes, maxWaitMillis, callback);
+      return;
+    }
+    reader.read(
+        replica,
+        offset,
+        maxBytes,
+        maxWaitMillis,
+        result -> {
+          if (result.error() == PartitionError.UNAVAILABLE) {
+            forwardRead(groupId, offset, maxBytes, maxWaitMillis, callback);
+          } else if (result.sizeBytes() > 0 && result.endOffset() == UNKNOWN) {
+            // Only another replica knows whether these are the partition's last records.
+            forwardRead(
+                groupId,
+                offset,
+                maxBytes,
+                0,
+                forwarded -> callback.accept(forwarded.sizeBytes() > 0 ? forwarded : result));
+          } else {
+            callback.accept(result);
+          }
+        });
+  }
+
+  private void forwardRead(
+      long groupId, long offset, int maxBytes, int maxWaitMillis, Consumer<ReadResult> callback) {
+    List<Integer> nodeIds = locator.getReplicaNodeIds(groupId);
+    if (nodeIds.isEmpty()) {
+      callback.accept(ReadResult.createFailure(PartitionError.UNKNOWN_PARTITION));
+    } else {
+      client.read(groupId, nodeIds, offset, maxBytes, maxWaitMillis, callback);
+    }
+  }
+
+  @Override
+  public long getEndOffset(long groupId) {
+    PartitionReplica replica = replicas.get(groupId);
+    return replica == null ? UNKNOWN : replica.getEndOffset();
+  }
+
+  @Override
+  public boolean isEndCurrent(long groupId) {
+    PartitionReplica replica = replicas.get(groupId);
+    return replica != null && replica.isEndCurrent();
+  }
+
+  @Override
+  public long getLogStartOffset(long groupId) {
+    PartitionReplica replica = replicas.get(groupId);
+    return replica == null ? UNKNOWN : replica.getLogStartOffset();
+  }
+
+  @Override
+  public long getSizeBytes(long groupId) {
+    PartitionReplica replica = replicas.get(groupId);
+    return replica == null ? UNKNOWN : replica.getLog().getSizeBytes();
+  }
+
+  @Override
+  public boolean addAppendListener(long groupId, AppendListener listener) {
+    PartitionReplica replica = replicas.get(groupId);
+    if (replica != null) {
+      replica.getListeners().addListener(listener);
+    }
+    return replica != null;
+  }
+
+  @Override
+  public void removeAppendListener(long groupId, AppendListener listener) {
+    PartitionReplica replica = replicas.get(groupId);
+    if (replica != null) {
+      replica.getListeners().removeListener(listener);
+    }
+  }
+
+  @Override
+  public void listOffset(long groupId, long timestamp, Consumer<OffsetResult> callback) {
+    PartitionReplica replica = replicas.get(groupId);
+    if (replica == null || !replica.isTrusted()) {
+      List<Integer> nodeIds = locator.getReplicaNodeIds(groupId);
+      if (nodeIds.isEmpty()) {
+        callback.accept(OffsetResult.createFailure(PartitionError.UNKNOWN_PARTITION));
+      } else {
+        client.listOffset(groupId, nodeIds, timestamp, callback);
+      }
+      return;
+    }
+    Runnable forwardLookup =
+        () -> client.listOffset(groupId, replica.getSourceNodeIds(), timestamp, callback);
+    OffsetFinder.listOffset(
+        groups,
+        replica,
+        timestamp,
+        forwardLookup,
+        result -> {
+          if (result.error() == PartitionError.UNAVAILABLE && replica.hasGaps()) {
+            forwardLookup.run();
+          } else {
+            callback.accept(result);
+          }
+        });
+  }
+
+  @Override
+  public void deleteRecords(long groupId, long offset, Consumer<OffsetResult> callback) {
+    if (offset != -1) {
+      proposeLogStart(groupId, offset, callback);
+      return;
+    }
+    // A proposal can be applied after its request has failed, and so after newer records.
+    listOffset(
+        groupId,
+        LATEST_TIMESTAMP,
+        end -> {
+          if (end.error() == PartitionError.NONE) {
+            proposeLogStart(groupId, end.offset(), callback);
+          } else {
+            callback.accept(end);
+          }
+        });
+  }
+
+  private void proposeLogStart(long groupId, long offset, Consumer<OffsetResult> callback) {
+    groups.propose(
+        groupId,
+        ControlCommand.newBuilder().setAdvanceLogStart(offset).build().toByteArray(),
+        new ProposalAdapter((error, logStartOffset) ->
+            callback.accept(new OffsetResult(error, logStartOffset, UNKNOWN))));
+  }
+}

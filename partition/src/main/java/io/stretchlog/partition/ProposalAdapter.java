@@ -1,0 +1,60 @@
+package io.stretchlog.partition;
+
+import io.stretchlog.partition.PartitionProto.ControlCommand;
+import io.stretchlog.records.BatchHeader;
+import io.stretchlog.replication.api.OutcomeQuery;
+import io.stretchlog.replication.api.ProposalCallback;
+import io.stretchlog.replication.api.ProposalFailure;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Translates the outcome of a proposal into an error and an offset. */
+record ProposalAdapter(AppendCallback callback) implements ProposalCallback {
+  /** For maintenance commands, which the next sweep proposes again if they fail. */
+  static final ProposalAdapter IGNORE_OUTCOME = new ProposalAdapter((error, offset) -> {});
+
+  private static final byte[] NO_OP =
+      ControlCommand.newBuilder().setNoOp(true).build().toByteArray();
+
+  private record BatchOutcomeQuery(LongConsumer listener) implements OutcomeQuery {
+    @Override
+    public byte[] getNoOpCommand() {
+      return NO_OP;
+    }
+
+    @Override
+    public void onApplied(long result) {
+      listener.accept(ApplyResult.decodeOffset(result));
+    }
+
+    @Override
+    public void onFailed(ProposalFailure failure) {
+      listener.accept(Partitions.UNKNOWN);
+    }
+  }
+
+  /** The retry of an idempotent producer is deduplicated by its sequence number instead. */
+  @Override
+  public @Nullable OutcomeQuery createOutcomeQuery(byte[] command) {
+    return BatchHeader.isBatch(command) && !BatchHeader.isIdempotent(command)
+        ? new BatchOutcomeQuery(callback.createOutcomeListener())
+        : null;
+  }
+
+  @Override
+  public void onApplied(long result) {
+    callback.onComplete(ApplyResult.decodeError(result), ApplyResult.decodeOffset(result));
+  }
+
+  @Override
+  public void onFailed(ProposalFailure failure) {
+    PartitionError error =
+        switch (failure) {
+          case NO_LEADER -> PartitionError.UNAVAILABLE;
+          case OUTCOME_UNKNOWN -> PartitionError.OUTCOME_UNKNOWN;
+          case OVERLOADED -> PartitionError.OVERLOADED;
+          case UNKNOWN_GROUP -> PartitionError.UNKNOWN_PARTITION;
+        };
+    callback.onComplete(error, Partitions.UNKNOWN);
+  }
+}

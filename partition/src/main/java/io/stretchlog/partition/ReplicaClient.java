@@ -1,0 +1,303 @@
+package io.stretchlog.partition;
+
+import io.stretchlog.health.HealthView;
+import io.stretchlog.partition.PartitionProto.ReplicaRequest;
+import io.stretchlog.partition.PartitionProto.ReplicaResponse;
+import io.stretchlog.partition.backfill.Backfill;
+import io.stretchlog.partition.backfill.BatchCodec;
+import io.stretchlog.partition.backfill.NullOnFailure;
+import io.stretchlog.partition.backfill.SourceGenerations;
+import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.storage.api.OffsetRange;
+import io.stretchlog.storage.api.StoredBatch;
+import io.stretchlog.transport.Channel;
+import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.OnDemandSessions;
+import io.stretchlog.transport.Rpc;
+import io.stretchlog.transport.Service;
+import io.stretchlog.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends reads and lookups to the replicas on other brokers, the nearest first. */
+final class ReplicaClient {
+  /** The longest poll that is forwarded; a longer wait returns empty after this time. */
+  static final int MAX_WAIT_MILLIS = 5_000;
+
+  /** Exceeds the time that a replica may wait for its leader's confirmation. */
+  private static final long RESPONSE_TIMEOUT_MILLIS = 5_000;
+
+  private static final long CONNECT_POLL_MILLIS = 25;
+  private static final int CONNECT_POLL_COUNT = 20;
+  private static final long SESSION_PERIOD_MILLIS = 1_500;
+
+  private interface ResponseCallback {
+    /** {@code remainingNodeIds} are the node that has answered, and those that were not asked. */
+    void onResponse(@Nullable ReplicaResponse response, List<Integer> remainingNodeIds);
+  }
+
+  private final EventLoop loop;
+  private final Transport transport;
+  private final Rpc<ReplicaRequest, ReplicaResponse> rpc;
+  private final HealthView health;
+  private final Backfill backfill;
+  private final SourceGenerations generations;
+  private final OnDemandSessions sessions;
+  private long forwardedReadCount;
+
+  ReplicaClient(
+      EventLoop loop,
+      Transport transport,
+      HealthView health,
+      Rpc<ReplicaRequest, ReplicaResponse> rpc,
+      Backfill backfill,
+      SourceGenerations generations) {
+    this.loop = loop;
+    this.transport = transport;
+    this.health = health;
+    this.rpc = rpc;
+    this.backfill = backfill;
+    this.generations = generations;
+    sessions =
+        new OnDemandSessions(
+            loop,
+            transport,
+            Service.PARTITION_READ,
+            SESSION_PERIOD_MILLIS,
+            MAX_WAIT_MILLIS + RESPONSE_TIMEOUT_MILLIS);
+  }
+
+  /** As {@link Partitions#read}, from one of {@code nodeIds}. */
+  void read(
+      long groupId,
+      List<Integer> nodeIds,
+      long offset,
+      int maxBytes,
+      int maxWaitMillis,
+      Consumer<ReadResult> callback) {
+    forwardedReadCount++;
+    ReplicaRequest.Builder request = ReplicaRequest.newBuilder().setGroupId(groupId);
+    request
+        .getReadBuilder()
+        .setOffset(offset)
+        .setMaxBytes(maxBytes)
+        .setMaxWaitMillis(Math.clamp(maxWaitMillis, 0, MAX_WAIT_MILLIS));
+    callReplicas(
+        nodeIds,
+        request.build(),
+        (response, remainingNodeIds) -> {
+          if (response == null) {
+            callback.accept(ReadResult.createFailure(PartitionError.NONE));
+          } else if (response.getRequiresTransfer()) {
+            backfill.readRemoteRange(
+                groupId,
+                remainingNodeIds,
+                new OffsetRange(offset, response.getEndOffset()),
+                ReplicaReader.limitBytes(maxBytes),
+                batches -> callback.accept(decodeResult(response, batches)));
+          } else {
+            callback.accept(
+                decodeResult(response, BatchCodec.decodeBatches(response.getBatchesList())));
+          }
+        });
+  }
+
+  /** As {@link Partitions#listOffset}, from one of {@code nodeIds}. */
+  void listOffset(
+      long groupId, List<Integer> nodeIds, long timestamp, Consumer<OffsetResult> callback) {
+    callReplicas(
+        nodeIds,
+        ReplicaRequest.newBuilder().setGroupId(groupId).setListOffsetTimestamp(timestamp).build(),
+        (response, _) ->
+            callback.accept(
+                response == null
+                    ? OffsetResult.createFailure(PartitionError.UNAVAILABLE)
+                    : new OffsetResult(
+                        getError(response), response.getOffset(), response.getTimestamp())));
+  }
+
+  /** As {@link Partitions#findLastBatch}, from one of {@code nodeIds}. */
+  void findLastBatch(
+      long groupId, List<Integer> nodeIds, long producerId, Consumer<ProducerBatch> callback) {
+    callReplicas(
+        nodeIds,
+        ReplicaRequest.newBuilder()
+            .setGroupId(groupId)
+            .setListOffsetTimestamp(Partitions.LATEST_TIMESTAMP)
+            .setProducerId(producerId)
+            .build(),
+        (response, _) -> callback.accept(decodeLastBatch(response)));
+  }
+
+  private static ProducerBatch decodeLastBatch(@Nullable ReplicaResponse response) {
+    if (response == null) {
+      return ProducerBatch.createFailure(PartitionError.UNAVAILABLE);
+    }
+    return response.hasLastBatchSequence()
+        ? new ProducerBatch(
+            PartitionError.NONE, response.getLastBatchSequence(), response.getLastBatchOffset())
+        : ProducerBatch.createFailure(PartitionError.UNKNOWN_PRODUCER_ID);
+  }
+
+  /** Passes the compacted offset of exactly this replica, or 0 if it does not answer. */
+  void getCompactedOffset(long groupId, ReplicaId replica, LongConsumer callback) {
+    callNextReplica(
+        List.of(replica.nodeId()),
+        ReplicaRequest.newBuilder().setGroupId(groupId).setGetCompactedOffset(true).build(),
+        (response, _) -> {
+          boolean isSameReplica =
+              response != null
+                  && response.getDiskId() == replica.diskId()
+                  && response.getGeneration() == replica.generation();
+          callback.accept(response != null && isSameReplica ? response.getOffset() : 0);
+        });
+  }
+
+  /**
+   * Passes the lowest of the offsets that {@code maxBytes} follow in the logs of {@code nodeIds}
+   * that are complete up to {@code endOffset}. If none is, it passes the lowest offset of those
+   * that are incomplete, or else {@code Long.MAX_VALUE}. The callback does not run if there are
+   * nodes and none of them answers.
+   */
+  void findOversizeOffset(
+      long groupId, List<Integer> nodeIds, long maxBytes, long endOffset, LongConsumer callback) {
+    if (nodeIds.isEmpty()) {
+      callback.accept(Long.MAX_VALUE);
+      return;
+    }
+    ReplicaRequest.Builder request = ReplicaRequest.newBuilder().setGroupId(groupId);
+    request.getFindOversizeOffsetBuilder().setMaxBytes(maxBytes).setEndOffset(endOffset);
+    List<@Nullable ReplicaResponse> responses = new ArrayList<>();
+    for (int nodeId : nodeIds) {
+      rpc.call(
+          nodeId,
+          Channel.LIVE,
+          request.setMinGeneration(generations.getGeneration(groupId, nodeId)).build(),
+          RESPONSE_TIMEOUT_MILLIS,
+          new NullOnFailure<>(response -> {
+            responses.add(response);
+            if (responses.size() == nodeIds.size()) {
+              selectOversizeOffset(responses.stream().filter(Objects::nonNull).toList())
+                  .ifPresent(callback);
+            }
+          }));
+    }
+  }
+
+  private static OptionalLong selectOversizeOffset(List<ReplicaResponse> responses) {
+    OptionalLong completeLogOffset =
+        responses.stream()
+            .filter(response -> getError(response) == PartitionError.NONE)
+            .mapToLong(ReplicaResponse::getOffset)
+            .min();
+    if (completeLogOffset.isPresent()) {
+      return completeLogOffset;
+    }
+    // A backfilling follower commits records, so the bound must advance with them.
+    boolean hasBackfillingFollower =
+        responses.stream()
+            .anyMatch(response -> response.hasMinOversizeOffset() && !response.getIsFullFollower());
+    return responses.stream()
+        .filter(response -> !hasBackfillingFollower || !response.getIsFullFollower())
+        .mapToLong(response ->
+            response.hasMinOversizeOffset() ? response.getMinOversizeOffset() : Long.MAX_VALUE)
+        .min();
+  }
+
+  /** Runs {@code onConfirmed} only if each of {@code nodeIds} answers that it has no replica. */
+  void confirmNoReplica(long groupId, List<Integer> nodeIds, Runnable onConfirmed) {
+    if (nodeIds.isEmpty()) {
+      onConfirmed.run();
+      return;
+    }
+    keepSessions(nodeIds);
+    rpc.call(
+        nodeIds.getFirst(),
+        Channel.LIVE,
+        ReplicaRequest.newBuilder().setGroupId(groupId).setGetCompactedOffset(true).build(),
+        RESPONSE_TIMEOUT_MILLIS,
+        new NullOnFailure<>(response -> {
+          if (response != null && response.getHasNoReplica()) {
+            confirmNoReplica(groupId, nodeIds.subList(1, nodeIds.size()), onConfirmed);
+          }
+        }));
+  }
+
+  /** Connects to {@code nodeIds}, and stays connected for some seconds. */
+  void keepSessions(List<Integer> nodeIds) {
+    nodeIds.forEach(sessions::keepSession);
+  }
+
+  long getForwardedReadCount() {
+    return forwardedReadCount;
+  }
+
+  private void callReplicas(
+      List<Integer> nodeIds, ReplicaRequest request, ResponseCallback callback) {
+    keepSessions(nodeIds);
+    callWhenConnected(nodeIds, request, CONNECT_POLL_COUNT, callback);
+  }
+
+  private void callWhenConnected(
+      List<Integer> nodeIds,
+      ReplicaRequest request,
+      int remainingPollCount,
+      ResponseCallback callback) {
+    List<Integer> connectedNodeIds = NodeOrder.sortConnectedNodes(transport, health, nodeIds);
+    boolean awaitsBetterNode =
+        connectedNodeIds.stream().allMatch(nodeId -> health.getStatus(nodeId).isDegraded())
+            && connectedNodeIds.size() * 2 <= nodeIds.size();
+    if (awaitsBetterNode && remainingPollCount > 0) {
+      loop.scheduleMillis(
+          CONNECT_POLL_MILLIS,
+          () -> callWhenConnected(nodeIds, request, remainingPollCount - 1, callback));
+    } else {
+      callNextReplica(connectedNodeIds, request, callback);
+    }
+  }
+
+  /** Passes the first definite answer, or null if no node gives one. */
+  private void callNextReplica(
+      List<Integer> nodeIds, ReplicaRequest request, ResponseCallback callback) {
+    if (nodeIds.isEmpty()) {
+      callback.onResponse(null, nodeIds);
+      return;
+    }
+    int generation = generations.getGeneration(request.getGroupId(), nodeIds.getFirst());
+    rpc.call(
+        nodeIds.getFirst(),
+        Channel.LIVE,
+        request.toBuilder().setMinGeneration(generation).build(),
+        RESPONSE_TIMEOUT_MILLIS + request.getRead().getMaxWaitMillis(),
+        new NullOnFailure<>(response -> {
+          if (response != null && isDefinite(getError(response))) {
+            callback.onResponse(response, nodeIds);
+          } else {
+            callNextReplica(nodeIds.subList(1, nodeIds.size()), request, callback);
+          }
+        }));
+  }
+
+  private static boolean isDefinite(PartitionError error) {
+    return error == PartitionError.NONE || error == PartitionError.OFFSET_OUT_OF_RANGE;
+  }
+
+  private static PartitionError getError(ReplicaResponse response) {
+    return ApplyResult.getErrorByOrdinal(response.getError());
+  }
+
+  private static ReadResult decodeResult(ReplicaResponse response, List<StoredBatch> batches) {
+    PartitionError error = getError(response);
+    return error == PartitionError.NONE
+        ? ReadResult.createForBatches(
+            response.getLogStartOffset(),
+            response.getIsEndOutdated() ? Partitions.UNKNOWN : response.getEndOffset(),
+            batches)
+        : ReadResult.createEmpty(error, response.getLogStartOffset(), response.getEndOffset());
+  }
+}

@@ -1,0 +1,251 @@
+package io.stretchlog.partition.backfill;
+
+import io.stretchlog.health.NodeHealth;
+import io.stretchlog.partition.backfill.BackfillProto.CopyRequest;
+import io.stretchlog.partition.backfill.BackfillProto.CopyResponse;
+import io.stretchlog.partition.backfill.BackfillProto.TransferRequest;
+import io.stretchlog.partition.backfill.BackfillProto.TransferResponse;
+import io.stretchlog.replication.congestion.CongestionMonitor;
+import io.stretchlog.storage.Storage;
+import io.stretchlog.storage.api.OffsetRange;
+import io.stretchlog.storage.api.StoredBatch;
+import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.Rpc;
+import io.stretchlog.transport.Service;
+import io.stretchlog.transport.SessionListener;
+import io.stretchlog.transport.Transport;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Moves committed history between replicas, outside consensus: fills this broker's gaps, serves the
+ * gaps of others, reads history for consumers, and scrubs. Runs on the event loop.
+ */
+public final class Backfill {
+  private static final long TICK_MILLIS = 500;
+
+  // Consumer reads are bounded by bytes: 8 large ones fill a link, but a read of a small gap spends
+  // its time in round trips, so up to 64 of those may run.
+  private static final int MAX_CONSUMER_READ_BYTES = 16 << 20;
+  private static final int MIN_RESERVED_READ_BYTES = 256 << 10;
+  private static final int MAX_QUEUED_READ_COUNT = 16_384;
+
+  /** A consumer's read that waits for {@code reservedBytes} of memory. */
+  private record QueuedRead(
+      long queuedNanos,
+      int reservedBytes,
+      Consumer<List<StoredBatch>> callback,
+      Consumer<Consumer<List<StoredBatch>>> operation) {}
+
+  private final EventLoop loop;
+  private final Transport transport;
+  private final NodeHealth health;
+  private final SourceGenerations generations;
+  private final DiskCongestionMonitor disk;
+  private final TransferClient client;
+  private final TransferServer server;
+  private final BackfillScheduler scheduler;
+  private final Scrubber scrubber;
+  private final ArrayDeque<QueuedRead> queuedReads = new ArrayDeque<>();
+  private int reservedReadBytes;
+  private long copiedBytesAtLastTick;
+  private double bytesPerSecond;
+
+  /**
+   * Registers the {@link Service#BACKFILL} handler and starts the timers.
+   *
+   * @param replicas a live view of the local replicas by group id, with a deterministic order
+   */
+  public Backfill(
+      EventLoop loop,
+      Transport transport,
+      NodeHealth health,
+      CongestionMonitor congestion,
+      Storage storage,
+      BackfillConfig config,
+      SourceGenerations generations,
+      Map<Long, ? extends BackfillReplica> replicas) {
+    this.loop = loop;
+    this.transport = transport;
+    this.health = health;
+    this.generations = generations;
+    disk = new DiskCongestionMonitor(loop, storage);
+    Rpc<TransferRequest, TransferResponse> rpc =
+        new Rpc<>(
+            loop, transport, Service.BACKFILL, TransferRequest.parser(), TransferResponse.parser());
+    server =
+        new TransferServer(
+            loop,
+            (request, maxBytes, callback) ->
+                new RangeReader(replicas::get, request, maxBytes, callback).readRemainingRanges(),
+            disk::isCongested);
+    rpc.setHandler(server);
+    client =
+        new TransferClient(
+            loop,
+            transport,
+            rpc,
+            config,
+            () -> disk.isCongested() || congestion.shouldBackfillYield());
+    scheduler =
+        new BackfillScheduler(loop, transport, client, generations, storage.getWal()::isFull);
+    scrubber = new Scrubber(loop, config, replicas.values(), disk::isCongested);
+    transport.addSessionListener(
+        new SessionListener() {
+          @Override
+          public void onSessionUp(NodeInfo peer) {
+            scheduler.onSourcesChanged();
+          }
+
+          @Override
+          public void onSessionDown(NodeInfo peer) {
+            server.discardResponsesOfNode(peer.nodeId());
+            client.onSourceLost(peer.nodeId());
+            scheduler.onSourcesChanged();
+          }
+        });
+    scrubber.start();
+    loop.scheduleAligned(TICK_MILLIS, this::runTick);
+  }
+
+  /** Starts to fill those gaps of {@code replica} that are not being filled yet. */
+  public void scheduleGaps(BackfillReplica replica) {
+    scheduler.scheduleGaps(replica);
+  }
+
+  /** Stops filling the gaps of a replica whose log is deleted. */
+  public void cancelGaps(long groupId) {
+    scheduler.cancelTasks(groupId);
+  }
+
+  /**
+   * Copies the part of a gap that holds {@code offset} ahead of other gaps. The records then cross
+   * the link once, for the replica and for all consumers that follow the copy.
+   *
+   * @param callback runs when records have been stored, or after a timeout
+   * @return false, without a callback, if the read needs {@link #readRemoteRange}
+   */
+  public boolean awaitCopy(long groupId, long offset, Runnable callback) {
+    return scheduler.awaitCopy(groupId, offset, callback);
+  }
+
+  /**
+   * Reads the first batches of {@code range} from the first of {@code nodeIds} that holds them, at
+   * the priority of backfill. The result is empty if none does or the read timed out in the queue.
+   */
+  public void readRemoteRange(
+      long groupId,
+      List<Integer> nodeIds,
+      OffsetRange range,
+      int maxBytes,
+      Consumer<List<StoredBatch>> callback) {
+    long estimatedBytes = scheduler.estimateBytes(range.toOffset() - range.fromOffset());
+    int reservedBytes =
+        Math.clamp(
+            Math.min(maxBytes, estimatedBytes),
+            MIN_RESERVED_READ_BYTES,
+            TransferServer.MAX_TRANSFER_BYTES);
+    queuedReads.add(
+        new QueuedRead(
+            loop.nanoTime(),
+            reservedBytes,
+            callback,
+            onRead ->
+                readFromSources(
+                    groupId, nodeIds, range, Math.min(maxBytes, reservedBytes), onRead)));
+    startQueuedReads();
+  }
+
+  public BackfillStats getStats() {
+    return scheduler.buildStats(
+        (long) bytesPerSecond, server.getServedBytes(), scrubber.getPassCount());
+  }
+
+  private void startQueuedReads() {
+    while (!queuedReads.isEmpty()) {
+      QueuedRead read = queuedReads.getFirst();
+      long waitMillis = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - read.queuedNanos());
+      if (reservedReadBytes + read.reservedBytes() <= MAX_CONSUMER_READ_BYTES) {
+        reservedReadBytes += read.reservedBytes();
+        queuedReads.removeFirst().operation().accept(batches -> finishRead(read, batches));
+      } else if (waitMillis >= BackfillScheduler.READER_TIMEOUT_MILLIS
+          || queuedReads.size() > MAX_QUEUED_READ_COUNT) {
+        queuedReads.removeFirst();
+        loop.execute(() -> read.callback().accept(List.of()));
+      } else {
+        return;
+      }
+    }
+  }
+
+  private void finishRead(QueuedRead read, List<StoredBatch> batches) {
+    reservedReadBytes -= read.reservedBytes();
+    loop.execute(this::startQueuedReads);
+    read.callback().accept(batches);
+  }
+
+  private void readFromSources(
+      long groupId,
+      List<Integer> nodeIds,
+      OffsetRange range,
+      int maxBytes,
+      Consumer<List<StoredBatch>> callback) {
+    if (nodeIds.isEmpty()) {
+      callback.accept(List.of());
+      return;
+    }
+    List<Integer> otherNodeIds = nodeIds.subList(1, nodeIds.size());
+    NodeInfo source = transport.getPeer(nodeIds.getFirst());
+    if (source == null) {
+      readFromSources(groupId, otherNodeIds, range, maxBytes, callback);
+      return;
+    }
+    CopyRequest.Builder request =
+        CopyRequest.newBuilder()
+            .setRequiresReadLease(true)
+            .setMaxBytes(Math.min(maxBytes, client.getTransferBytes(source.nodeId())));
+    request
+        .addRangesBuilder()
+        .setGroupId(groupId)
+        .setMinGeneration(generations.getGeneration(groupId, source.nodeId()))
+        .setStartOffset(range.fromOffset())
+        .setEndOffset(range.toOffset());
+    client.copyRanges(
+        source.nodeId(),
+        request.build(),
+        true,
+        response -> {
+          CopyResponse.Chunk chunk =
+              response == null || response.getChunksCount() == 0
+                  ? CopyResponse.Chunk.getDefaultInstance()
+                  : response.getChunks(0);
+          if (chunk.getBatchesCount() > 0) {
+            callback.accept(BatchCodec.decodeBatches(chunk.getBatchesList()));
+          } else {
+            // Compaction may have emptied the part of the range that this source holds.
+            long offset = Math.max(range.fromOffset(), chunk.getEndOffset());
+            OffsetRange rest = new OffsetRange(offset, range.toOffset());
+            readFromSources(groupId, otherNodeIds, rest, maxBytes, callback);
+          }
+        });
+  }
+
+  private void runTick() {
+    loop.scheduleAligned(TICK_MILLIS, this::runTick);
+    // Sampling while idle keeps the usual WAL latency known when a backfill starts.
+    disk.isCongested();
+    server.discardIdleResponses();
+    scheduler.retryStalledTasks();
+    startQueuedReads();
+    long copiedBytes = scheduler.getCopiedBytes();
+    double tickRate = (copiedBytes - copiedBytesAtLastTick) * 1000.0 / TICK_MILLIS;
+    bytesPerSecond += (tickRate - bytesPerSecond) / 4;
+    copiedBytesAtLastTick = copiedBytes;
+    // The rate decays, so a gap that no source can fill does not keep leaders away.
+    health.setBackfilling(scheduler.hasGaps() && bytesPerSecond >= 1);
+  }
+}

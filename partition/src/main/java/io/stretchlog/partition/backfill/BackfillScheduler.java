@@ -1,0 +1,382 @@
+package io.stretchlog.partition.backfill;
+
+import io.stretchlog.partition.backfill.BackfillProto.CopyRequest;
+import io.stretchlog.partition.backfill.BackfillProto.CopyResponse;
+import io.stretchlog.storage.api.StoredBatch;
+import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.Transport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fills the gaps of this broker's replicas: groups copy tasks into transfers, and stores what
+ * arrives. Its memory is bounded by the number of transfers and the writes that are not durable.
+ */
+final class BackfillScheduler {
+  private static final Logger LOG = LoggerFactory.getLogger(BackfillScheduler.class);
+
+  /** Enough to keep a window full while the next transfers are read from the source's disk. */
+  static final int MAX_TRANSFERS_PER_SOURCE = 4;
+
+  /** The wait after which a consumer's read gets an empty result. */
+  static final long READER_TIMEOUT_MILLIS = 5_000;
+
+  /** A reader that is further ahead of the copy gets a task that starts at its offset. */
+  private static final long MAX_READER_DISTANCE_BYTES = 256 << 10;
+
+  /** Each task writes its own segment, so this bounds the files that random reads create. */
+  private static final int MAX_READER_TASKS_PER_REPLICA = 32;
+
+  private static final int MAX_TRANSFER_COUNT = 32;
+  private static final int MAX_RANGES_PER_TRANSFER = 512;
+  private static final long MAX_PENDING_WRITE_BYTES = 32 << 20;
+  private static final long SOURCE_BACKOFF_MILLIS = 250;
+
+  /** A task is split for parallelism only if both halves fill at least this many transfers. */
+  private static final int MIN_SPLIT_TRANSFER_COUNT = 4;
+
+  private final EventLoop loop;
+  private final TransferClient client;
+  private final SourceGenerations generations;
+  private final BooleanSupplier isDiskFull;
+  private final CopyPlan plan = new CopyPlan();
+  private final CopyQueue queue;
+  private final Map<Integer, Integer> transferCountByNodeId = new HashMap<>();
+  private final Set<Integer> backedOffNodeIds = new HashSet<>();
+  private int transferCount;
+  private long lastReaderSequence;
+  private long pendingWriteBytes;
+  private long copiedBytes;
+  private double meanBytesPerOffset = 1024;
+  private boolean isDispatchScheduled;
+  private boolean isRequeueNeeded;
+
+  BackfillScheduler(
+      EventLoop loop,
+      Transport transport,
+      TransferClient client,
+      SourceGenerations generations,
+      BooleanSupplier isDiskFull) {
+    this.loop = loop;
+    this.client = client;
+    this.generations = generations;
+    this.isDiskFull = isDiskFull;
+    queue = new CopyQueue(transport);
+  }
+
+  void scheduleGaps(BackfillReplica replica) {
+    plan.createMissingTasks(replica).forEach(this::advanceTask);
+  }
+
+  void cancelTasks(long groupId) {
+    for (CopyTask task : plan.getTasks(groupId)) {
+      task.isCancelled = true;
+      queue.removeTask(task);
+      plan.removeTask(task);
+    }
+  }
+
+  /** See {@link Backfill#awaitCopy}. */
+  boolean awaitCopy(long groupId, long offset, Runnable callback) {
+    CopyTask task = plan.findTaskAt(groupId, offset);
+    if (task == null
+        || task.sourceCount == 0
+        || queue.hasTaskWithFewerSources(task.sourceCount)
+        || isDiskFull.getAsBoolean()) {
+      return false;
+    }
+    if (estimateBytes(offset - task.getRequestOffset()) > MAX_READER_DISTANCE_BYTES) {
+      if (plan.getTasks(groupId).size() >= MAX_READER_TASKS_PER_REPLICA) {
+        return false;
+      }
+      task = plan.splitTask(task, offset);
+    }
+    addReader(task, new CopyTask.Reader(offset, callback));
+    return true;
+  }
+
+  /** A session started or ended, which changes the sources and the priority of tasks. */
+  void onSourcesChanged() {
+    isRequeueNeeded = true;
+    scheduleDispatch();
+  }
+
+  /** Asks every source again: it may have filled its own gap, or retention may have ended ours. */
+  void retryStalledTasks() {
+    for (CopyTask task : queue.getStalledTasks()) {
+      queue.removeTask(task);
+      task.excludedNodeIds.clear();
+      advanceTask(task);
+    }
+    if (isDiskFull.getAsBoolean()) {
+      // No transfer starts, which would otherwise end the tasks of deleted ranges.
+      plan.getAllTasks().stream()
+          .filter(task -> task.getRemainingOffsetCount() == 0)
+          .forEach(this::requeueTask);
+    }
+    scheduleDispatch();
+  }
+
+  boolean hasGaps() {
+    return plan.getPartitionCount() > 0;
+  }
+
+  long getCopiedBytes() {
+    return copiedBytes;
+  }
+
+  /** Estimates the size of {@code offsetCount} offsets from the records copied so far. */
+  long estimateBytes(long offsetCount) {
+    return (long) (offsetCount * meanBytesPerOffset);
+  }
+
+  BackfillStats buildStats(long bytesPerSecond, long servedBytes, long scrubPassCount) {
+    long offsetCount = 0;
+    long remainingBytes = pendingWriteBytes;
+    for (CopyTask task : plan.getAllTasks()) {
+      offsetCount += task.getRemainingOffsetCount();
+      remainingBytes += estimateRemainingBytes(task);
+    }
+    long remainingSeconds = bytesPerSecond == 0 ? -1 : Math.ceilDiv(remainingBytes, bytesPerSecond);
+    return new BackfillStats(
+        plan.getPartitionCount(),
+        queue.getStalledTasks().size(),
+        offsetCount,
+        remainingBytes,
+        bytesPerSecond,
+        plan.getPartitionCount() == 0 ? 0 : remainingSeconds,
+        copiedBytes,
+        servedBytes,
+        scrubPassCount);
+  }
+
+  private void addReader(CopyTask task, CopyTask.Reader reader) {
+    if (task.readerSequence == CopyTask.NO_READER) {
+      queue.removeTask(task);
+      task.readerSequence = ++lastReaderSequence;
+      requeueTask(task);
+    }
+    task.readers.add(reader);
+    loop.scheduleMillis(
+        READER_TIMEOUT_MILLIS,
+        () -> {
+          if (task.readers.remove(reader)) {
+            reader.callback().run();
+          }
+        });
+  }
+
+  /** Completes the readers whose offset {@code task}, which is not queued, has stored. */
+  private void releaseReaders(CopyTask task) {
+    for (var iterator = task.readers.iterator(); iterator.hasNext(); ) {
+      CopyTask.Reader reader = iterator.next();
+      if (reader.offset() < task.nextOffset) {
+        iterator.remove();
+        loop.execute(reader.callback());
+      }
+    }
+    if (task.readers.isEmpty()) {
+      task.readerSequence = CopyTask.NO_READER;
+    }
+  }
+
+  /** Queues a task that is neither queued nor requested, or ends it if nothing is left. */
+  private void advanceTask(CopyTask task) {
+    if (task.getRemainingOffsetCount() > 0) {
+      queue.addTask(task);
+      scheduleDispatch();
+    } else if (task.pendingWriteCount == 0) {
+      plan.removeTask(task);
+      // Damage may have opened a new gap in the range that the task owned.
+      scheduleGaps(task.replica);
+    }
+  }
+
+  /** Defers dispatching, so that gaps that appear together share transfers. */
+  private void scheduleDispatch() {
+    if (!isDispatchScheduled) {
+      isDispatchScheduled = true;
+      loop.execute(this::dispatchTransfers);
+    }
+  }
+
+  private void dispatchTransfers() {
+    if (isRequeueNeeded) {
+      isRequeueNeeded = false;
+      plan.getAllTasks().forEach(this::requeueTask);
+    }
+    while (transferCount < MAX_TRANSFER_COUNT
+        && pendingWriteBytes < MAX_PENDING_WRITE_BYTES
+        && !isDiskFull.getAsBoolean()) {
+      NodeInfo source = queue.selectSource(this::isSourceAvailable, this::getTransferCount);
+      if (source == null) {
+        break;
+      }
+      startTransfer(source);
+    }
+    isDispatchScheduled = false;
+  }
+
+  private void requeueTask(CopyTask task) {
+    if (!task.isRequested) {
+      queue.removeTask(task);
+      advanceTask(task);
+    }
+  }
+
+  private int getTransferCount(NodeInfo source) {
+    return transferCountByNodeId.getOrDefault(source.nodeId(), 0);
+  }
+
+  private boolean isSourceAvailable(NodeInfo source) {
+    return getTransferCount(source) < MAX_TRANSFERS_PER_SOURCE
+        && !backedOffNodeIds.contains(source.nodeId());
+  }
+
+  private void startTransfer(NodeInfo source) {
+    int maxBytes = client.getTransferBytes(source.nodeId());
+    List<CopyTask> tasks = takeTasks(source.nodeId(), maxBytes);
+    if (tasks.isEmpty()) {
+      return;
+    }
+    CopyRequest.Builder request = CopyRequest.newBuilder().setMaxBytes(maxBytes);
+    for (CopyTask task : tasks) {
+      request
+          .addRangesBuilder()
+          .setGroupId(task.replica.getGroupId())
+          .setMinGeneration(generations.getGeneration(task.replica.getGroupId(), source.nodeId()))
+          .setStartOffset(task.nextOffset)
+          .setEndOffset(task.endOffset);
+    }
+    transferCountByNodeId.merge(source.nodeId(), 1, Integer::sum);
+    transferCount++;
+    client.copyRanges(
+        source.nodeId(),
+        request.build(),
+        !tasks.getFirst().readers.isEmpty(),
+        response -> finishTransfer(source, tasks, response));
+  }
+
+  private List<CopyTask> takeTasks(int nodeId, int maxBytes) {
+    List<CopyTask> tasks = new ArrayList<>();
+    long estimatedBytes = 0;
+    while (estimatedBytes < maxBytes && tasks.size() < MAX_RANGES_PER_TRANSFER) {
+      CopyTask task = queue.pollTask(nodeId);
+      if (task == null) {
+        break;
+      }
+      task.nextOffset = task.getRequestOffset();
+      long taskBytes = estimateRemainingBytes(task);
+      if (task.getRemainingOffsetCount() == 0) {
+        advanceTask(task);
+        continue;
+      }
+      if (!queue.hasRunnableTasks() && isWorthSplitting(task, taskBytes, maxBytes)) {
+        queue.addTask(plan.splitTask(task, task.nextOffset + task.getRemainingOffsetCount() / 2));
+      }
+      task.isRequested = true;
+      tasks.add(task);
+      estimatedBytes += taskBytes;
+    }
+    return tasks;
+  }
+
+  /** One large gap needs several tasks to use both links and to hide the source's disk reads. */
+  private static boolean isWorthSplitting(CopyTask task, long taskBytes, int maxBytes) {
+    return task.getRemainingOffsetCount() > 1
+        && taskBytes >= 2L * MIN_SPLIT_TRANSFER_COUNT * maxBytes;
+  }
+
+  private long estimateRemainingBytes(CopyTask task) {
+    double bytesPerOffset = task.bytesPerOffset > 0 ? task.bytesPerOffset : meanBytesPerOffset;
+    return (long) (task.getRemainingOffsetCount() * bytesPerOffset);
+  }
+
+  private void finishTransfer(
+      NodeInfo source, List<CopyTask> tasks, @Nullable CopyResponse response) {
+    int nodeId = source.nodeId();
+    transferCountByNodeId.merge(nodeId, -1, Integer::sum);
+    transferCount--;
+    if (response == null && backedOffNodeIds.add(nodeId)) {
+      loop.scheduleMillis(
+          SOURCE_BACKOFF_MILLIS,
+          () -> {
+            backedOffNodeIds.remove(nodeId);
+            scheduleDispatch();
+          });
+    }
+    for (int i = 0; i < tasks.size(); i++) {
+      CopyTask task = tasks.get(i);
+      task.isRequested = false;
+      if (task.isCancelled) {
+        continue;
+      }
+      if (response != null && i < response.getChunksCount()) {
+        receiveChunk(task, nodeId, response.getChunks(i));
+      }
+      advanceTask(task);
+    }
+    scheduleDispatch();
+  }
+
+  private void receiveChunk(CopyTask task, int nodeId, CopyResponse.Chunk chunk) {
+    if (chunk.getEndOffset() <= task.nextOffset) {
+      long heldOffset = chunk.getNextHeldOffset();
+      if (heldOffset > task.nextOffset && heldOffset < task.endOffset) {
+        advanceTask(plan.splitTask(task, heldOffset));
+      }
+      task.excludedNodeIds.add(nodeId);
+      return;
+    }
+    try {
+      storeChunk(task, chunk);
+      task.excludedNodeIds.clear();
+    } catch (IllegalArgumentException e) {
+      LOG.warn("node {} sent invalid batches of group {}", nodeId, task.replica.getGroupId(), e);
+      task.excludedNodeIds.add(nodeId);
+    }
+  }
+
+  private void storeChunk(CopyTask task, CopyResponse.Chunk chunk) {
+    List<StoredBatch> batches = BatchCodec.decodeBatches(chunk.getBatchesList());
+    long fromOffset = task.nextOffset;
+    long toOffset = Math.min(chunk.getEndOffset(), task.endOffset);
+    if (!batches.isEmpty()) {
+      // A split or the log start may lie inside a batch, which is then stored whole.
+      fromOffset = Math.min(fromOffset, batches.getFirst().baseOffset());
+      toOffset = Math.max(toOffset, batches.getLast().getEndOffset());
+    }
+    long sizeBytes = batches.stream().mapToLong(batch -> batch.bytes().length).sum();
+    task.replica
+        .getLog()
+        .backfill(fromOffset, toOffset, batches, () -> finishWrite(task, sizeBytes));
+    task.pendingWriteCount++;
+    pendingWriteBytes += sizeBytes;
+    task.nextOffset = toOffset;
+    task.bytesPerOffset = (double) sizeBytes / (toOffset - fromOffset);
+    meanBytesPerOffset += (task.bytesPerOffset - meanBytesPerOffset) / 16;
+    releaseReaders(task);
+  }
+
+  private void finishWrite(CopyTask task, long sizeBytes) {
+    task.pendingWriteCount--;
+    pendingWriteBytes -= sizeBytes;
+    copiedBytes += sizeBytes;
+    if (!task.isCancelled) {
+      task.replica.onBackfilled(sizeBytes);
+      if (task.getRemainingOffsetCount() == 0) {
+        requeueTask(task);
+      }
+    }
+    scheduleDispatch();
+  }
+}

@@ -1,0 +1,249 @@
+package io.stretchlog.partition;
+
+import static io.stretchlog.partition.TestBatches.createBatch;
+import static io.stretchlog.partition.TestBatches.createRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.stretchlog.partition.TestBatches.DecodedRecord;
+import io.stretchlog.transport.Transport;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+class CompactionTest {
+  private static final long SETTLE_MILLIS = 40_000;
+
+  private PartitionCluster fixture;
+
+  @Test
+  void keepsTheLatestValueOfEachKeyAtItsOffset() {
+    startCluster(Map.of());
+    for (int round = 0; round < 3; round++) {
+      fixture.append(
+          1,
+          1,
+          createBatch(
+              Compression.zstd().build(),
+              createRecord(1, "a", "a" + round),
+              createRecord(1, "only" + round, "x"),
+              createRecord(1, "b", "b" + round)));
+    }
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    fixture.assertReplicasEqual(1, 2, 3);
+    assertThat(fixture.consumeAll(2, 1))
+        .extracting(DecodedRecord::offset, DecodedRecord::value)
+        .containsExactly(
+            tuple(1L, "x"), tuple(4L, "x"), tuple(6L, "a2"), tuple(7L, "x"), tuple(8L, "b2"));
+    long passCount = fixture.getHost(2).getStats().compactionPassCount();
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    assertThat(fixture.getHost(2).getStats().compactionPassCount()).isEqualTo(passCount);
+  }
+
+  @Test
+  void tombstoneOutlivesItsValueByTheDeleteRetention() {
+    startCluster(Map.of("delete.retention.ms", "60000"));
+    appendRecord("k", "v");
+    appendRecord("k", null);
+    appendRecord("other", "v");
+
+    fixture.scheduler.runForMillis(55_000);
+    assertThat(getValuesOfKey(2, "k")).containsExactly((String) null);
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    assertThat(getValuesOfKey(2, "k")).isEmpty();
+    fixture.assertReplicasEqual(1, 2, 3);
+  }
+
+  @Test
+  void deletedKeyDoesNotReturnOnAReplicaThatMissedTheTombstone() {
+    startCluster(Map.of());
+    appendRecord("k", "v");
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    fixture.cluster.kill(3);
+    appendRecord("k", null);
+    fixture.appendBatches(1, 100);
+    fixture.scheduler.runForMillis(3 * SETTLE_MILLIS);
+    assertThat(getValuesOfKey(1, "k")).containsExactly((String) null);
+
+    fixture.cluster.start(3);
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(fixture.getBackfillStats(3).copiedBytes()).isPositive();
+    assertThat(getValuesOfKey(3, "k")).isEmpty();
+    fixture.assertReplicasEqual(1, 2, 3);
+  }
+
+  @Test
+  void recordsYoungerThanTheMinimumLagAreKept() {
+    startCluster(Map.of("min.compaction.lag.ms", "60000"));
+    appendRecord("k", "1");
+    appendRecord("k", "2");
+
+    fixture.scheduler.runForMillis(50_000);
+    assertThat(getValuesOfKey(1, "k")).containsExactly("1", "2");
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    assertThat(getValuesOfKey(1, "k")).containsExactly("2");
+  }
+
+  @Test
+  void defaultHeadKeepsEveryUpdateWhateverItsTimestamp() {
+    fixture = new PartitionCluster(1, 1);
+    fixture.settings = PartitionSettings.parseTopicConfig(Map.of("cleanup.policy", "compact"));
+    fixture.start().append(1, 1, createBatch(createRecord(1, "k", "1"), createRecord(2, "k", "2")));
+    appendRecord("k", "3");
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(getValuesOfKey(2, "k")).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void headEndsAfterSegmentMsAlsoAcrossARestartAndSupersedesNothing() {
+    startCluster(Map.of("segment.ms", "60000", "min.cleanable.dirty.ratio", "0"));
+    appendRecord("k", "1");
+    appendRecord("k", "2");
+    fixture.scheduler.runForMillis(50_000);
+    appendRecord("k", "3");
+    assertThat(getValuesOfKey(1, "k")).containsExactly("1", "2", "3");
+    fixture.awaitResult(
+        callback -> fixture.cluster.getNode(1).storage().checkpoint(() -> callback.accept(true)));
+    fixture.cluster.kill(1);
+    fixture.cluster.start(1);
+
+    fixture.scheduler.runForMillis(30_000);
+    assertThat(getValuesOfKey(1, "k")).containsExactly("2", "3");
+    fixture.scheduler.runForMillis(50_000);
+    assertThat(getValuesOfKey(1, "k")).containsExactly("3");
+  }
+
+  @Test
+  void headEndsAfterSegmentBytes() {
+    startCluster(Map.of("segment.ms", "604800000", "segment.bytes", "1048576"));
+    for (int index = 0; index < 300; index++) {
+      appendRecord("k", "x".repeat(10 << 10));
+    }
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(getValuesOfKey(2, "k").size()).isBetween(102, 160);
+  }
+
+  @Test
+  void maximumLagOverridesTheHeadAndTheDirtyRatioWithFewPasses() {
+    startCluster(
+        Map.of(
+            "segment.ms",
+            "604800000",
+            "delete.retention.ms",
+            "86400000",
+            "max.compaction.lag.ms",
+            "60000",
+            "min.cleanable.dirty.ratio",
+            "1"));
+    for (int second = 0; second < 180; second++) {
+      appendRecord("k", "" + second);
+      fixture.scheduler.runForMillis(1_000);
+    }
+
+    assertThat(getValuesOfKey(2, "k")).hasSizeBetween(29, 66);
+    assertThat(fixture.getHost(2).getStats().compactionPassCount()).isBetween(3L, 5L);
+  }
+
+  @Test
+  void futureTimestampDoesNotSuspendTheMaximumLagOfLaterRecords() {
+    startCluster(Map.of("segment.ms", "604800000", "max.compaction.lag.ms", "60000"));
+    long futureMillis = fixture.getWallClockMillis() + 3_600_000;
+    fixture.append(1, 1, createBatch(createRecord(futureMillis, "future", "1")));
+    appendRecord("k", "1");
+    appendRecord("k", "2");
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    assertThat(getValuesOfKey(2, "k")).containsExactly("1", "2");
+
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(getValuesOfKey(2, "k")).containsExactly("2");
+  }
+
+  @Test
+  void backfillCopiesABatchThatRecompressionHasMadeLargerThanAMessage() {
+    startCluster(Map.of());
+    fixture.cluster.kill(3);
+    // The default level's window finds no repetition. The records total just under 64 MiB.
+    byte[] value = new byte[(4 << 20) - 32];
+    new Random(1).nextBytes(value);
+    SimpleRecord[] records = new SimpleRecord[17];
+    Arrays.setAll(
+        records,
+        index ->
+            new SimpleRecord(
+                1, new byte[] {(byte) (index % 16)}, index == 0 ? new byte[1] : value));
+    fixture.append(1, 1, createBatch(Compression.zstd().level(17).build(), records));
+    fixture.scheduler.runForMillis(2 * SETTLE_MILLIS);
+    long sizeBytes = fixture.getHost(1).getSizeBytes(1);
+    assertThat(sizeBytes).isGreaterThan(Transport.MAX_MESSAGE_BYTES);
+
+    fixture.cluster.start(3);
+    fixture.awaitTail(3, 1);
+    fixture.awaitNoGaps(3);
+
+    assertThat(fixture.getHost(3).getSizeBytes(1)).isEqualTo(sizeBytes);
+  }
+
+  @Test
+  void passIndexesOnlyAPartOfABatchWithMoreKeysThanItsLimit() {
+    startCluster(Map.of("min.cleanable.dirty.ratio", "0", "delete.retention.ms", "86400000"));
+    SimpleRecord[] records = new SimpleRecord[500_002];
+    Arrays.setAll(records, index -> createRecord(1, "" + index % 500_001, ""));
+    fixture.append(1, 1, createBatch(Compression.zstd().build(), records));
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(fixture.getHost(2).getStats().compactionPassCount()).isEqualTo(2);
+    assertThat(fixture.consumeAll(2, 1)).hasSize(500_001).noneMatch(each -> each.offset() == 0);
+  }
+
+  @Test
+  void followerThatSupersededRecordsHaveFilledCompactsThemAndThenFillsItsGap() {
+    startCluster(Map.of("min.compaction.lag.ms", "60000"));
+    long reserveBytes = fixture.cluster.storageConfig.minFreeBytes();
+    fixture.cluster.getDisk(3).setFreeBytes(reserveBytes + 1_000_000);
+    for (int index = 0; index < 300; index++) {
+      appendRecord("k", index + "x".repeat(4_000));
+      fixture.scheduler.runForMillis(50);
+    }
+    assertThat(fixture.cluster.getNode(3).storage().getWal().isFull()).isTrue();
+    assertThat(fixture.getBackfillStats(3).partitionCount()).isOne();
+
+    fixture.scheduler.runForMillis(3 * SETTLE_MILLIS);
+
+    assertThat(fixture.cluster.getNode(3).storage().getWal().isFull()).isFalse();
+    assertThat(fixture.getBackfillStats(3).partitionCount()).isZero();
+    assertThat(fixture.cluster.fatalErrors).isEmpty();
+  }
+
+  private void startCluster(Map<String, String> overrides) {
+    Map<String, String> config = new HashMap<>();
+    config.put("cleanup.policy", "compact");
+    config.put("delete.retention.ms", "1000");
+    config.put("segment.ms", "1");
+    config.putAll(overrides);
+    fixture = new PartitionCluster(1, 1);
+    fixture.settings = PartitionSettings.parseTopicConfig(config);
+    fixture.start();
+  }
+
+  private void appendRecord(String key, String value) {
+    byte[] batch = createBatch(createRecord(fixture.getWallClockMillis(), key, value));
+    assertThat(fixture.append(1, 1, batch).error()).isEqualTo(PartitionError.NONE);
+  }
+
+  private List<String> getValuesOfKey(int nodeId, String key) {
+    return fixture.consumeAll(nodeId, 1).stream()
+        .filter(record -> key.equals(record.key()))
+        .map(DecodedRecord::value)
+        .toList();
+  }
+}

@@ -1,0 +1,151 @@
+package io.stretchlog.partition.backfill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.partition.backfill.SharedLinkSimulation.Measurement;
+import org.junit.jupiter.api.Test;
+
+class PacingTest {
+  private static final long LINK_BYTES_PER_SECOND = 400 * 125_000;
+
+  @Test
+  void thirtyReceiversUseTheSpareCapacityAndFollowItsChanges() {
+    var simulation =
+        new SharedLinkSimulation(1, 30, LINK_BYTES_PER_SECOND, 40, BackfillConfig.DEFAULT);
+    Measurement idle = simulation.measureFor(1_000);
+    simulation.startBackfill(1_000);
+    simulation.measureFor(2_000);
+    assertTargetsMet(idle, simulation.measureFor(5_000));
+
+    simulation.setLinkBytesPerSecond(LINK_BYTES_PER_SECOND * 7 / 10);
+    simulation.measureFor(2_000);
+    assertTargetsMet(idle, simulation.measureFor(5_000));
+
+    simulation.setLinkBytesPerSecond(LINK_BYTES_PER_SECOND * 13 / 10);
+    simulation.measureFor(2_000);
+    assertTargetsMet(idle, simulation.measureFor(5_000));
+  }
+
+  @Test
+  void ninetyReceiversOnASmallLinkKeepItsQueueShort() {
+    var simulation = new SharedLinkSimulation(1, 90, 100 * 125_000, 40, BackfillConfig.DEFAULT);
+    Measurement idle = simulation.measureFor(1_000);
+    simulation.startBackfill(1_000);
+    simulation.measureFor(4_000);
+
+    assertTargetsMet(idle, simulation.measureFor(8_000));
+  }
+
+  @Test
+  void theLossOfASourceLeavesTheLinkToHeldWrites() {
+    var simulation =
+        new SharedLinkSimulation(1, 1, LINK_BYTES_PER_SECOND / 4, 40, BackfillConfig.DEFAULT);
+    simulation.startBackfill(0);
+    simulation.measureFor(4_000);
+    simulation.reportSourceLoss();
+
+    assertThat(simulation.measureFor(500).spareFraction()).isLessThan(0.2);
+    simulation.measureFor(2_000);
+    assertThat(simulation.measureFor(2_000).spareFraction()).isGreaterThan(0.85);
+  }
+
+  @Test
+  void jitterAboveTheTargetDelayDoesNotStopBackfill() {
+    var simulation =
+        new SharedLinkSimulation(1, 3, LINK_BYTES_PER_SECOND, 40, BackfillConfig.DEFAULT);
+    simulation.setJitterMillis(10);
+    Measurement idle = simulation.measureFor(1_000);
+    simulation.startBackfill(0);
+    simulation.measureFor(8_000);
+    Measurement busy = simulation.measureFor(4_000);
+
+    assertThat(busy.spareFraction()).isGreaterThan(0.6);
+    assertThat(busy.liveP99Millis() - idle.liveP99Millis()).isLessThan(10);
+  }
+
+  @Test
+  void queueThatJitterAllowedDrainsWhenTheJitterEnds() {
+    var simulation =
+        new SharedLinkSimulation(1, 6, LINK_BYTES_PER_SECOND, 40, BackfillConfig.DEFAULT);
+    Measurement idle = simulation.measureFor(1_000);
+    simulation.setJitterMillis(60);
+    simulation.startBackfill(0);
+    simulation.measureFor(8_000);
+    simulation.setJitterMillis(1);
+    simulation.measureFor(5_000);
+
+    assertTargetsMet(idle, simulation.measureFor(4_000));
+  }
+
+  @Test
+  void receiversWithLittleCpuTimeKeepOneMegabytePerSecondEach() {
+    var simulation =
+        new SharedLinkSimulation(1, 3, LINK_BYTES_PER_SECOND, 40, BackfillConfig.DEFAULT);
+    simulation.startBackfill(0);
+    simulation.measureFor(1_000);
+    simulation.pauseReceiversRepeatedly(35);
+    simulation.measureFor(10_000);
+
+    assertThat(simulation.measureFor(5_000).bytesPerSecond()).isGreaterThan(3e6);
+  }
+
+  @Test
+  void slowWalAtTheStartDoesNotEndSlowStart() {
+    var simulation =
+        new SharedLinkSimulation(1, 3, LINK_BYTES_PER_SECOND, 40, BackfillConfig.DEFAULT);
+    simulation.setDiskCongested(true);
+    simulation.startBackfill(0);
+    simulation.measureFor(1_000);
+    simulation.setDiskCongested(false);
+    simulation.measureFor(1_500);
+
+    assertThat(simulation.measureFor(1_000).spareFraction()).isGreaterThan(0.85);
+  }
+
+  @Test
+  void withoutPacingLiveTrafficQueuesBehindBackfill() {
+    var simulation =
+        new SharedLinkSimulation(1, 10, LINK_BYTES_PER_SECOND, 40, new BackfillConfig(0, 0, 0, 0));
+    Measurement idle = simulation.measureFor(1_000);
+    simulation.startBackfill(0);
+
+    assertThat(simulation.measureFor(2_000).liveP99Millis())
+        .isGreaterThan(idle.liveP99Millis() + 50);
+  }
+
+  @Test
+  void operatorCapLimitsEachBroker() {
+    var simulation =
+        new SharedLinkSimulation(
+            1, 3, LINK_BYTES_PER_SECOND, 40, new BackfillConfig(3, 1_000_000, 0, 0));
+    simulation.startBackfill(0);
+    simulation.measureFor(1_000);
+
+    assertThat(simulation.measureFor(3_000).bytesPerSecond()).isBetween(2.7e6, 3.05e6);
+  }
+
+  @Test
+  void slowWalReducesBackfillToItsMinimumRateUntilItRecovers() {
+    var simulation =
+        new SharedLinkSimulation(1, 3, LINK_BYTES_PER_SECOND * 3, 20, BackfillConfig.DEFAULT);
+    simulation.startBackfill(0);
+    simulation.measureFor(2_000);
+
+    simulation.setDiskCongested(true);
+    simulation.measureFor(1_000);
+    Measurement congested = simulation.measureFor(2_000);
+    simulation.setDiskCongested(false);
+    simulation.measureFor(2_000);
+
+    assertThat(congested.spareFraction()).isBetween(0.01, 0.1);
+    assertThat(congested.slowestShare()).isGreaterThan(0.5);
+    assertThat(simulation.measureFor(2_000).spareFraction()).isGreaterThan(0.85);
+  }
+
+  private static void assertTargetsMet(Measurement idle, Measurement busy) {
+    assertThat(busy.spareFraction()).isGreaterThan(0.85);
+    assertThat(busy.liveP99Millis() - idle.liveP99Millis()).isLessThan(10);
+    assertThat(busy.slowestShare()).isPositive();
+    assertThat(busy.endedSessionCount()).isZero();
+  }
+}

@@ -1,0 +1,82 @@
+package io.stretchlog.partition.backfill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.storage.api.PartitionLog;
+import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.SimulatedScheduler;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The duration of a pass, over logs whose offsets are bytes and whose reads take 10 ms. */
+final class ScrubberTest {
+  private static final int LOG_COUNT = 500;
+
+  private final SimulatedScheduler scheduler = new SimulatedScheduler(1);
+  private final EventLoop loop = scheduler.createLoop();
+  private long verifiedBytes;
+
+  @ParameterizedTest
+  @CsvSource({"100, 6, 7", "8000, 96, 121"})
+  void verifiesEveryByteWithinFiveDays(long gigabytes, long minHours, long maxHours) {
+    long totalBytes = gigabytes * 1_000_000_000;
+    PartitionLog log = createLog(totalBytes / LOG_COUNT);
+    BackfillReplica replica = createFake(BackfillReplica.class, (proxy, method, arguments) -> log);
+    Scrubber scrubber =
+        new Scrubber(
+            loop, BackfillConfig.DEFAULT, Collections.nCopies(LOG_COUNT, replica), () -> false);
+
+    scrubber.start();
+    scheduler.runUntil(() -> scrubber.getPassCount() == 1, TimeUnit.HOURS.toMillis(maxHours));
+
+    assertThat(verifiedBytes).isEqualTo(totalBytes);
+    assertThat(scheduler.getNowMillis()).isGreaterThan(TimeUnit.HOURS.toMillis(minHours));
+  }
+
+  @Test
+  void logThatGrowsFasterThanTheScrubEndsWhereItsScrubBegan() {
+    PartitionLog log =
+        createFake(
+            PartitionLog.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("verify")) {
+                long nextOffset = (long) arguments[0] + (int) arguments[1];
+                loop.scheduleMillis(10, () -> ((LongConsumer) arguments[2]).accept(nextOffset));
+              }
+              return scheduler.getNowMillis() * 6_000;
+            });
+    BackfillReplica replica = createFake(BackfillReplica.class, (proxy, method, arguments) -> log);
+    Scrubber scrubber = new Scrubber(loop, BackfillConfig.DEFAULT, List.of(replica), () -> false);
+
+    scrubber.start();
+    scheduler.runForMillis(TimeUnit.MINUTES.toMillis(3));
+
+    assertThat(scrubber.getPassCount()).isOne();
+  }
+
+  private PartitionLog createLog(long sizeBytes) {
+    return createFake(
+        PartitionLog.class,
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("verify")) {
+            long fromOffset = (long) arguments[0];
+            long toOffset = Math.min(sizeBytes, fromOffset + (int) arguments[1]);
+            verifiedBytes += toOffset - fromOffset;
+            LongConsumer callback = (LongConsumer) arguments[2];
+            loop.scheduleMillis(10, () -> callback.accept(toOffset < sizeBytes ? toOffset : -1));
+          }
+          return sizeBytes;
+        });
+  }
+
+  private static <T> T createFake(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+}

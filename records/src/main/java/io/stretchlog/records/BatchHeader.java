@@ -1,0 +1,140 @@
+package io.stretchlog.records;
+
+import io.stretchlog.storage.api.StoredBatch;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.common.utils.internals.Crc32C;
+
+/** Accesses the header fields of a Kafka batch of magic 2 in place. */
+public final class BatchHeader {
+  public static final int PRODUCER_ID_POSITION = 43;
+
+  /** In the base offset field, which the CRC does not cover and consumers never see. */
+  private static final int RESUMABLE_FLAG_POSITION = 0;
+
+  private static final int ATTRIBUTES_POSITION = 21;
+  private static final int LOG_APPEND_TIME_ATTRIBUTE = 0x08;
+  private static final int MAX_TIMESTAMP_POSITION = 35;
+  private static final int LAST_OFFSET_DELTA_POSITION = 23;
+  private static final int BASE_TIMESTAMP_POSITION = 27;
+  private static final int PRODUCER_EPOCH_POSITION = 51;
+  private static final int FIRST_SEQUENCE_POSITION = 53;
+
+  /** Half of the sequence space: a sequence that is further behind may have wrapped instead. */
+  private static final int MAX_SEQUENCE_DISTANCE = 1 << 30;
+
+  private static final VarHandle SHORTS = createView(short[].class);
+  private static final VarHandle INTS = createView(int[].class);
+  private static final VarHandle LONGS = createView(long[].class);
+
+  private BatchHeader() {}
+
+  /** Distinguishes a batch from a control command, which is always shorter than a header. */
+  public static boolean isBatch(byte[] command) {
+    return command.length >= StoredBatch.HEADER_BYTES;
+  }
+
+  public static int getLastOffsetDelta(byte[] batch) {
+    return (int) INTS.get(batch, LAST_OFFSET_DELTA_POSITION);
+  }
+
+  public static long getBaseTimestamp(byte[] batch) {
+    return (long) LONGS.get(batch, BASE_TIMESTAMP_POSITION);
+  }
+
+  public static boolean isIdempotent(byte[] batch) {
+    return getProducerId(batch) >= 0;
+  }
+
+  /** Returns the producer id, which is negative for a producer without idempotence. */
+  public static long getProducerId(byte[] batch) {
+    return (long) LONGS.get(batch, PRODUCER_ID_POSITION);
+  }
+
+  public static short getProducerEpoch(byte[] batch) {
+    return (short) SHORTS.get(batch, PRODUCER_EPOCH_POSITION);
+  }
+
+  public static int getFirstSequence(byte[] batch) {
+    return (int) INTS.get(batch, FIRST_SEQUENCE_POSITION);
+  }
+
+  /** Returns whether {@code sequence} precedes {@code otherSequence}, allowing for a wrap. */
+  public static boolean isSequenceBefore(int sequence, int otherSequence) {
+    int distance = advanceSequence(otherSequence, -sequence);
+    return distance > 0 && distance < MAX_SEQUENCE_DISTANCE;
+  }
+
+  /** Adds {@code delta} to a sequence, which wraps from the largest int to zero. */
+  public static int advanceSequence(int sequence, int delta) {
+    return (sequence + delta) & Integer.MAX_VALUE;
+  }
+
+  /** Returns whether {@code batch} starts after {@code sequence}, allowing for a wrap. */
+  public static boolean isAfterSequence(byte[] batch, int sequence) {
+    return isSequenceBefore(sequence, getFirstSequence(batch));
+  }
+
+  /**
+   * Sets whether a partition that has no state of the batch's producer accepts it at any sequence.
+   * That is safe only if the producer will not retry an earlier batch.
+   */
+  public static void setResumable(byte[] batch, boolean isResumable) {
+    batch[RESUMABLE_FLAG_POSITION] = (byte) (isResumable ? 1 : 0);
+  }
+
+  public static boolean isResumable(byte[] batch) {
+    return batch[RESUMABLE_FLAG_POSITION] == 1;
+  }
+
+  public static boolean hasLogAppendTime(byte[] batch) {
+    return ((short) SHORTS.get(batch, ATTRIBUTES_POSITION) & LOG_APPEND_TIME_ATTRIBUTE) != 0;
+  }
+
+  public static long getMaxTimestamp(byte[] batch) {
+    return (long) LONGS.get(batch, MAX_TIMESTAMP_POSITION);
+  }
+
+  /** Returns a copy of {@code batch} with another maximum timestamp and the matching CRC. */
+  public static byte[] copyWithMaxTimestamp(byte[] batch, long timestamp) {
+    byte[] copy = batch.clone();
+    LONGS.set(copy, MAX_TIMESTAMP_POSITION, timestamp);
+    updateCrc(copy);
+    return copy;
+  }
+
+  /**
+   * Returns a copy of {@code batch} with another producer id and sequence, and the matching CRC.
+   */
+  public static byte[] copyWithProducer(byte[] batch, long producerId, int firstSequence) {
+    byte[] copy = batch.clone();
+    LONGS.set(copy, PRODUCER_ID_POSITION, producerId);
+    INTS.set(copy, FIRST_SEQUENCE_POSITION, firstSequence);
+    updateCrc(copy);
+    return copy;
+  }
+
+  public static int getRecordCount(byte[] batch) {
+    return (int) INTS.get(batch, DefaultRecordBatch.RECORDS_COUNT_OFFSET);
+  }
+
+  /** Updates the header of {@code batch}, whose records have been replaced. */
+  static void describeRecords(byte[] batch, int recordCount, long maxTimestamp) {
+    INTS.set(batch, Records.SIZE_OFFSET, batch.length - Records.LOG_OVERHEAD);
+    INTS.set(batch, DefaultRecordBatch.RECORDS_COUNT_OFFSET, recordCount);
+    LONGS.set(batch, MAX_TIMESTAMP_POSITION, maxTimestamp);
+    updateCrc(batch);
+  }
+
+  public static void updateCrc(byte[] batch) {
+    long crc = Crc32C.compute(batch, ATTRIBUTES_POSITION, batch.length - ATTRIBUTES_POSITION);
+    INTS.set(batch, DefaultRecordBatch.CRC_OFFSET, (int) crc);
+  }
+
+  private static VarHandle createView(Class<?> arrayType) {
+    return MethodHandles.byteArrayViewVarHandle(arrayType, ByteOrder.BIG_ENDIAN);
+  }
+}

@@ -1,0 +1,113 @@
+package io.stretchlog.replication.host;
+
+import io.stretchlog.storage.api.WriteAheadLog;
+import io.stretchlog.transport.EventLoop;
+import java.util.ArrayDeque;
+
+/**
+ * Runs the deferred work of all touched groups once per event loop batch, so that one WAL write and
+ * one message per peer serve them all, and tells groups when their writes are durable.
+ */
+public final class FlushScheduler {
+  private static final long BACKPRESSURE_POLL_MILLIS = 2;
+
+  private record PendingWrite(long position, Replica replica, long sizeBytes) {}
+
+  private final EventLoop loop;
+  private final WriteAheadLog wal;
+  private final Runnable flushPeers;
+  private final Runnable flushTask = this::flush;
+  private final ArrayDeque<Replica> dirtyReplicas = new ArrayDeque<>();
+  private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
+  private final ArrayDeque<Replica> throttledReplicas = new ArrayDeque<>();
+  private final long maxUnreportedBytes;
+  private long unreportedBytes;
+  private boolean isScheduled;
+  private boolean isPollingBackpressure;
+  private boolean isStopped;
+
+  public FlushScheduler(
+      EventLoop loop, WriteAheadLog wal, Runnable flushPeers, long maxUnreportedBytes) {
+    this.maxUnreportedBytes = maxUnreportedBytes;
+    this.loop = loop;
+    this.wal = wal;
+    this.flushPeers = flushPeers;
+  }
+
+  public void stop() {
+    isStopped = true;
+  }
+
+  public void requestFlush() {
+    if (!isScheduled) {
+      isScheduled = true;
+      loop.executeAfterBatch(flushTask);
+    }
+  }
+
+  /** The caller ensures that {@code replica} is listed once until it is flushed. */
+  void addDirtyReplica(Replica replica) {
+    dirtyReplicas.add(replica);
+    requestFlush();
+  }
+
+  /** Each group's window bounds only its own pending writes; this bounds their sum. */
+  boolean isSaturated() {
+    return unreportedBytes > maxUnreportedBytes;
+  }
+
+  /** Lists {@code replica}, which has dropped entries, until half of the limit is free again. */
+  void addThrottledReplica(Replica replica) {
+    throttledReplicas.add(replica);
+  }
+
+  void awaitDurable(long position, Replica replica, long sizeBytes) {
+    pendingWrites.add(new PendingWrite(position, replica, sizeBytes));
+    unreportedBytes += sizeBytes;
+    requestFlush();
+  }
+
+  /**
+   * Reports the durable writes to their groups. While storage lags the reports wait, which stops
+   * this node's leaders and acknowledgements, and so pushes back on every producer upstream.
+   */
+  public void reportDurableWrites() {
+    if (wal.isBackpressured()) {
+      pollBackpressure();
+      return;
+    }
+    long durablePosition = wal.getDurablePosition();
+    while (!pendingWrites.isEmpty() && pendingWrites.getFirst().position() <= durablePosition) {
+      PendingWrite write = pendingWrites.remove();
+      unreportedBytes -= write.sizeBytes();
+      write.replica().onDurable(durablePosition);
+    }
+    while (!throttledReplicas.isEmpty() && unreportedBytes <= maxUnreportedBytes / 2) {
+      throttledReplicas.remove().requestDroppedEntries();
+    }
+  }
+
+  private void pollBackpressure() {
+    if (!isPollingBackpressure && !isStopped) {
+      isPollingBackpressure = true;
+      loop.scheduleMillis(
+          BACKPRESSURE_POLL_MILLIS,
+          () -> {
+            isPollingBackpressure = false;
+            reportDurableWrites();
+          });
+    }
+  }
+
+  private void flush() {
+    if (isStopped) {
+      return;
+    }
+    while (!dirtyReplicas.isEmpty()) {
+      dirtyReplicas.remove().flush();
+    }
+    isScheduled = false;
+    wal.flush();
+    flushPeers.run();
+  }
+}
