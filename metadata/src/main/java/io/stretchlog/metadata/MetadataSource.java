@@ -19,4 +19,16 @@ public interface MetadataSource {
   default boolean reachesController() {
     return getReplicaSyncState() != null;
   }
+
+  /**
+   * Returns whether the broker holds its read lease, so that its image has every acknowledged
+   * change of the ACLs, users, quotas and topic settings. Always true below feature level 2.
+   * Thread-safe.
+   */
+  default boolean holdsLease() {
+    return true;
+  }
+
+  /** Calls {@code listener} within 100 ms of each change of {@link #holdsLease}. */
+  default void addLeaseListener(Runnable listener) {}
 }

@@ -28,6 +28,8 @@ public enum Service {
   CLIENT_ROUTING(12),
   /** Queries for a producer's unfinished writes at its previous gateway. */
   GATEWAY_CHANGE(13),
+  /** Requests and grants of leases, as control messages. From feature level 2. */
+  LEASE(14),
   /** The parts of messages that {@link Transport#sendInChunks} sends. */
   CHUNKS(20),
   /** Round trips through the live channel and both core loops. From feature level 1. */
@@ -52,8 +54,8 @@ public enum Service {
     return id;
   }
 
-  /** Returns the service with the wire id {@code id} (0 to 255), or null if it is unknown. */
+  /** Returns the service with the wire id {@code id}, or null if it is unknown. */
   public static @Nullable Service findById(int id) {
-    return BY_ID[id];
+    return id >= 0 && id < BY_ID.length ? BY_ID[id] : null;
   }
 }

@@ -6,6 +6,7 @@ import io.stretchlog.transport.PeerAddress;
 import io.stretchlog.transport.PeerInterest;
 import io.stretchlog.transport.Release;
 import io.stretchlog.transport.Timer;
+import io.stretchlog.transport.proto.ControlMessage;
 import io.stretchlog.transport.proto.Hello;
 import java.io.IOException;
 import java.util.List;
@@ -255,6 +256,10 @@ final class ControlPlane {
 
   void publishPeerStatus(SessionState state, PeerStatus status) {
     context.coreLoop().execute(() -> dataPlane.setPeerStatus(state, status));
+  }
+
+  void publishMessage(SessionState state, ControlMessage message) {
+    context.coreLoop().execute(() -> dataPlane.deliverControlMessage(state, message));
   }
 
   void publishRoute(SessionState state, Route route) {

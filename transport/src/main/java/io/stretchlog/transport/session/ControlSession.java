@@ -54,6 +54,7 @@ final class ControlSession implements Link.Listener {
   private long messagesPerTick;
   private long heartbeatCount;
   private int nextLinkIndex;
+  private int nextMessageLinkIndex;
   private int ticksSinceHeartbeat;
   private PeerStatus peerStatus;
   private PeerInterest interest = PeerInterest.NONE;
@@ -168,14 +169,25 @@ final class ControlSession implements Link.Listener {
       heartbeat.setEchoNanos(newestHeartbeat.getSendNanos());
       heartbeat.setEchoDelayNanos(now - newestArrivalNanos);
     }
-    for (int attempt = 0; attempt < links.size(); attempt++) {
-      Link link = links.get(nextLinkIndex);
-      nextLinkIndex = (nextLinkIndex + 1) % links.size();
+    nextLinkIndex =
+        sendFrame(PeerFrame.newBuilder().setHeartbeat(heartbeat).build(), nextLinkIndex);
+  }
+
+  /** Messages rotate separately, so that successive heartbeats still use different connections. */
+  void sendMessage(PeerFrame frame) {
+    nextMessageLinkIndex = sendFrame(frame, nextMessageLinkIndex);
+  }
+
+  /** Uses the first writable link from {@code startIndex}, and returns the index after it. */
+  private int sendFrame(PeerFrame frame, int startIndex) {
+    for (int index = startIndex; index < startIndex + links.size(); index++) {
+      Link link = links.get(index % links.size());
       if (link.isOpen() && link.getQueuedBytes() < Connection.SMALL_FRAME_BYTES) {
-        link.send(PeerFrame.newBuilder().setHeartbeat(heartbeat).build());
-        return;
+        link.send(frame);
+        return (index + 1) % links.size();
       }
     }
+    return startIndex;
   }
 
   void close() {
@@ -190,6 +202,10 @@ final class ControlSession implements Link.Listener {
 
   @Override
   public void onPeerFrame(PeerFrame frame) throws IOException {
+    if (frame.hasControlMessage()) {
+      plane.publishMessage(state, frame.getControlMessage());
+      return;
+    }
     PeerFrames.requireBody(frame, PeerFrame.BodyCase.HEARTBEAT);
     Heartbeat heartbeat = frame.getHeartbeat();
     lastHeardNanos = clock.readNanos();

@@ -8,6 +8,7 @@ import io.stretchlog.transport.Payload;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SessionListener;
 import io.stretchlog.transport.TransportStats;
+import io.stretchlog.transport.proto.ControlMessage;
 import io.stretchlog.transport.proto.PeerFrame;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -182,6 +183,22 @@ final class DataPlane {
     receivedMessageCount++;
     receivedBytes += payload.remaining();
     dispatchMessage(peer, channel, serviceId, payload);
+  }
+
+  void deliverControlMessage(SessionState state, ControlMessage message) {
+    DataSession session = findCurrent(state);
+    if (session == null) {
+      return;
+    }
+    try {
+      dispatchMessage(
+          state.peer,
+          Channel.LIVE,
+          message.getServiceId(),
+          message.getPayload().asReadOnlyByteBuffer());
+    } catch (IOException e) {
+      endSession(state, "malformed control message: " + e.getMessage());
+    }
   }
 
   void dispatchMessage(NodeInfo peer, Channel channel, int serviceId, ByteBuffer payload)
