@@ -3,10 +3,12 @@ package io.stretchlog.kafka;
 import static io.stretchlog.kafka.RawClient.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.partition.PartitionError;
 import io.stretchlog.records.BatchHeader;
+import io.stretchlog.storage.api.StoredBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -254,6 +256,26 @@ class ProduceTest {
                 .compressionType()
                 .name)
         .containsOnly(codec);
+  }
+
+  @Test
+  void batchThatIsConvertedToZstdStatesItsContentSize() {
+    long storedGroupId =
+        broker.createTopic("converted", Map.of("compression.type", "zstd")).getGroupId(0);
+    MemoryRecords records =
+        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[500_000]));
+    client.produceBatch("converted", 0, records);
+
+    byte[] stored =
+        broker
+            .callOnLoop(() -> broker.partitions.readFromMemory(storedGroupId, 0, 1 << 20))
+            .batches()
+            .getFirst()
+            .bytes();
+    assertThat(
+            Zstd.getFrameContentSize(
+                Arrays.copyOfRange(stored, StoredBatch.HEADER_BYTES, stored.length)))
+        .isEqualTo(records.sizeInBytes() - StoredBatch.HEADER_BYTES);
   }
 
   @Test

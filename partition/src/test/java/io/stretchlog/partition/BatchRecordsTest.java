@@ -77,7 +77,7 @@ class BatchRecordsTest {
     StoredBatch filtered = BatchRecords.filterRecords(batch, (offset, _) -> offset == 101);
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8 << 20);
-    assertThat(found).isEqualTo(new OffsetResult(PartitionError.NONE, 101, 20));
+    assertThat(found).isEqualTo(new BatchRecords.TimestampedOffset(101, 20));
     assertThat(decodeRecords(filtered)).containsExactly(new DecodedRecord(101, 20, "\0", "\0"));
     assertThat(BatchRecords.computeContentHash(filtered, 2))
         .isEqualTo(BatchRecords.computeContentHash(new StoredBatch(0, createBatch(large)), 1));

@@ -226,8 +226,8 @@ class PartitionStateTest {
   @Test
   void refusesASnapshotOfAnotherVersion() {
     assertThatThrownBy(
-            () -> new PartitionState(PartitionSnapshot.newBuilder().setVersion(3).build()))
-        .hasMessageContaining("version 3");
+            () -> new PartitionState(PartitionSnapshot.newBuilder().setVersion(4).build()))
+        .hasMessageContaining("version 4");
   }
 
   private void raiseFeatureLevel() {

@@ -4,6 +4,7 @@ import io.stretchlog.storage.api.StoredBatch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.utils.internals.Crc32C;
@@ -16,6 +17,7 @@ public final class BatchHeader {
   private static final int RESUMABLE_FLAG_POSITION = 0;
 
   private static final int ATTRIBUTES_POSITION = 21;
+  private static final int COMPRESSION_ATTRIBUTES = 0x07;
   private static final int LOG_APPEND_TIME_ATTRIBUTE = 0x08;
   private static final int MAX_TIMESTAMP_POSITION = 35;
   private static final int LAST_OFFSET_DELTA_POSITION = 23;
@@ -92,6 +94,12 @@ public final class BatchHeader {
 
   public static boolean hasLogAppendTime(byte[] batch) {
     return ((short) SHORTS.get(batch, ATTRIBUTES_POSITION) & LOG_APPEND_TIME_ATTRIBUTE) != 0;
+  }
+
+  static void setCompressionType(byte[] batch, CompressionType type) {
+    int attributes = (short) SHORTS.get(batch, ATTRIBUTES_POSITION);
+    SHORTS.set(
+        batch, ATTRIBUTES_POSITION, (short) ((attributes & ~COMPRESSION_ATTRIBUTES) | type.id));
   }
 
   public static long getMaxTimestamp(byte[] batch) {

@@ -1,7 +1,6 @@
 package io.stretchlog.records;
 
 import io.stretchlog.storage.api.StoredBatch;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -9,12 +8,10 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.apache.kafka.common.compress.Compression;
+import java.util.LongSummaryStatistics;
 import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Looks inside a stored batch. Records are streamed, never allocated. Thread-safe. */
@@ -140,38 +137,30 @@ public final class BatchRecords {
   }
 
   private static StoredBatch copyRecords(StoredBatch batch, BitSet offsetDeltas) {
-    ByteBufferOutputStream output = new ByteBufferOutputStream(batch.bytes().length);
-    output.write(batch.bytes(), 0, StoredBatch.HEADER_BYTES);
-    long maxTimestamp = RecordBatch.NO_TIMESTAMP;
-    int decompressedBytes;
-    boolean isZstd;
-    try (RecordCursor cursor = new RecordCursor(batch.bytes());
-        DataOutputStream compressor =
-            new DataOutputStream(
-                Compression.of(cursor.getHeader().compressionType())
-                    .build()
-                    .wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2))) {
-      while (cursor.advance()) {
-        if (offsetDeltas.get(cursor.getOffsetDelta())) {
-          // Retention takes the age of a record without a timestamp from its batch.
-          long timestamp = cursor.getTimestamp();
-          maxTimestamp =
-              Math.max(
-                  maxTimestamp,
-                  timestamp == RecordBatch.NO_TIMESTAMP ? batch.getMaxTimestamp() : timestamp);
-          cursor.copyRecord(compressor);
-        }
-      }
-      decompressedBytes = compressor.size();
-      isZstd = cursor.getHeader().compressionType() == CompressionType.ZSTD;
+    LongSummaryStatistics timestamps = new LongSummaryStatistics();
+    byte[] bytes;
+    try (RecordCursor cursor = new RecordCursor(batch.bytes())) {
+      bytes =
+          BatchEncoder.encodeBatch(
+              batch.bytes(),
+              cursor.getHeader().compressionType(),
+              (output, _) -> {
+                while (cursor.advance()) {
+                  if (offsetDeltas.get(cursor.getOffsetDelta())) {
+                    // Retention takes the age of a record without a timestamp from its batch.
+                    long timestamp = cursor.getTimestamp();
+                    timestamps.accept(
+                        timestamp == RecordBatch.NO_TIMESTAMP
+                            ? batch.getMaxTimestamp()
+                            : timestamp);
+                    cursor.copyRecord(output);
+                  }
+                }
+              });
     } catch (IOException e) {
       throw createFailure(batch, e);
     }
-    byte[] bytes = Arrays.copyOf(output.buffer().array(), output.position());
-    if (isZstd) {
-      bytes = ZstdFrameHeader.addContentSize(bytes, StoredBatch.HEADER_BYTES, decompressedBytes);
-    }
-    BatchHeader.describeRecords(bytes, offsetDeltas.cardinality(), maxTimestamp);
+    BatchHeader.describeRecords(bytes, offsetDeltas.cardinality(), timestamps.getMax());
     return new StoredBatch(batch.baseOffset(), bytes);
   }
 

@@ -1,6 +1,7 @@
 package io.stretchlog.kafka.produce;
 
 import io.stretchlog.kafka.routing.TopicRoute;
+import io.stretchlog.records.BatchEncoder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -39,7 +40,6 @@ final class BatchValidator {
   private final int maxDecompressedBytes;
   private final BufferSupplier buffers = BufferSupplier.create();
   private final RecordScanner scanner = new RecordScanner();
-  private final BatchRecompressor recompressor = new BatchRecompressor(buffers);
   private final RecordErrors recordErrors = new RecordErrors();
   private long remainingDecompressedBytes;
 
@@ -92,9 +92,12 @@ final class BatchValidator {
         batch.setMaxTimestamp(TimestampType.CREATE_TIME, maxTimestamp);
       }
       CompressionType type = topic.getCompressionType();
-      return type == null || type == batch.compressionType()
-          ? bytes
-          : recompressor.recompressBatch(batch, bytes, type, topic.getMaxMessageBytes());
+      if (type == null || type == batch.compressionType()) {
+        return bytes;
+      }
+      try (InputStream decompressed = batch.recordInputStream(buffers)) {
+        return BatchEncoder.recompressBatch(bytes, decompressed, type, topic.getMaxMessageBytes());
+      }
     } catch (ApiException e) {
       throw e;
     } catch (IOException | RuntimeException | SnappyError e) {
