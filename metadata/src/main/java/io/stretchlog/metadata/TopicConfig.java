@@ -42,6 +42,21 @@ public record TopicConfig(Map<String, String> overrides) {
     });
   }
 
+  /**
+   * Throws {@link IllegalArgumentException} if a setting asks for object storage. The values of
+   * {@code previous} pass, because release 0.2.1 stored them.
+   */
+  public void checkSupported(TopicConfig previous) {
+    overrides.forEach((name, value) -> {
+      if (requireKey(name).requestsObjectStorage(value)
+          && !value.equals(previous.overrides.get(name))) {
+        throw new IllegalArgumentException(
+            "topic setting %s=%s is not supported: all retained records stay on the brokers' disks"
+                .formatted(name, value));
+      }
+    });
+  }
+
   /** Returns the key named {@code name}, or throws {@link IllegalArgumentException}. */
   public static TopicConfigKey requireKey(String name) {
     TopicConfigKey key = TopicConfigKey.findByName(name);

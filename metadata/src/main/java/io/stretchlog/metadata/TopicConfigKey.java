@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Kafka's topic settings and Stretchlog's own, with their defaults and legal values. Those that
  * clients can observe are honoured, and the others are only stored. A value that Kafka accepts is
- * refused only if it would break a promise.
+ * refused only if it would break a promise, or asks for object storage.
  */
 public enum TopicConfigKey {
   RETENTION_MS("retention.ms", 604_800_000, ofLong(-1)),
@@ -114,6 +114,15 @@ public enum TopicConfigKey {
   /** Returns whether the setting is accepted and described, but has no effect. */
   public boolean isOnlyStored() {
     return compareTo(COMPRESSION_GZIP_LEVEL) >= 0;
+  }
+
+  /** Returns whether the canonical {@code value} asks for records to move to object storage. */
+  public boolean requestsObjectStorage(String value) {
+    return switch (this) {
+      case REMOTE_STORAGE_ENABLE -> Boolean.parseBoolean(value);
+      case LOCAL_RETENTION_BYTES, LOCAL_RETENTION_MS -> Long.parseLong(value) >= 0;
+      default -> false;
+    };
   }
 
   /** Returns the name of the value's type in Kafka's DescribeConfigs. */

@@ -83,7 +83,11 @@ public final class TopicChanges {
     addPartitions(
         image,
         delta,
-        new Topic(generateTopicId(), name, List.of(), parseConfig(image, request.getConfigsMap())),
+        new Topic(
+            generateTopicId(),
+            name,
+            List.of(),
+            parseConfig(image, TopicConfig.DEFAULT, request.getConfigsMap())),
         partitionCount,
         request.getAssignmentsList());
   }
@@ -138,7 +142,7 @@ public final class TopicChanges {
         new TreeMap<>(request.getReplaceAll() ? Map.of() : topic.config().overrides());
     request.getRemovalsList().forEach(settings::remove);
     settings.putAll(request.getUpdatesMap());
-    TopicConfig config = parseConfig(image, settings);
+    TopicConfig config = parseConfig(image, topic.config(), settings);
     if (!config.equals(topic.config())) {
       putTopic(image, delta, new Topic(topic.id(), topic.name(), topic.groupIds(), config));
     }
@@ -305,9 +309,11 @@ public final class TopicChanges {
     return topic;
   }
 
-  private static TopicConfig parseConfig(MetadataImage image, Map<String, String> settings) {
+  private static TopicConfig parseConfig(
+      MetadataImage image, TopicConfig previous, Map<String, String> settings) {
     try {
       TopicConfig config = TopicConfig.parse(settings);
+      config.checkSupported(previous);
       config.checkFeatureLevel(image.getFeatureLevel());
       return config;
     } catch (IllegalArgumentException e) {
