@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  *     partition has a leader
  * @param underReplicatedCount partitions with fewer than three in-sync replicas; a gap is not in
  *     sync
+ * @param reducedQuorumCount partitions whose writes another region's loss could stop, because a
+ *     replica is down, behind, being rebuilt, on a full disk or under a permit; a gap alone does
+ *     not count
  * @param startingCount the under-replicated partitions that were created in the last 10 s
  * @param misplacedCount groups whose real Raft voters are not one per region
  * @param driftCount groups whose real Raft configuration differs from the metadata
@@ -37,6 +40,7 @@ public record ClusterStatus(
     int partitionCount,
     int leaderlessCount,
     int underReplicatedCount,
+    int reducedQuorumCount,
     int startingCount,
     int misplacedCount,
     int driftCount,

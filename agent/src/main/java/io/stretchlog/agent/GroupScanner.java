@@ -118,16 +118,17 @@ final class GroupScanner {
       advancedGroupIds.add(groupId);
     }
     Wire.LaggingGroup.Builder lagging = null;
+    boolean isOnlyBackfilling = true;
     for (GroupStatus.ReplicaProgress member : status.replicas()) {
-      boolean isInSync =
+      boolean followsTail =
           member.isConnected()
-              && member.gapFreeIndex() == member.matchIndex()
               && member.matchIndex() >= (previous == null ? 1 : previous.commitIndex());
-      if (!isInSync
+      if ((!followsTail || member.gapFreeIndex() != member.matchIndex())
           && (status.voters().contains(member.replica())
               || status.outgoingVoters().contains(member.replica()))) {
         lagging = lagging == null ? Wire.LaggingGroup.newBuilder().setGroupId(groupId) : lagging;
-        lagging.addNodeIds(member.replica().nodeId());
+        isOnlyBackfilling &= followsTail;
+        lagging.addNodeIds(member.replica().nodeId()).setIsOnlyBackfilling(isOnlyBackfilling);
       }
     }
     Partition partition = metadata.getImage().findPartition(groupId);

@@ -97,6 +97,7 @@ public final class StatusBuilder {
         image.getPartitions().size(),
         totals.leaderlessCount,
         totals.underReplicatedCount,
+        totals.reducedQuorumCount,
         totals.startingCount,
         countGroups(current, Wire.NodeReport::getMisplacedGroupIdsList),
         countGroups(current, Wire.NodeReport::getDriftedGroupIdsList),
@@ -307,6 +308,7 @@ public final class StatusBuilder {
     final List<PartitionRisk> underReplicated = new ArrayList<>();
     int leaderlessCount;
     int underReplicatedCount;
+    int reducedQuorumCount;
     int startingCount;
 
     Totals(MetadataImage image, ReportedHealth health) {
@@ -338,7 +340,14 @@ public final class StatusBuilder {
         }
       }
       outOfSync.forEach(replica -> outOfSyncCounts.merge(replica.nodeId(), 1, Integer::sum));
-      if (outOfSync.isEmpty() || partition.groupId() == Partition.CONTROLLER_GROUP_ID) {
+      if (partition.groupId() == Partition.CONTROLLER_GROUP_ID) {
+        return;
+      }
+      if (!health.hasAllVoters(partition)
+          || replicas.stream().anyMatch(replica -> isExcluded(partition, replica))) {
+        reducedQuorumCount++;
+      }
+      if (outOfSync.isEmpty()) {
         return;
       }
       underReplicatedCount++;

@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 public final class ReportedHealth {
   private final Map<Long, Integer> leaderNodeIds = new HashMap<>();
   private final Map<Long, List<Integer>> laggingNodeIds = new HashMap<>();
+  private final Set<Long> groupIdsWithVoterBehindTail = new HashSet<>();
   private final MetadataImage image;
   private final Map<Integer, Set<Integer>> peerIdsByReportingNodeId = new HashMap<>();
 
@@ -35,6 +36,9 @@ public final class ReportedHealth {
         laggingNodeIds
             .computeIfAbsent(group.getGroupId(), _ -> new ArrayList<>())
             .addAll(group.getNodeIdsList());
+        if (!group.getIsOnlyBackfilling()) {
+          groupIdsWithVoterBehindTail.add(group.getGroupId());
+        }
       }
     });
   }
@@ -53,16 +57,23 @@ public final class ReportedHealth {
     List<ReplicaId> outOfSync = new ArrayList<>(0);
     for (ReplicaId replica : partition.replicas()) {
       if (isAnyPossibleVoter(
-          partition,
-          replica,
-          voter ->
-              lagging.contains(voter.nodeId())
-                  || !peerIdsByReportingNodeId.containsKey(voter.nodeId())
-                  || image.isLost(voter))) {
+          partition, replica, voter -> lagging.contains(voter.nodeId()) || isAbsent(voter))) {
         outOfSync.add(replica);
       }
     }
     return outOfSync;
+  }
+
+  /** Returns whether the group has a leader and all its voters count in quorums, gaps or not. */
+  public boolean hasAllVoters(Partition partition) {
+    return leaderNodeIds.containsKey(partition.groupId())
+        && !groupIdsWithVoterBehindTail.contains(partition.groupId())
+        && partition.replicas().stream()
+            .noneMatch(replica -> isAnyPossibleVoter(partition, replica, this::isAbsent));
+  }
+
+  private boolean isAbsent(ReplicaId voter) {
+    return !peerIdsByReportingNodeId.containsKey(voter.nodeId()) || image.isLost(voter);
   }
 
   /** Returns whether either node reports a session with the other. */

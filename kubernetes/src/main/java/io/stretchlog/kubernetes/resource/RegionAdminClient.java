@@ -36,6 +36,7 @@ public final class RegionAdminClient {
         status.partitionCount(),
         status.leaderlessCount(),
         status.underReplicatedCount(),
+        status.reducedQuorumCount(),
         status.startingCount(),
         status.misplacedCount(),
         status.driftCount(),

@@ -49,6 +49,7 @@ class StatusPageTest {
   private AdminHttpServer server;
   private URI uri;
   private volatile boolean isStale;
+  private volatile int reducedQuorumCount;
   private volatile int startingCount = 1;
 
   @BeforeAll
@@ -106,6 +107,14 @@ class StatusPageTest {
     assertThat(browser.countElements("*")).isLessThan(5_000);
     System.out.println("Render time in ms: " + browser.getAttribute("main", "data-render-millis"));
     browser.saveScreenshot(Path.of("target/status-page-90-brokers.png"));
+  }
+
+  @Test
+  void saysThatWritesSurviveOnlyWhileTheBackfillingReplicasVote() {
+    openPage();
+    browser.waitForText("#explanation", "Writes would survive");
+    reducedQuorumCount = 500;
+    browser.waitForText("#explanation", "could stop up to 500 partitions");
   }
 
   @Test
@@ -241,6 +250,7 @@ class StatusPageTest {
         PARTITION_COUNT,
         0,
         PARTITION_COUNT,
+        reducedQuorumCount,
         startingCount,
         0,
         0,

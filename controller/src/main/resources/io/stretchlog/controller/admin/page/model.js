@@ -133,13 +133,14 @@ function explainConsequence(status) {
   if (listActivePermits(status).some((permit) => status.brokers.some((broker) => broker.id === permit.nodeId))) {
     return "Losing another region could stop the partitions of a broker that has a permit.";
   }
-  if (status.underReplicatedCount === 0) {
-    return "Losing another region would stop topic changes and permits, but not reads or writes.";
+  // A controller leader of release 0.2.1 does not report reducedQuorumCount.
+  const stoppableCount = status.reducedQuorumCount ?? status.underReplicatedCount;
+  if (stoppableCount > 0) {
+    return `Losing a region that must stay up could stop up to ${formatQuantity(stoppableCount, "partition")}.`;
   }
-  const isOnlyBackfill = status.brokers.every((broker) => broker.outOfSyncReplicaCount <= broker.gapReplicaCount);
-  return isOnlyBackfill
-    ? "Writes would survive the loss of another region, but older records would have a single copy."
-    : `Losing a region that must stay up could stop up to ${formatQuantity(status.underReplicatedCount, "partition")}.`;
+  return status.underReplicatedCount === 0
+    ? "Losing another region would stop topic changes and permits, but not reads or writes."
+    : "Writes would survive the loss of another region, but older records would have a single copy.";
 }
 
 /** Returns whether every node is up, and only partitions that were just created are not in sync. */
