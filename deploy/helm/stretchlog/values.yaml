@@ -26,6 +26,8 @@ brokers:
   host: $(POD_IP)
   # Where this region's clients reach it, if that differs.
   clientHost: ""
+  # Opens port 9094 to proxies at these addresses, which name their clients by the PROXY protocol.
+  proxyCidrs: []
 
 # brokerPod and controllerPod also take storageClassName, annotations, nodeSelector, tolerations and
 # priorityClassName. The storage settings cannot change after the installation.
@@ -69,6 +71,8 @@ loadBalancer:
   image: haproxy:3.2
   # Writes HAProxy's configuration. Default: image. Set it, or each upgrade closes all client connections.
   configImage: ""
+  # Passes the clients' addresses to the brokers. Set it once the brokers run with brokers.proxyCidrs.
+  proxyProtocol: false
   maxConnections: 50000
   clusterDomain: cluster.local
   resources:

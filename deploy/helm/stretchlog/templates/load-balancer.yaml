@@ -3,6 +3,13 @@
 {{- $firstId := include "stretchlog.firstBrokerId" . | int }}
 {{- $indexes := until $routeCount }}
 {{- $firstPort := 10000 }}
+{{- $brokerPorts := "9092,9080" }}
+{{- if .Values.loadBalancer.proxyProtocol }}
+{{- if not .Values.brokers.proxyCidrs }}
+{{- fail "loadBalancer.proxyProtocol needs brokers.proxyCidrs" }}
+{{- end }}
+{{- $brokerPorts = "9094,9080,proxy" }}
+{{- end }}
 apiVersion: apps/v1
 kind: Deployment
 metadata:
@@ -30,7 +37,7 @@ spec:
             - /etc/haproxy/haproxy.cfg
             - --follow-dns
             {{- range $indexes }}
-            - --route=0.0.0.0:{{ add $firstPort . }},stretchlog-broker-{{ add $firstId . }}.stretchlog.{{ $.Release.Namespace }}.svc.{{ $.Values.loadBalancer.clusterDomain }}:9092,9080
+            - --route=0.0.0.0:{{ add $firstPort . }},stretchlog-broker-{{ add $firstId . }}.stretchlog.{{ $.Release.Namespace }}.svc.{{ $.Values.loadBalancer.clusterDomain }}:{{ $brokerPorts }}
             {{- end }}
           securityContext: &securityContext
             allowPrivilegeEscalation: false
@@ -55,6 +62,26 @@ spec:
         - {name: config, emptyDir: {}}
 ---
 {{ include "stretchlog.disruptionBudget" (list . "load-balancer") }}
+{{- if .Values.brokers.proxyCidrs }}
+---
+# Other pods share the proxies' address range, and must not name a client's address.
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: stretchlog-proxy-listener
+  namespace: {{ .Release.Namespace }}
+spec:
+  podSelector:
+    matchLabels:
+      {{- include "stretchlog.labels" "broker" | nindent 6 }}
+  ingress:
+    - ports: [{port: 9092}, {port: 9093}, {port: 9080}]
+    - ports: [{port: 9094}]
+      from:
+        - podSelector:
+            matchLabels:
+              {{- include "stretchlog.labels" "load-balancer" | nindent 14 }}
+{{- end }}
 {{- range $indexes }}
 ---
 apiVersion: v1

@@ -23,5 +23,8 @@ spec:
     {{- with .Values.brokers.clientHost | default (and (include "stretchlog.hasLoadBalancer" .) $proxyHost) }}
     clientHost: {{ quote . }}
     {{- end }}
+    {{- with .Values.brokers.proxyCidrs }}
+    proxyCidrs: {{ toJson . }}
+    {{- end }}
   brokerPod: {{ toJson .Values.brokerPod }}
   controllerPod: {{ toJson .Values.controllerPod }}

@@ -6,10 +6,12 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stretchlog.agent.AgentConfig;
 import io.stretchlog.agent.BrokerAgent;
 import io.stretchlog.agent.NodeRuntime;
+import io.stretchlog.kafka.network.KafkaListener;
 import io.stretchlog.kafka.security.ClientSecurity;
 import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ConfigException;
+import io.stretchlog.metadata.config.ProxyListenerConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.monitoring.MonitoringEndpoints;
@@ -21,6 +23,7 @@ import io.stretchlog.transport.netty.NettyChannels;
 import io.stretchlog.transport.netty.NettyEventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -83,7 +86,7 @@ public final class BrokerServer implements AutoCloseable {
     try {
       runtime = NodeRuntime.open(config, nodeId);
       BrokerServer server = new BrokerServer(config, nodeId, runtime, security);
-      runtime.getLoop().execute(() -> server.startServices(address));
+      runtime.getLoop().execute(() -> server.startServices(address, broker.proxyListener()));
       return server;
     } catch (IOException | RuntimeException e) {
       security.close();
@@ -130,29 +133,35 @@ public final class BrokerServer implements AutoCloseable {
                 .addCertificates("client", security::getCertificateExpiry));
   }
 
-  private void startServices(InetSocketAddress address) {
-    services.node().getAgent().addServingListener(() -> bindListener(address));
+  private void startServices(
+      InetSocketAddress address, @Nullable ProxyListenerConfig proxyListener) {
+    services.node().getAgent().addServingListener(() -> bindListener(address, proxyListener));
     services.node().start();
     runtime.startTransport();
     LOG.info("Broker {} has started and is waiting for metadata", nodeId);
   }
 
-  private void bindListener(InetSocketAddress address) {
+  private void bindListener(
+      InetSocketAddress address, @Nullable ProxyListenerConfig proxyListener) {
     EventLoopGroup threads =
         networkThreads != null ? networkThreads : runtime.getLoop().getNettyLoop();
-    services
-        .clients()
-        .getKafka()
-        .getListener()
-        .bind(address, threads)
-        .whenComplete((boundAddress, error) -> {
-          if (error == null) {
-            services.monitor().markListening();
-            LOG.info("Broker {} serves Kafka clients on {}", nodeId, boundAddress);
-          } else {
-            runtime.fail(error);
-          }
-        });
+    KafkaListener listener = services.clients().getKafka().getListener();
+    CompletableFuture<InetSocketAddress> binding = listener.bind(address, threads);
+    if (proxyListener != null) {
+      var proxyAddress = new InetSocketAddress(address.getHostString(), proxyListener.port());
+      binding =
+          binding.thenCombine(
+              listener.bindForProxies(proxyAddress, threads, proxyListener::isProxy),
+              (boundAddress, _) -> boundAddress);
+    }
+    binding.whenComplete((boundAddress, error) -> {
+      if (error == null) {
+        services.monitor().markListening();
+        LOG.info("Broker {} serves Kafka clients on {}", nodeId, boundAddress);
+      } else {
+        runtime.fail(error);
+      }
+    });
   }
 
   /**

@@ -37,9 +37,11 @@ final class LoadBalancerConfigCommand implements Runnable {
 
     @Option(
         names = "--route",
-        paramLabel = "LISTENER,BROKER,HTTP_PORT",
+        paramLabel = "LISTENER,BROKER,HTTP_PORT[,proxy]",
         converter = RouteConverter.class,
-        description = "Instead of a file, once per broker, such as 0.0.0.0:9101,broker1:9092,9090.")
+        description =
+            "Instead of a file, once per broker, such as 0.0.0.0:9101,broker1:9092,9090. Add ,proxy"
+                + " if BROKER is a proxy_listener.")
     private List<Route> routes = List.of();
   }
 
@@ -47,11 +49,15 @@ final class LoadBalancerConfigCommand implements Runnable {
     @Override
     public Route convert(String text) {
       String[] fields = text.split(",", -1);
-      if (fields.length != 3 || !fields[2].matches("\\d{1,5}")) {
-        throw new TypeConversionException("'" + text + "' is not HOST:PORT,HOST:PORT,PORT");
+      boolean usesProxyProtocol = fields.length == 4 && fields[3].equals("proxy");
+      if ((fields.length != 3 && !usesProxyProtocol) || !fields[2].matches("\\d{1,5}")) {
+        throw new TypeConversionException("'" + text + "' is not HOST:PORT,HOST:PORT,PORT[,proxy]");
       }
       return new Route(
-          HostPort.parse(fields[0]), HostPort.parse(fields[1]), Integer.parseInt(fields[2]));
+          HostPort.parse(fields[0]),
+          HostPort.parse(fields[1]),
+          Integer.parseInt(fields[2]),
+          usesProxyProtocol);
     }
   }
 

@@ -39,10 +39,14 @@ class SetupCommandsTest {
             run(
                     "load-balancer-config",
                     "--route=proxy:1,first:9092,9080",
-                    "--route=proxy:2,second:9092,9080")
+                    "--route=proxy:2,second:9094,9080,proxy")
                 .assertSuccess()
                 .out())
-        .containsSubsequence("bind proxy:2", "server broker second:9092", "first:9092 backup");
+        .containsSubsequence(
+            "second:9094 send-proxy-v2 backup",
+            "bind proxy:2",
+            "server broker second:9094 send-proxy-v2",
+            "first:9092 backup");
   }
 
   @Test

@@ -50,7 +50,7 @@ final class TestBroker implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final AtomicReference<Throwable> fatalError = new AtomicReference<>();
-  private final NettyEventLoop loop = NettyEventLoop.start("test-core", fatalError::set);
+  final NettyEventLoop loop = NettyEventLoop.start("test-core", fatalError::set);
   private final EventLoopGroup networkThreads =
       new MultiThreadIoEventLoopGroup(2, NettyChannels.createIoHandlerFactory());
   private final ClientSecurity security;
@@ -117,7 +117,15 @@ final class TestBroker implements AutoCloseable {
     }
     var broker =
         new BrokerConfig(
-            nodeId, address.getHostString(), null, null, 1, address.getPort(), null, Path.of("1"));
+            nodeId,
+            address.getHostString(),
+            null,
+            null,
+            1,
+            address.getPort(),
+            null,
+            null,
+            Path.of("1"));
     List<BrokerConfig> brokers = new ArrayList<>(List.of(broker));
     for (var other : controller.getImage().getBrokers("a")) {
       if (other.nodeId() != nodeId) {
@@ -129,6 +137,7 @@ final class TestBroker implements AutoCloseable {
                 null,
                 1,
                 other.clientPort(),
+                null,
                 null,
                 Path.of(other.clientHost())));
       }

@@ -3,6 +3,7 @@ package io.stretchlog.local;
 import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.metadata.config.ConfigException;
 import io.stretchlog.metadata.config.HostPort;
+import io.stretchlog.metadata.config.ProxyListenerConfig;
 import java.util.List;
 
 /**
@@ -33,8 +34,12 @@ public final class HaproxyConfig {
         hold valid 1s
       """;
 
-  /** Clients reach the Kafka listener {@code broker} at {@code listener}. */
-  public record Route(HostPort listener, HostPort broker, int httpPort) {
+  /**
+   * Clients reach the Kafka listener {@code broker} at {@code listener}.
+   *
+   * @param usesProxyProtocol whether {@code broker} is a {@code proxy_listener}
+   */
+  public record Route(HostPort listener, HostPort broker, int httpPort, boolean usesProxyProtocol) {
     /** Returns the route from a broker's {@code client_host} to its {@code host}. */
     public static Route of(BrokerConfig config) {
       HostPort broker = new HostPort(config.host(), config.clientPort());
@@ -45,7 +50,18 @@ public final class HaproxyConfig {
                 + config.id()
                 + " needs an http_port, and the load balancer's address as its client_host");
       }
-      return new Route(config.getClientAddress(), broker, httpPort);
+      ProxyListenerConfig proxyListener = config.proxyListener();
+      return proxyListener == null
+          ? new Route(config.getClientAddress(), broker, httpPort, false)
+          : new Route(
+              config.getClientAddress(),
+              new HostPort(config.host(), proxyListener.port()),
+              httpPort,
+              true);
+    }
+
+    private String formatServer() {
+      return broker + (usesProxyProtocol ? " send-proxy-v2" : "");
     }
   }
 
@@ -73,7 +89,7 @@ public final class HaproxyConfig {
           Route backup = routes.get((index + step) % routes.size());
           text.append(
               "  server backup-%d %s backup track %s/broker\n"
-                  .formatted(step, backup.broker(), formatName(backup)));
+                  .formatted(step, backup.formatServer(), formatName(backup)));
         }
       }
     }
@@ -99,7 +115,7 @@ public final class HaproxyConfig {
             route.httpPort(),
             route.broker().port(),
             followsDns ? " init-addr none resolvers system" : "",
-            route.broker());
+            route.formatServer());
   }
 
   private static String formatName(Route route) {

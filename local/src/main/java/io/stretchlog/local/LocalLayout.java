@@ -153,7 +153,7 @@ record LocalLayout(Path directory) {
     if (changesLoadBalancer(options)) {
       boolean isEnabled = !getLoadBalancer().isEnabled();
       getLoadBalancer().setEnabled(isEnabled);
-      config = LocalLoadBalancer.setClientHost(config, isEnabled ? chooseLoopbackHost() : null);
+      config = LocalLoadBalancer.configureBrokers(config, isEnabled ? chooseLoopbackHost() : null);
     }
     if (options.jvmOptions != null) {
       for (String name : REGIONS) {
@@ -207,6 +207,7 @@ record LocalLayout(Path directory) {
               ports.allocate(host),
               ports.allocate(host),
               ports.allocate(host),
+              null,
               regionDirectory.resolve("broker-" + id)));
     }
     ControllerConfig controller =

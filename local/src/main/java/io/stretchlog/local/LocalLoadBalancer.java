@@ -1,24 +1,41 @@
 package io.stretchlog.local;
 
 import io.stretchlog.metadata.config.BrokerConfig;
+import io.stretchlog.metadata.config.Cidr;
 import io.stretchlog.metadata.config.ClusterConfig;
+import io.stretchlog.metadata.config.ProxyListenerConfig;
 import io.stretchlog.metadata.config.RegionConfig;
+import io.stretchlog.supervisor.process.FreePorts;
 import io.stretchlog.supervisor.process.Processes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The HAProxy process of a local cluster. Its listeners use a second loopback address. */
 record LocalLoadBalancer(Path configFile) {
-  /** Returns {@code original} with {@code clientHost} as the address of every broker. */
-  static ClusterConfig setClientHost(ClusterConfig original, @Nullable String clientHost) {
+  private static final List<Cidr> LOOPBACK = List.of(Cidr.parse("127.0.0.0/8"));
+
+  /** Puts every broker behind the load balancer at {@code clientHost}; null removes that. */
+  static ClusterConfig configureBrokers(ClusterConfig original, @Nullable String clientHost)
+      throws IOException {
     ClusterConfig config = original;
+    FreePorts ports =
+        new FreePorts(
+            original.getNodes().stream().flatMap(node -> node.getPorts().stream()).toList());
     for (String name : original.getRegionNames()) {
       RegionConfig region = config.getRegion(name);
-      List<BrokerConfig> brokers =
-          region.brokers().stream().map(broker -> broker.withClientHost(clientHost)).toList();
+      List<BrokerConfig> brokers = new ArrayList<>();
+      for (BrokerConfig broker : region.brokers()) {
+        brokers.add(
+            broker.withLoadBalancer(
+                clientHost,
+                clientHost == null
+                    ? null
+                    : new ProxyListenerConfig(ports.allocate(broker.host()), LOOPBACK)));
+      }
       config = config.withRegion(name, region.withBrokers(brokers));
     }
     return config;

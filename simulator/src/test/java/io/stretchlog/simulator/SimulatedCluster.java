@@ -226,6 +226,7 @@ public final class SimulatedCluster {
             address.port(),
             CLIENT_PORT,
             null,
+            null,
             directory);
     Map<String, RegionConfig> regions = new TreeMap<>();
     for (String region : REGIONS) {

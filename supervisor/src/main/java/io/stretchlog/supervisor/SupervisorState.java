@@ -182,6 +182,7 @@ public final class SupervisorState {
                 ports.peerPort(),
                 ports.clientPort(),
                 ports.httpPort(),
+                null,
                 getAddedBrokerDirectory(region, id)));
       }
     });

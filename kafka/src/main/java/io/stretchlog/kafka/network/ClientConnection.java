@@ -14,7 +14,6 @@ import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.netty.NettyChannels;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -97,12 +96,13 @@ final class ClientConnection implements Connection {
   private long millisWithoutProgress;
   private long ageMillis;
 
-  ClientConnection(KafkaListener listener, ListenerContext context, Channel channel) {
+  ClientConnection(
+      KafkaListener listener, ListenerContext context, Channel channel, InetAddress clientAddress) {
     this.listener = listener;
     this.context = context;
     this.loop = context.loop();
     this.channel = channel;
-    this.clientAddress = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+    this.clientAddress = clientAddress;
     this.clientRegion = context.regionLocator().apply(clientAddress);
     this.openNanos =
         loop.nanoTime()

@@ -9,7 +9,11 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.ChannelGroupFuture;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.ApiRegistry.Ordering;
 import io.stretchlog.kafka.api.Connection;
@@ -17,6 +21,7 @@ import io.stretchlog.kafka.network.proto.EarlierWriteQuery;
 import io.stretchlog.transport.Timer;
 import io.stretchlog.transport.netty.NettyChannels;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -29,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +67,8 @@ public final class KafkaListener {
   private final ArrayDeque<ClientConnection> unflushedConnections = new ArrayDeque<>();
   private final Runnable flushTask = this::flushConnections;
   private final long sweepIntervalMillis;
-  private @Nullable Channel serverChannel;
+  private final ChannelGroup serverChannels =
+      new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private @Nullable Timer sweepTimer;
   private boolean isFlushScheduled;
   private boolean isStartingRequests = true;
@@ -132,6 +139,17 @@ public final class KafkaListener {
    */
   public CompletableFuture<InetSocketAddress> bind(
       InetSocketAddress address, EventLoopGroup networkThreads) {
+    return bindPort(address, networkThreads, this::acceptChannel);
+  }
+
+  /** Like {@link #bind}, for connections that a proxy starts with a PROXY protocol header. */
+  public CompletableFuture<InetSocketAddress> bindForProxies(
+      InetSocketAddress address, EventLoopGroup networkThreads, Predicate<InetAddress> isProxy) {
+    return bindPort(address, networkThreads, channel -> acceptProxyChannel(channel, isProxy));
+  }
+
+  private CompletableFuture<InetSocketAddress> bindPort(
+      InetSocketAddress address, EventLoopGroup networkThreads, Consumer<Channel> acceptor) {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(networkThreads)
@@ -150,12 +168,14 @@ public final class KafkaListener {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    acceptChannel(channel);
+                    acceptor.accept(channel);
                   }
                 })
             .bind(address);
-    serverChannel = binding.channel();
-    sweepConnections();
+    serverChannels.add(binding.channel());
+    if (sweepTimer == null) {
+      sweepConnections();
+    }
     CompletableFuture<InetSocketAddress> result = new CompletableFuture<>();
     binding.addListener(_ -> {
       if (binding.isSuccess()) {
@@ -175,15 +195,44 @@ public final class KafkaListener {
 
   /** Serves a connected channel. Runs on the channel's thread. */
   public void acceptChannel(Channel channel) {
+    if (admitSocket(channel)) {
+      serveChannel(channel, getRemoteAddress(channel));
+    }
+  }
+
+  private void acceptProxyChannel(Channel channel, Predicate<InetAddress> isProxy) {
+    if (!isProxy.test(getRemoteAddress(channel))) {
+      rejectChannel(channel, "its address is not in proxy_listener.source_cidrs");
+    } else if (admitSocket(channel)) {
+      ProxyHeaderReader.readHeader(
+          channel,
+          context.limits().stallTimeoutMillis(),
+          clientAddress -> serveChannel(channel, clientAddress),
+          reason -> rejectChannel(channel, reason));
+    }
+  }
+
+  private static InetAddress getRemoteAddress(Channel channel) {
+    return ((InetSocketAddress) channel.remoteAddress()).getAddress();
+  }
+
+  private boolean admitSocket(Channel channel) {
     int maxConnections = context.limits().maxConnections();
     channel.closeFuture().addListener(_ -> socketCount.decrementAndGet());
     if (socketCount.incrementAndGet() > maxConnections) {
-      String reason = "kafka.max_connections (" + maxConnections + ") is reached";
-      context.loop().execute(() -> reportRejection(channel, reason));
-      channel.close();
-      return;
+      rejectChannel(channel, "kafka.max_connections (" + maxConnections + ") is reached");
+      return false;
     }
-    ClientConnection connection = new ClientConnection(this, context, channel);
+    return true;
+  }
+
+  private void rejectChannel(Channel channel, String reason) {
+    context.loop().execute(() -> reportRejection(channel, reason));
+    channel.close();
+  }
+
+  private void serveChannel(Channel channel, InetAddress clientAddress) {
+    ClientConnection connection = new ClientConnection(this, context, channel, clientAddress);
     SslHandler tls = context.security().createTlsHandler(channel.alloc());
     if (tls != null) {
       channel.pipeline().addLast(tls);
@@ -313,7 +362,7 @@ public final class KafkaListener {
       return;
     }
     isStartingRequests = false;
-    ChannelFuture closure = serverChannel == null ? null : serverChannel.close();
+    ChannelGroupFuture closure = serverChannels.isEmpty() ? null : serverChannels.close();
     if (closure != null && !isClosed) {
       // KafkaJS reconnects at once, and refreshes its metadata only if that is refused.
       closure.addListener(_ ->

@@ -13,6 +13,7 @@ import io.stretchlog.metadata.config.ControllerConfig;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * Derives the configuration files of a region's pods from the cluster's file. The results contain
@@ -28,6 +29,7 @@ final class NodeConfigs {
   static final String CLIENT_SECURITY_DIRECTORY = "/etc/stretchlog/client";
   static final int BROKER_CLIENT_PORT = 9092;
   static final int BROKER_PEER_PORT = 9093;
+  static final int BROKER_PROXY_PORT = 9094;
   static final int BROKER_HTTP_PORT = 9080;
 
   /** Below the mount point, which may hold {@code lost+found}. */
@@ -129,6 +131,13 @@ final class NodeConfigs {
             .put("peer_port", BROKER_PEER_PORT)
             .put("client_port", BROKER_CLIENT_PORT)
             .put("http_port", BROKER_HTTP_PORT);
+    List<String> proxyCidrs = spec.brokers().proxyCidrs();
+    if (proxyCidrs != null) {
+      broker
+          .putObject("proxy_listener")
+          .put("port", BROKER_PROXY_PORT)
+          .set("source_cidrs", YAML.valueToTree(proxyCidrs));
+    }
     return spec.brokers().clientHost() == null
         ? broker
         : broker.put("client_host", spec.brokers().clientHost());

@@ -36,9 +36,16 @@ public record RegionSpec(
    *
    * @param host may refer to {@code $(POD_IP)}, {@code $(POD_NAME)} and {@code $(NODE_ID)}, as may
    *     {@code clientHost}
+   * @param proxyCidrs the sources that each broker's {@code proxy_listener} accepts; absent means
+   *     no such listener
    */
   @JsonIgnoreProperties(ignoreUnknown = true)
-  public record Brokers(int count, int firstId, String host, @Nullable String clientHost) {}
+  public record Brokers(
+      int count,
+      int firstId,
+      String host,
+      @Nullable String clientHost,
+      @Nullable List<String> proxyCidrs) {}
 
   /** The settings of all pods of one role. */
   @JsonIgnoreProperties(ignoreUnknown = true)

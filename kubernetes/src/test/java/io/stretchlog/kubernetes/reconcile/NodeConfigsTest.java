@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stretchlog.kubernetes.resource.RegionSpec;
 import io.stretchlog.kubernetes.resource.Role;
+import io.stretchlog.metadata.config.Cidr;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ConfigException;
 import io.stretchlog.metadata.config.ConfigFile;
+import io.stretchlog.metadata.config.ProxyListenerConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The pods' configuration files, derived from the documented example. */
@@ -35,6 +38,8 @@ class NodeConfigsTest {
     assertThat(config.getBroker(102).getClientAddress().toString())
         .isEqualTo("broker-102.example.com:9092");
     assertThat(config.getBroker(102).host()).isEqualTo("10.0.0.7");
+    assertThat(config.getBroker(102).proxyListener())
+        .isEqualTo(new ProxyListenerConfig(9094, List.of(Cidr.parse("10.8.0.0/16"))));
     assertThat(config.findPeerTls(102).orElseThrow().caFile())
         .isEqualTo(Path.of("/etc/stretchlog/peer-tls/ca.crt"));
     assertThat(config.getIdentity().getControllerDiskId(1001)).isEqualTo(Long.MAX_VALUE);
@@ -79,7 +84,8 @@ class NodeConfigsTest {
   private static NodeConfigs createConfigs(
       String clusterConfig, String region, int count, int firstId) {
     RegionSpec.Brokers brokers =
-        new RegionSpec.Brokers(count, firstId, "$(POD_IP)", "broker-$(NODE_ID).example.com");
+        new RegionSpec.Brokers(
+            count, firstId, "$(POD_IP)", "broker-$(NODE_ID).example.com", List.of("10.8.0.0/16"));
     return new NodeConfigs(
         new RegionSpec(region, clusterConfig, "image", null, "0.0.0.0", null, brokers, null, null));
   }

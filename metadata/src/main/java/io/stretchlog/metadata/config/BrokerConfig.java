@@ -3,6 +3,7 @@ package io.stretchlog.metadata.config;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clientHost the host advertised to Kafka clients, if it differs from {@code host}
  * @param httpPort the port for metrics and health checks; absent means no HTTP listener
+ * @param proxyListener the Kafka port for load balancers that send the PROXY protocol
  */
 public record BrokerConfig(
     int id,
@@ -19,6 +21,7 @@ public record BrokerConfig(
     int peerPort,
     int clientPort,
     @Nullable Integer httpPort,
+    @Nullable ProxyListenerConfig proxyListener,
     Path dataDirectory)
     implements NodeConfig {
   public BrokerConfig {
@@ -38,18 +41,36 @@ public record BrokerConfig(
 
   @Override
   public List<Integer> getPorts() {
-    return httpPort == null
-        ? List.of(peerPort, clientPort)
-        : List.of(peerPort, clientPort, httpPort);
+    return Stream.of(
+            peerPort, clientPort, httpPort, proxyListener == null ? null : proxyListener.port())
+        .filter(Objects::nonNull)
+        .toList();
   }
 
-  public BrokerConfig withClientHost(@Nullable String clientHost) {
+  public BrokerConfig withLoadBalancer(
+      @Nullable String clientHost, @Nullable ProxyListenerConfig proxyListener) {
     return new BrokerConfig(
-        id, host, listenAddress, clientHost, peerPort, clientPort, httpPort, dataDirectory);
+        id,
+        host,
+        listenAddress,
+        clientHost,
+        peerPort,
+        clientPort,
+        httpPort,
+        proxyListener,
+        dataDirectory);
   }
 
   public BrokerConfig withPorts(int peerPort, int clientPort, @Nullable Integer httpPort) {
     return new BrokerConfig(
-        id, host, listenAddress, clientHost, peerPort, clientPort, httpPort, dataDirectory);
+        id,
+        host,
+        listenAddress,
+        clientHost,
+        peerPort,
+        clientPort,
+        httpPort,
+        proxyListener,
+        dataDirectory);
   }
 }

@@ -1,0 +1,99 @@
+package io.stretchlog.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.metadata.config.Cidr;
+import io.stretchlog.metadata.config.ProxyListenerConfig;
+import io.stretchlog.metadata.config.RegionConfig;
+import io.stretchlog.metadata.config.Settings;
+import io.stretchlog.metadata.config.Tuning;
+import java.net.InetSocketAddress;
+import java.util.HexFormat;
+import java.util.List;
+import javax.net.SocketFactory;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The client's address shows in its region: 10.2.0.0/16 is sent to broker 11 of region b. */
+class ProxyListenerTest {
+  private static final String SIGNATURE = "0d0a0d0a000d0a515549540a";
+
+  private final TestBroker broker =
+      new TestBroker(config ->
+          config
+              .withTuning(Tuning.DEFAULTS.with(Settings.KAFKA_STALL_TIMEOUT_MS, 2_000))
+              .withRegion(
+                  "b",
+                  new RegionConfig(
+                      List.of(Cidr.parse("10.2.0.0/16")),
+                      null,
+                      config.getRegion("b").controller(),
+                      null,
+                      List.of(),
+                      Tuning.DEFAULTS)));
+
+  @AfterEach
+  void closeBroker() throws Exception {
+    broker.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0a010001,1", "0a020001,11"})
+  void headerNamesTheClientsAddress(String sourceHex, int expectedBrokerId) throws Exception {
+    broker.runOnLoop(() -> broker.health.setServing(11));
+    try (RawClient client = connectToProxyListener("127.0.0.0/8")) {
+      client.sendBytes(createHeader(sourceHex));
+      MetadataResponseData response = client.exchange(new MetadataRequestData(), 12);
+      assertThat(response.brokers()).map(node -> node.nodeId()).containsExactly(expectedBrokerId);
+    }
+  }
+
+  @Test
+  void sourceThatIsNoProxyIsRefused() throws Exception {
+    try (RawClient client = connectToProxyListener("10.9.0.0/16")) {
+      client.sendBytes(createHeader("0a010001"));
+      assertThat(client.isClosedByBroker()).isTrue();
+    }
+  }
+
+  @Test
+  void clientPortRefusesAHeader() throws Exception {
+    try (RawClient client = broker.connect()) {
+      client.sendBytes(createHeader("0a010001"));
+      assertThat(client.isClosedByBroker()).isTrue();
+    }
+  }
+
+  /** No bytes, an ApiVersions request, a truncated header, and an unknown command. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "0000000a0012000000000001ffff", SIGNATURE, SIGNATURE + "2f110000"})
+  void connectionWithoutAValidHeaderIsClosed(String hex) throws Exception {
+    try (RawClient client = connectToProxyListener("127.0.0.0/8")) {
+      client.sendBytes(HexFormat.of().parseHex(hex));
+      assertThat(client.isClosedByBroker()).isTrue();
+    }
+  }
+
+  private static byte[] createHeader(String sourceHex) {
+    return HexFormat.of().parseHex(SIGNATURE + "2111000c" + sourceHex + "7f000001" + "c0002384");
+  }
+
+  private RawClient connectToProxyListener(String sourceCidr) {
+    var config = new ProxyListenerConfig(1, List.of(Cidr.parse(sourceCidr)));
+    var anyPort = new InetSocketAddress(broker.address.getAddress(), 0);
+    return new RawClient(
+        broker
+            .callOnLoop(() ->
+                broker
+                    .service
+                    .getListener()
+                    .bindForProxies(anyPort, broker.loop.getNettyLoop(), config::isProxy))
+            .join(),
+        SocketFactory.getDefault());
+  }
+}

@@ -1,0 +1,23 @@
+package io.stretchlog.metadata.config;
+
+import java.net.InetAddress;
+import java.util.List;
+
+/**
+ * A broker's second Kafka port, on which each connection starts with a PROXY protocol header.
+ *
+ * @param sourceCidrs the addresses of the proxies, which are trusted to name a client's address
+ */
+public record ProxyListenerConfig(int port, List<Cidr> sourceCidrs) {
+  public ProxyListenerConfig {
+    Checks.checkPort("port", port);
+    sourceCidrs = Checks.copyOrEmpty(sourceCidrs);
+    if (sourceCidrs.isEmpty()) {
+      throw new ConfigException("source_cidrs must list the addresses of the proxies");
+    }
+  }
+
+  public boolean isProxy(InetAddress address) {
+    return sourceCidrs.stream().anyMatch(cidr -> cidr.contains(address));
+  }
+}
