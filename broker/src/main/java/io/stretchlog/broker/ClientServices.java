@@ -125,7 +125,11 @@ public final class ClientServices {
 
   private void closeServices(Runnable onClosed) {
     kafka.getListener().close();
-    groups.close();
-    node.close(onClosed);
+    runWhen(
+        () -> !kafka.getListener().hasLingeringProducers(),
+        () -> {
+          groups.close();
+          node.close(onClosed);
+        });
   }
 }

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Broker 1 has partition 0, and moves clients away from broker 2, which has partition 1. */
 class ClientFailoverTest {
@@ -97,6 +98,43 @@ class ClientFailoverTest {
     assertThat(response.topics().find("t").partitions())
         .hasSize(2)
         .noneMatch(partition -> partition.leaderId() == drainingNodeId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2.0.2, false, 1", "2.0.2, true, 1", "2.13.2, true, 2"})
+  void impairedBrokerThatDrainsKeepsItsConnections(
+      String version, boolean isDegraded, int expectedBrokerCount) {
+    client.identifyAs("librdkafka", version);
+    broker.runOnLoop(() -> {
+      if (isDegraded) {
+        // A broker with this reason remains a gateway until it drains.
+        broker.health.setDegraded(Reason.SLOW_LINK, 2);
+      } else {
+        broker.health.setSlow(2);
+      }
+      broker.health.setDraining(2);
+    });
+
+    assertThat(requestMetadata().brokers())
+        .hasSize(expectedBrokerCount)
+        .noneMatch(listed -> listed.nodeId() == 2 && listed.port() == broker.address.getPort());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2.0.2", "2.13.2"})
+  void brokerThatHasBegunToDrainTakesNoClientsOfADegradedOne(String version) {
+    client.identifyAs("librdkafka", version);
+    var expectedBrokers = List.copyOf(requestMetadata().brokers());
+    broker.runOnLoop(() -> {
+      broker.health.setDraining(1);
+      broker.health.setDegraded(Reason.SLOW_DISK, 2);
+    });
+
+    MetadataResponseData response = requestMetadata();
+    assertThat(List.copyOf(response.brokers())).isEqualTo(expectedBrokers);
+    assertThat(response.topics().find("t").partitions())
+        .extracting(partition -> partition.leaderId())
+        .containsExactly(1, 2);
   }
 
   @Test
@@ -246,6 +284,24 @@ class ClientFailoverTest {
     broker.runOnLoop(
         () -> broker.partitions.commitAppend(broker.partitions.heldAppends.removeFirst()));
     assertThat(client.receiveProduceResult().errorCode()).isZero();
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"apache-kafka-java", "librdkafka"})
+  void connectionThatCompletesItsHandshakeAfterTheAbsenceIsServed(String name) {
+    resumeAfterAbsence();
+    client.identifyAs(name, "2.13.2");
+
+    assertThat(produceBatch()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void handshakeOfAnotherLibraryDoesNotDateItsRequests() throws Exception {
+    resumeAfterAbsence();
+    client.identifyAs("pipelining-library", "1.0.0");
+    client.sendBatch("t", 0, createBatch(1));
+
     assertThat(client.isClosedByBroker()).isTrue();
   }
 

@@ -23,6 +23,7 @@ final class FakeHealth implements HealthView {
   private Supplier<BrokerReport> reporter;
   private Set<Integer> servingNodeIds = Set.of();
   private Set<Integer> degradedNodeIds = Set.of();
+  private State impairedState = State.DEGRADED;
   private Reason degradationReason = Reason.NONE;
   private Set<Integer> withholdingNodeIds = Set.of();
   private Set<Integer> drainingNodeIds = Set.of();
@@ -38,6 +39,11 @@ final class FakeHealth implements HealthView {
     degradationReason = reason;
     degradedNodeIds = Set.of(nodeIds);
     listeners.forEach(Runnable::run);
+  }
+
+  void setSlow(Integer... nodeIds) {
+    impairedState = State.SLOW;
+    setDegraded(Reason.SLOW_DISK, nodeIds);
   }
 
   void setDraining(Integer... nodeIds) {
@@ -57,7 +63,7 @@ final class FakeHealth implements HealthView {
     }
     boolean isDegraded = degradedNodeIds.contains(nodeId);
     return new NodeStatus(
-        isDegraded ? State.DEGRADED : State.HEALTHY,
+        isDegraded ? impairedState : State.HEALTHY,
         isDegraded ? degradationReason : Reason.NONE,
         true,
         drainingNodeIds.contains(nodeId),

@@ -66,6 +66,18 @@ class OrderlyCloseTest {
   }
 
   @Test
+  void stopWaitsUntilTheProducerHasClosedItsSocket() throws Exception {
+    var listener = broker.service.getListener();
+    broker.runOnLoop(listener::close);
+    assertWritesSucceedUntilTheResponseIsRead();
+    assertThat(listener.hasLingeringProducers()).isTrue();
+
+    client.close();
+
+    broker.waitUntil(() -> !listener.hasLingeringProducers());
+  }
+
+  @Test
   void clientThatNeverClosesLosesItsSocket() {
     redirectClient();
     waitUntilConnectionIsReleased();

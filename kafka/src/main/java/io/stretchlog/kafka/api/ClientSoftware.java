@@ -34,6 +34,7 @@ public final class ClientSoftware implements Connection.Attachment {
   private int minorVersion;
   private int firstCorrelationId = -1;
   private int requestVersion = -1;
+  private long handshakeNanos;
 
   public static ClientSoftware of(Connection connection) {
     return connection.getAttachment(ClientSoftware.class, ClientSoftware::new);
@@ -81,6 +82,19 @@ public final class ClientSoftware implements Connection.Attachment {
   /** Records the version of an ApiVersions request. The last call counts. */
   public void recordRequestVersion(int version) {
     requestVersion = version;
+  }
+
+  /** Records when an ApiVersions request was answered. The last call counts. */
+  public void recordHandshake(long nowNanos) {
+    handshakeNanos = nowNanos;
+  }
+
+  /**
+   * Returns whether all further requests of the connection were sent after {@code timeNanos}. Java
+   * and librdkafka send nothing until they have read the response to ApiVersions.
+   */
+  public boolean hasHandshakeAfter(long timeNanos) {
+    return library != Library.OTHER && handshakeNanos - timeNanos > 0;
   }
 
   /**

@@ -37,8 +37,8 @@ public interface RoutingView {
   boolean shouldRedirect(String clientRegion);
 
   /**
-   * Returns whether this broker has been silent since {@code connection} was opened, so that its
-   * client may have repeated its unanswered requests at another broker of the region.
+   * Returns whether this broker has been silent since a request can have been sent on {@code
+   * connection}, so that its client may have repeated it at another broker of the region.
    */
   boolean mayBeAbandoned(Connection connection);
 }

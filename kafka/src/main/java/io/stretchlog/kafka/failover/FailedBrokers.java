@@ -54,13 +54,20 @@ final class FailedBrokers {
         formerGatewayIds.remove(nodeId);
         lastSilenceNanos = loop.nanoTime();
         recordFailure(nodeId, status);
-      } else if (previousIds.contains(nodeId)
-          && status.isImpaired()
-          && status.reason() != NodeStatus.Reason.NO_SESSION) {
-        // A draining broker redirects its clients, and one that has exited has disconnected them.
+      } else if (previousIds.contains(nodeId) && needsFailover(status)) {
         recordFailure(nodeId, status);
       }
     }
+  }
+
+  /**
+   * A failover makes clients resend their batches in flight, which duplicates the stored ones. So a
+   * draining broker hands its clients over itself, even if it is impaired. One that has exited has
+   * disconnected them.
+   */
+  private static boolean needsFailover(NodeStatus status) {
+    return status.reason() != NodeStatus.Reason.NO_SESSION
+        && (!status.isReachable() || (status.isDegraded() && !status.isDraining()));
   }
 
   private void recordFailure(int nodeId, NodeStatus status) {
@@ -88,12 +95,7 @@ final class FailedBrokers {
 
   /** Returns the failed brokers from which no response is expected. */
   List<Integer> listSilentNodeIds() {
-    return getNodeIds().stream().filter(this::isSilent).toList();
-  }
-
-  private boolean isSilent(int nodeId) {
-    NodeStatus status = health.getStatus(nodeId);
-    return !status.isReachable() || status.reason() == NodeStatus.Reason.UNRESPONSIVE;
+    return getNodeIds().stream().filter(view::isSilent).toList();
   }
 
   boolean hasFailedSince(long startNanos) {

@@ -4,6 +4,7 @@ import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
+import io.stretchlog.transport.EventLoop;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -11,7 +12,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 
 /** Advertises the registered APIs. */
-record ApiVersionsHandler(ApiRegistry registry, String clusterId) implements RequestHandler {
+record ApiVersionsHandler(EventLoop loop, ApiRegistry registry, String clusterId)
+    implements RequestHandler {
 
   @Override
   public void handle(KafkaRequest request) {
@@ -30,6 +32,7 @@ record ApiVersionsHandler(ApiRegistry registry, String clusterId) implements Req
     software.setIdentity(body.data().clientSoftwareName(), body.data().clientSoftwareVersion());
     software.recordCorrelationId(request.getHeader().correlationId());
     software.recordRequestVersion(request.getVersion());
+    software.recordHandshake(loop.nanoTime());
     ApiVersionsResponseData response = new ApiVersionsResponseData();
     for (ApiRegistry.Api api : registry.getApis()) {
       // Older librdkafka releases disable compression unless Produce version 0 is listed.

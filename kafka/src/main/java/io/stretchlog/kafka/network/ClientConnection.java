@@ -605,6 +605,9 @@ final class ClientConnection implements Connection {
     }
     isOpen = false;
     unsentBytes.close();
+    if (hasProduced && ClientSoftware.of(this).pipelinesBatches()) {
+      listener.addLingeringProducer(channel);
+    }
     channel
         .eventLoop()
         .execute(() -> {

@@ -64,6 +64,7 @@ public final class KafkaListener {
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
   private final Map<ByteString, Set<ClientConnection>> connectionsByAddress = new HashMap<>();
   private final AtomicInteger socketCount = new AtomicInteger();
+  private final AtomicInteger lingeringProducerCount = new AtomicInteger();
   private final ArrayDeque<ClientConnection> unflushedConnections = new ArrayDeque<>();
   private final Runnable flushTask = this::flushConnections;
   private final long sweepIntervalMillis;
@@ -95,7 +96,9 @@ public final class KafkaListener {
         Math.min(limits.idleTimeoutMillis(), limits.stallTimeoutMillis()) / 8;
     ApiRegistry registry = context.registry();
     registry.register(
-        ApiKeys.API_VERSIONS, Ordering.DEFERRED, new ApiVersionsHandler(registry, clusterId));
+        ApiKeys.API_VERSIONS,
+        Ordering.DEFERRED,
+        new ApiVersionsHandler(context.loop(), registry, clusterId));
     registry.register(ApiKeys.SASL_HANDSHAKE, SaslHandlers::handleHandshake);
     registry.register(ApiKeys.SASL_AUTHENTICATE, SaslHandlers::handleAuthenticate);
     context.security().addCredentialRemovalListener(this::closeRevokedConnections);
@@ -387,6 +390,20 @@ public final class KafkaListener {
     }
     stopStartingRequests();
     connections.forEach(ClientConnection::closeAfterClient);
+  }
+
+  /** Counts {@code channel}, whose output is ending, until it closes. */
+  void addLingeringProducer(Channel channel) {
+    lingeringProducerCount.incrementAndGet();
+    channel.closeFuture().addListener(_ -> lingeringProducerCount.decrementAndGet());
+  }
+
+  /**
+   * Returns whether a producer may not have read its last responses yet. The process's exit would
+   * reset its connection, and it would resend batches that are stored.
+   */
+  public boolean hasLingeringProducers() {
+    return lingeringProducerCount.get() > 0;
   }
 
   public Stats getStats() {

@@ -4,6 +4,7 @@ import io.stretchlog.health.HealthView;
 import io.stretchlog.health.NodeStatus;
 import io.stretchlog.health.RoutingPolicy;
 import io.stretchlog.health.proto.BrokerReport;
+import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RoutingView;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -140,7 +142,9 @@ public final class ClusterView implements RoutingView {
 
   @Override
   public boolean mayBeAbandoned(Connection connection) {
-    return connection.getOpenNanos() - health.getLastAbsenceNanos() < ACCEPT_BACKLOG_NANOS
+    long absenceNanos = health.getLastAbsenceNanos();
+    return connection.getOpenNanos() - absenceNanos < ACCEPT_BACKLOG_NANOS
+        && !ClientSoftware.of(connection).hasHandshakeAfter(absenceNanos)
         && getImage().getBrokers(localRegion).size() > 1;
   }
 
@@ -219,11 +223,17 @@ public final class ClusterView implements RoutingView {
         .filter(nodeId -> {
           NodeStatus status = health.getStatus(nodeId);
           return status.isServingClients()
-              && !status.isDegraded()
+              && !isSilent(nodeId)
               && (nodeId == self.id() ? isDraining : status.isDraining());
         })
         .map(this::describeBroker)
         .toList();
+  }
+
+  /** Returns whether no response is expected from broker {@code nodeId}. */
+  public boolean isSilent(int nodeId) {
+    NodeStatus status = health.getStatus(nodeId);
+    return !status.isReachable() || status.reason() == NodeStatus.Reason.UNRESPONSIVE;
   }
 
   private List<Integer> getServingBrokerIds(String region) {
@@ -241,12 +251,17 @@ public final class ClusterView implements RoutingView {
         nodeIds.add(nodeId);
       }
     }
+    Set<Integer> candidateIds = new TreeSet<>();
     if (isLocal && !isDraining) {
+      if (health.getStatus(self.id()).isDraining()) {
+        // This broker is about to redirect its clients, so it displaces no broker that responds.
+        candidateIds.addAll(RoutingPolicy.selectGatewayCandidates(nodeIds, health::getStatus));
+        candidateIds.removeIf(this::isSilent);
+      }
       nodeIds.add(self.id());
     }
-    nodeIds.sort(null);
-    return freshness.selectFreshest(
-        RoutingPolicy.selectGatewayCandidates(nodeIds, health::getStatus));
+    candidateIds.addAll(RoutingPolicy.selectGatewayCandidates(nodeIds, health::getStatus));
+    return freshness.selectFreshest(List.copyOf(candidateIds));
   }
 
   private boolean hasTrustedAddress(int nodeId) {
