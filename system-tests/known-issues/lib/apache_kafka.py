@@ -63,6 +63,15 @@ class KafkaCluster(Cluster):
             case ["local", "kill-node", node_id]:
                 # A supervisor restarts a crashed Stretchlog node too.
                 self._restart_node(int(node_id), signal.SIGKILL)
+            case ["local", "kill-node", node_id, "--hold"]:
+                self.processes[int(node_id)].kill()
+            case ["local", "start-node", node_id]:
+                self._start_node(int(node_id))
+                wait_until(self._has_all_brokers, 120, f"broker {node_id} has registered")
+            case ["local", "pause-node", node_id]:
+                self.processes[int(node_id)].send_signal(signal.SIGSTOP)
+            case ["topic", "delete", name]:
+                self.admin.delete_topics([name])[name].result()
             case ["broker", "restart", node_id, *_]:
                 self._restart_node(int(node_id), signal.SIGTERM)
                 self.wait_until_in_sync(120)
@@ -73,7 +82,10 @@ class KafkaCluster(Cluster):
 
     def get_region(self, region: str) -> Any:
         addresses = [self._format_advertised_address(region, node_id) for node_id in BROKER_IDS]
-        brokers = [{"id": node_id, "pid": self.processes[node_id].pid} for node_id in BROKER_IDS]
+        brokers = [
+            {"id": node_id, "pid": self.processes[node_id].pid, "address": address}
+            for node_id, address in zip(BROKER_IDS, addresses, strict=True)
+        ]
         return {"bootstrap": ",".join(addresses), "brokers": brokers}
 
     def get_status(self) -> Any:
@@ -86,6 +98,11 @@ class KafkaCluster(Cluster):
                 len(partition.isrs) < len(BROKER_IDS) for partition in partitions
             ),
         }
+
+    def create_topic_on_first_broker(self, name: str) -> None:
+        """Creates one partition, which broker 1 leads."""
+        topic = NewTopic(name, 1, replica_assignment=[list(BROKER_IDS)])
+        self.admin.create_topics([topic])[name].result()
 
     def elect_preferred_leaders(self) -> None:
         all_partitions_request = pack_fields("ii", -1, 10_000)
