@@ -1,6 +1,6 @@
 package io.stretchlog.partition;
 
-import io.stretchlog.partition.PartitionProto.LocalProgress;
+import io.stretchlog.partition.proto.PartitionProto.LocalProgress;
 import org.agrona.collections.LongArrayList;
 
 /**

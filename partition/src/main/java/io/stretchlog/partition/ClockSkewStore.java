@@ -1,6 +1,6 @@
 package io.stretchlog.partition;
 
-import io.stretchlog.partition.PartitionProto.ClockSkews;
+import io.stretchlog.partition.proto.PartitionProto.ClockSkews;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;

@@ -1,6 +1,10 @@
 package io.stretchlog.partition;
 
+import io.stretchlog.partition.cleanup.CompactionProgress;
+import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
+import io.stretchlog.replication.api.Groups;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.Executor;
@@ -11,6 +15,9 @@ import java.util.function.LongConsumer;
  * Decides which local replicas to compact and how far, and runs one pass at a time. The head of a
  * log, which corresponds to Kafka's active segment, is neither compacted nor supersedes older
  * records. See journal/compaction-head.md.
+ *
+ * <p>From feature level 2, a pass starts only once its limit is committed, so that retention by
+ * size knows of it on every replica. See journal/compaction-intent.md.
  */
 final class Compactor {
   /** What a sweep saw of a replica. A pass removes only what was removable then. */
@@ -21,7 +28,12 @@ final class Compactor {
       long headOffset,
       long endOffset) {}
 
+  /** A pass whose limit is committed, and whose settings have been confirmed. */
+  private record CommittedPass(
+      PartitionReplica replica, PartitionSettings settings, long limitOffset) {}
+
   private final EventLoop loop;
+  private final Groups groups;
   private final Executor worker;
   private final SettingsConfirmer confirmer;
   private final BooleanSupplier isDiskFull;
@@ -29,22 +41,55 @@ final class Compactor {
   /** By group id. Their settings have been confirmed. */
   private final SequencedMap<Long, Candidate> candidates = new LinkedHashMap<>();
 
+  /** By group id. */
+  private final SequencedMap<Long, CommittedPass> committedPasses = new LinkedHashMap<>();
+
   private boolean isRunning;
+
+  /** The two queues alternate, so that neither starves the other. */
+  private boolean isCandidateNext;
+
   private long passCount;
 
   Compactor(
-      EventLoop loop, Executor worker, SettingsConfirmer confirmer, BooleanSupplier isDiskFull) {
+      EventLoop loop,
+      Groups groups,
+      Executor worker,
+      SettingsConfirmer confirmer,
+      BooleanSupplier isDiskFull) {
     this.loop = loop;
+    this.groups = groups;
     this.worker = worker;
     this.confirmer = confirmer;
     this.isDiskFull = isDiskFull;
   }
 
-  /** {@code replica} must belong to a compacted topic. */
   void compactIfNeeded(PartitionReplica replica, long confirmedTimeMillis) {
     if (!canCompact(replica)) {
       return;
     }
+    if (isRetentionBlocked(replica)) {
+      requestMissedPass(replica);
+    } else if (replica.getSettings().isCompactEnabled()) {
+      requestNewPass(replica, confirmedTimeMillis);
+    }
+  }
+
+  /** Returns whether the log exceeds its size limit, and another replica's may be smaller. */
+  private static boolean isRetentionBlocked(PartitionReplica replica) {
+    long startOffset = replica.getLogStartOffset();
+    return !replica.isFullyCompactedFrom(startOffset) && replica.findOversizeOffset() > startOffset;
+  }
+
+  /** Repeats the other replicas' passes, whatever {@code cleanup.policy} says by now. */
+  private void requestMissedPass(PartitionReplica replica) {
+    long limitOffset =
+        Math.min(replica.getState().getCleanup().getCompactionOffset(), replica.getGapFreeOffset());
+    CommittedPass pass = new CommittedPass(replica, replica.getSettings(), limitOffset);
+    confirmer.runIfConfirmed(replica, pass.settings(), () -> addCommittedPass(pass));
+  }
+
+  private void requestNewPass(PartitionReplica replica, long confirmedTimeMillis) {
     long headOffset =
         Math.min(findHeadOffset(replica, confirmedTimeMillis), replica.getGapFreeOffset());
     if (mayBeOverdue(replica, confirmedTimeMillis) || isPassNeeded(replica, headOffset)) {
@@ -61,6 +106,13 @@ final class Compactor {
 
   private void addCandidate(Candidate candidate) {
     candidates.put(candidate.replica().getGroupId(), candidate);
+    if (!isRunning) {
+      startNextPass();
+    }
+  }
+
+  private void addCommittedPass(CommittedPass pass) {
+    committedPasses.put(pass.replica().getGroupId(), pass);
     if (!isRunning) {
       startNextPass();
     }
@@ -105,13 +157,18 @@ final class Compactor {
     if (offset - dirtyOffset < (endOffset - offset) / 2) {
       offset = dirtyOffset;
     }
-    return Math.clamp(offset, replica.getState().getTombstoneMark().getOffset(), endOffset);
+    return Math.clamp(
+        offset, replica.getState().getCleanup().getTombstoneMark().getOffset(), endOffset);
+  }
+
+  private static boolean hasPurgeableTombstones(PartitionReplica replica, long limitOffset) {
+    return Math.min(replica.getPurgeableOffset(), limitOffset)
+        > replica.getCompaction().getPurgedHorizon();
   }
 
   private static boolean isPassNeeded(PartitionReplica replica, long limitOffset) {
     CompactionProgress progress = replica.getCompaction();
-    long horizon = Math.min(replica.getPurgeableOffset(), limitOffset);
-    if (horizon > progress.getPurgedHorizon()) {
+    if (hasPurgeableTombstones(replica, limitOffset)) {
       return true;
     }
     long dirtyOffset = getDirtyOffset(replica);
@@ -132,11 +189,17 @@ final class Compactor {
   }
 
   private void startNextPass() {
-    isRunning = !candidates.isEmpty();
-    if (!isRunning) {
-      return;
+    isRunning = !committedPasses.isEmpty() || !candidates.isEmpty();
+    if (!candidates.isEmpty() && (committedPasses.isEmpty() || isCandidateNext)) {
+      isCandidateNext = false;
+      findPassLimit(candidates.pollFirstEntry().getValue());
+    } else if (isRunning) {
+      isCandidateNext = true;
+      runPass(committedPasses.pollFirstEntry().getValue());
     }
-    Candidate candidate = candidates.pollFirstEntry().getValue();
+  }
+
+  private void findPassLimit(Candidate candidate) {
     PartitionSettings settings = candidate.settings();
     findOffsetByAge(
         candidate,
@@ -199,12 +262,44 @@ final class Compactor {
       loop.execute(this::startNextPass);
       return;
     }
+    CommittedPass pass = new CommittedPass(replica, candidate.settings(), limitOffset);
+    PartitionState state = replica.getState();
+    if (state.getFeatureLevel() < FeatureLevel.LEVEL_2
+        || limitOffset <= state.getCleanup().getCompactionOffset()) {
+      runPass(pass);
+    } else {
+      proposePass(pass);
+      loop.execute(this::startNextPass);
+    }
+  }
+
+  private void proposePass(CommittedPass pass) {
+    groups.propose(
+        pass.replica().getGroupId(),
+        ControlCommand.newBuilder().setCompactThrough(pass.limitOffset()).build().toByteArray(),
+        new ProposalAdapter((error, _) -> {
+          if (error == PartitionError.NONE) {
+            addCommittedPass(pass);
+          }
+        }));
+  }
+
+  private void runPass(CommittedPass pass) {
+    PartitionReplica replica = pass.replica();
+    long limitOffset = Math.min(pass.limitOffset(), replica.getGapFreeOffset());
+    if (!replica.isOpenWith(pass.settings())
+        || !canCompact(replica)
+        || (limitOffset <= getDirtyOffset(replica)
+            && !hasPurgeableTombstones(replica, limitOffset))) {
+      loop.execute(this::startNextPass);
+      return;
+    }
     Runnable onFinished =
         () -> {
           passCount++;
           loop.execute(this::startNextPass);
         };
-    new CompactionPass(loop, worker, replica, candidate.settings(), limitOffset, onFinished)
+    new CompactionPass(loop, worker, replica, pass.settings(), limitOffset, onFinished)
         .indexNextBatches();
   }
 }

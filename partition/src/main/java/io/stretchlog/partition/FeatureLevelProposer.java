@@ -1,6 +1,6 @@
 package io.stretchlog.partition;
 
-import io.stretchlog.partition.PartitionProto.ControlCommand;
+import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.Transport;

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /**
  * Visits every local replica once per sweep, for retention, compaction and producer eviction. One
@@ -34,6 +35,7 @@ final class MaintenanceSweep {
   MaintenanceSweep(
       EventLoop loop,
       ClusterClock clock,
+      IntSupplier clusterFeatureLevel,
       Groups groups,
       GroupLocator locator,
       Collection<PartitionReplica> replicas,
@@ -47,8 +49,10 @@ final class MaintenanceSweep {
     this.replicas = replicas;
     this.isDiskFull = isDiskFull;
     confirmer = new SettingsConfirmer(settingsSource);
-    retention = new Retention(groups, client, confirmer, isDiskFull);
-    compactor = new Compactor(loop, worker, confirmer, isDiskFull);
+    retention =
+        new Retention(
+            groups, new VoterSizePoll(groups, client, clusterFeatureLevel), confirmer, isDiskFull);
+    compactor = new Compactor(loop, groups, worker, confirmer, isDiskFull);
     horizon = new TombstoneHorizon(clock, groups, locator, client, confirmer);
     evictor = new ProducerEvictor(groups, maxProducerCount);
     loop.scheduleAligned(TICK_MILLIS, this::runTick);
@@ -95,11 +99,9 @@ final class MaintenanceSweep {
     if (settings.isDeleteEnabled()) {
       retention.deleteExpiredRecords(replica, confirmedTimeMillis);
     }
-    if (settings.isCompactEnabled()) {
-      compactor.compactIfNeeded(replica, confirmedTimeMillis);
-      if (isLeader) {
-        horizon.advanceIfDue(replica);
-      }
+    compactor.compactIfNeeded(replica, confirmedTimeMillis);
+    if (settings.isCompactEnabled() && isLeader) {
+      horizon.advanceIfDue(replica);
     }
   }
 }

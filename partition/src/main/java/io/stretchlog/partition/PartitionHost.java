@@ -1,11 +1,11 @@
 package io.stretchlog.partition;
 
-import io.stretchlog.partition.PartitionProto.ControlCommand;
-import io.stretchlog.partition.PartitionProto.ReplicaRequest;
-import io.stretchlog.partition.PartitionProto.ReplicaResponse;
 import io.stretchlog.partition.backfill.Backfill;
 import io.stretchlog.partition.backfill.BackfillConfig;
 import io.stretchlog.partition.backfill.SourceGenerations;
+import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
+import io.stretchlog.partition.proto.PartitionProto.ReplicaRequest;
+import io.stretchlog.partition.proto.PartitionProto.ReplicaResponse;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.records.BatchHeader;
 import io.stretchlog.replication.api.GroupLocator;
@@ -104,6 +104,7 @@ public final class PartitionHost implements Partitions {
         new MaintenanceSweep(
             loop,
             clock,
+            transport::getFeatureLevel,
             groups,
             locator,
             replicas.values(),

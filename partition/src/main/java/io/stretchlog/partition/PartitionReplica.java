@@ -2,11 +2,12 @@ package io.stretchlog.partition;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import io.stretchlog.partition.PartitionProto.ControlCommand;
-import io.stretchlog.partition.PartitionProto.LocalProgress;
-import io.stretchlog.partition.PartitionProto.PartitionSnapshot;
 import io.stretchlog.partition.backfill.Backfill;
 import io.stretchlog.partition.backfill.BackfillReplica;
+import io.stretchlog.partition.cleanup.CompactionProgress;
+import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
+import io.stretchlog.partition.proto.PartitionProto.LocalProgress;
+import io.stretchlog.partition.proto.PartitionProto.PartitionSnapshot;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.records.BatchHeader;
 import io.stretchlog.records.BatchRecords;
@@ -225,7 +226,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
    * counted on.
    */
   void discardInheritedLogIfUnsafe() {
-    long markOffset = state.getTombstoneMark().getOffset();
+    long markOffset = state.getCleanup().getTombstoneMark().getOffset();
     boolean isReplayedMark =
         markOffset > checkedMarkOffset && !services.groups().hasCaughtUp(groupId);
     if (!(hasInheritedLog || isReplayedMark) || markOffset <= state.getLogStartOffset()) {
@@ -440,7 +441,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   }
 
   private boolean mayBeCompacted() {
-    return settings.isCompactEnabled() || state.getTombstoneMark().getOffset() > 0;
+    return settings.isCompactEnabled() || state.getCleanup().getTombstoneMark().getOffset() > 0;
   }
 
   @Override
@@ -459,7 +460,21 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   /** Returns the offset below which tombstones may be removed: none while there is a gap. */
   long getPurgeableOffset() {
-    return hasGaps() ? 0 : state.getTombstoneHorizon();
+    return hasGaps() ? 0 : state.getCleanup().getTombstoneHorizon();
+  }
+
+  /** Returns the offset that {@code retention.bytes} follow in this log, or else its start. */
+  long findOversizeOffset() {
+    return log.findRetentionOffset(-1, settings.isDeleteEnabled() ? settings.retentionBytes() : -1);
+  }
+
+  /**
+   * Returns whether this replica has run every committed pass over the range from {@code offset}.
+   */
+  boolean isFullyCompactedFrom(long offset) {
+    return state
+        .getCleanup()
+        .isFullyCompacted(offset, compaction.getCompactedOffset(), compaction.getPurgedHorizon());
   }
 
   /** Returns the end of the gap-free prefix of the committed log. */

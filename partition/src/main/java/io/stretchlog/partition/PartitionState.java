@@ -1,34 +1,34 @@
 package io.stretchlog.partition;
 
-import io.stretchlog.partition.PartitionProto.ControlCommand;
-import io.stretchlog.partition.PartitionProto.PartitionSnapshot;
-import io.stretchlog.partition.PartitionProto.TombstoneMark;
+import io.stretchlog.partition.cleanup.CleanupState;
+import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
+import io.stretchlog.partition.proto.PartitionProto.PartitionSnapshot;
+import io.stretchlog.partition.proto.PartitionProto.SizeRetention;
 import io.stretchlog.records.BatchHeader;
 import io.stretchlog.transport.FeatureLevel;
 
 /**
  * The replicated state of a partition apart from its records: a pure function of the applied
- * commands. Invariants: {@code logStartOffset <= endOffset} and {@code tombstoneHorizon <=
- * tombstoneMark.offset <= endOffset}; none of them decreases.
+ * commands. It owns the offsets and the feature level, and dispatches every other command to the
+ * component that owns it. Each component reads and writes its own part of the snapshot. Invariant:
+ * {@code logStartOffset <= endOffset}; neither decreases.
  */
 final class PartitionState {
 
   private final ProducerTable producers;
+  private final CleanupState cleanup;
 
   /** Selects the rules by which commands are applied. */
-  private int featureLevel = FeatureLevel.INITIAL;
+  private int featureLevel;
 
   /** The highest LogAppendTime since feature level 1. */
   private long lastAppendTimeMillis;
 
   private long endOffset;
   private long logStartOffset;
-  private long tombstoneHorizon;
-
-  private TombstoneMark tombstoneMark = TombstoneMark.getDefaultInstance();
 
   PartitionState() {
-    producers = new ProducerTable();
+    this(PartitionSnapshot.newBuilder().setVersion(FeatureLevel.INITIAL + 1).build());
   }
 
   PartitionState(PartitionSnapshot snapshot) {
@@ -42,20 +42,15 @@ final class PartitionState {
     producers = ProducerTable.parseSnapshot(snapshot);
     endOffset = snapshot.getEndOffset();
     logStartOffset = snapshot.getLogStartOffset();
-    tombstoneHorizon = snapshot.getTombstoneHorizon();
-    tombstoneMark = snapshot.getTombstoneMark();
+    cleanup = new CleanupState(snapshot);
   }
 
   void checkInvariants() {
-    if (logStartOffset < 0
-        || logStartOffset > endOffset
-        || tombstoneHorizon < 0
-        || tombstoneHorizon > tombstoneMark.getOffset()
-        || tombstoneMark.getOffset() > endOffset) {
+    if (logStartOffset < 0 || logStartOffset > endOffset) {
       throw new IllegalArgumentException(
-          "offsets are out of order: log start %d, horizon %d, mark %d, end %d"
-              .formatted(logStartOffset, tombstoneHorizon, tombstoneMark.getOffset(), endOffset));
+          "offsets are out of order: log start %d, end %d".formatted(logStartOffset, endOffset));
     }
+    cleanup.checkInvariants(endOffset);
   }
 
   PartitionSnapshot.Builder buildSnapshot() {
@@ -64,9 +59,8 @@ final class PartitionState {
             .setVersion(featureLevel + 1)
             .setLastAppendTimeMillis(lastAppendTimeMillis)
             .setEndOffset(endOffset)
-            .setLogStartOffset(logStartOffset)
-            .setTombstoneHorizon(tombstoneHorizon)
-            .setTombstoneMark(tombstoneMark);
+            .setLogStartOffset(logStartOffset);
+    cleanup.writeSnapshot(snapshot, featureLevel);
     producers.writeSnapshot(snapshot, featureLevel);
     return snapshot;
   }
@@ -106,23 +100,11 @@ final class PartitionState {
         }
         logStartOffset = offset == -1 ? endOffset : Math.max(logStartOffset, offset);
       }
-      case MARK_TOMBSTONES -> {
-        // A pending mark stays, or steady writes would postpone the horizon forever.
-        if (!hasPendingTombstoneMark()) {
-          TombstoneMark mark = command.getMarkTombstones();
-          long offset = Math.clamp(mark.getOffset(), tombstoneHorizon, endOffset);
-          tombstoneMark = mark.toBuilder().setOffset(offset).setIndex(index).build();
-        }
-      }
-      case ADVANCE_TOMBSTONE_HORIZON ->
-          tombstoneHorizon =
-              Math.clamp(
-                  command.getAdvanceTombstoneHorizon(),
-                  tombstoneHorizon,
-                  tombstoneMark.getOffset());
+      case DELETE_BY_SIZE -> deleteBySize(command.getDeleteBySize());
+      case MARK_TOMBSTONES, ADVANCE_TOMBSTONE_HORIZON, COMPACT_THROUGH ->
+          cleanup.applyCommand(index, command, endOffset);
       case EVICT_PRODUCERS -> producers.evictProducersBelow(command.getEvictProducers());
-      case RAISE_FEATURE_LEVEL ->
-          featureLevel = Math.max(featureLevel, command.getRaiseFeatureLevel());
+      case RAISE_FEATURE_LEVEL -> raiseFeatureLevel(command.getRaiseFeatureLevel());
       case NO_OP -> {
         return ApplyResult.encodeError(PartitionError.UNAVAILABLE);
       }
@@ -130,6 +112,21 @@ final class PartitionState {
       case COMMAND_NOT_SET -> throw new IllegalStateException("unknown command: " + command);
     }
     return logStartOffset;
+  }
+
+  private void deleteBySize(SizeRetention command) {
+    long offset = Math.clamp(command.getLogStartOffset(), logStartOffset, endOffset);
+    if (cleanup.isFullyCompacted(
+        offset, command.getCompactedOffset(), command.getPurgedHorizon())) {
+      logStartOffset = offset;
+    }
+  }
+
+  private void raiseFeatureLevel(int level) {
+    if (featureLevel < FeatureLevel.LEVEL_2 && level >= FeatureLevel.LEVEL_2) {
+      cleanup.startRecording(endOffset);
+    }
+    featureLevel = Math.max(featureLevel, level);
   }
 
   int getFeatureLevel() {
@@ -148,15 +145,7 @@ final class PartitionState {
     return logStartOffset;
   }
 
-  long getTombstoneHorizon() {
-    return tombstoneHorizon;
-  }
-
-  boolean hasPendingTombstoneMark() {
-    return tombstoneMark.getOffset() > tombstoneHorizon;
-  }
-
-  TombstoneMark getTombstoneMark() {
-    return tombstoneMark;
+  CleanupState getCleanup() {
+    return cleanup;
   }
 }

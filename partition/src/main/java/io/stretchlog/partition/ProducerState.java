@@ -1,6 +1,6 @@
 package io.stretchlog.partition;
 
-import io.stretchlog.partition.PartitionProto.Producer;
+import io.stretchlog.partition.proto.PartitionProto.Producer;
 import io.stretchlog.records.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

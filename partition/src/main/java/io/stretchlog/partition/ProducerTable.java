@@ -2,8 +2,8 @@ package io.stretchlog.partition;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.stretchlog.partition.PartitionProto.PartitionSnapshot;
-import io.stretchlog.partition.PartitionProto.Producer;
+import io.stretchlog.partition.proto.PartitionProto.PartitionSnapshot;
+import io.stretchlog.partition.proto.PartitionProto.Producer;
 import io.stretchlog.records.BatchHeader;
 import io.stretchlog.transport.FeatureLevel;
 import java.nio.ByteBuffer;

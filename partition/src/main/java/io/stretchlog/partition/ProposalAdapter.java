@@ -1,6 +1,6 @@
 package io.stretchlog.partition;
 
-import io.stretchlog.partition.PartitionProto.ControlCommand;
+import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
 import io.stretchlog.records.BatchHeader;
 import io.stretchlog.replication.api.OutcomeQuery;
 import io.stretchlog.replication.api.ProposalCallback;

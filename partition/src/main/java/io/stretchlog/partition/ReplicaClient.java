@@ -1,12 +1,12 @@
 package io.stretchlog.partition;
 
 import io.stretchlog.health.HealthView;
-import io.stretchlog.partition.PartitionProto.ReplicaRequest;
-import io.stretchlog.partition.PartitionProto.ReplicaResponse;
 import io.stretchlog.partition.backfill.Backfill;
 import io.stretchlog.partition.backfill.BatchCodec;
 import io.stretchlog.partition.backfill.NullOnFailure;
 import io.stretchlog.partition.backfill.SourceGenerations;
+import io.stretchlog.partition.proto.PartitionProto.ReplicaRequest;
+import io.stretchlog.partition.proto.PartitionProto.ReplicaResponse;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.StoredBatch;
@@ -19,7 +19,6 @@ import io.stretchlog.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -158,16 +157,15 @@ final class ReplicaClient {
         });
   }
 
-  /**
-   * Passes the lowest of the offsets that {@code maxBytes} follow in the logs of {@code nodeIds}
-   * that are complete up to {@code endOffset}. If none is, it passes the lowest offset of those
-   * that are incomplete, or else {@code Long.MAX_VALUE}. The callback does not run if there are
-   * nodes and none of them answers.
-   */
-  void findOversizeOffset(
-      long groupId, List<Integer> nodeIds, long maxBytes, long endOffset, LongConsumer callback) {
+  /** Sends a {@code SizeLimit} to each of {@code nodeIds}, and passes the responses that arrive. */
+  void requestOversizeOffsets(
+      long groupId,
+      List<Integer> nodeIds,
+      long maxBytes,
+      long endOffset,
+      Consumer<List<ReplicaResponse>> callback) {
     if (nodeIds.isEmpty()) {
-      callback.accept(Long.MAX_VALUE);
+      callback.accept(List.of());
       return;
     }
     ReplicaRequest.Builder request = ReplicaRequest.newBuilder().setGroupId(groupId);
@@ -182,31 +180,10 @@ final class ReplicaClient {
           new NullOnFailure<>(response -> {
             responses.add(response);
             if (responses.size() == nodeIds.size()) {
-              selectOversizeOffset(responses.stream().filter(Objects::nonNull).toList())
-                  .ifPresent(callback);
+              callback.accept(responses.stream().filter(Objects::nonNull).toList());
             }
           }));
     }
-  }
-
-  private static OptionalLong selectOversizeOffset(List<ReplicaResponse> responses) {
-    OptionalLong completeLogOffset =
-        responses.stream()
-            .filter(response -> getError(response) == PartitionError.NONE)
-            .mapToLong(ReplicaResponse::getOffset)
-            .min();
-    if (completeLogOffset.isPresent()) {
-      return completeLogOffset;
-    }
-    // A backfilling follower commits records, so the bound must advance with them.
-    boolean hasBackfillingFollower =
-        responses.stream()
-            .anyMatch(response -> response.hasMinOversizeOffset() && !response.getIsFullFollower());
-    return responses.stream()
-        .filter(response -> !hasBackfillingFollower || !response.getIsFullFollower())
-        .mapToLong(response ->
-            response.hasMinOversizeOffset() ? response.getMinOversizeOffset() : Long.MAX_VALUE)
-        .min();
   }
 
   /** Runs {@code onConfirmed} only if each of {@code nodeIds} answers that it has no replica. */

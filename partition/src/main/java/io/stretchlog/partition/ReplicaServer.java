@@ -1,8 +1,8 @@
 package io.stretchlog.partition;
 
-import io.stretchlog.partition.PartitionProto.ReplicaRequest;
-import io.stretchlog.partition.PartitionProto.ReplicaResponse;
 import io.stretchlog.partition.backfill.BatchCodec;
+import io.stretchlog.partition.proto.PartitionProto.ReplicaRequest;
+import io.stretchlog.partition.proto.PartitionProto.ReplicaResponse;
 import io.stretchlog.replication.api.GroupLocator;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.storage.api.StoredBatch;

@@ -1,35 +1,41 @@
 package io.stretchlog.partition;
 
-import io.stretchlog.partition.PartitionProto.ControlCommand;
-import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.api.GroupStatus;
+import io.stretchlog.partition.cleanup.CompactionProgress;
+import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
+import io.stretchlog.partition.proto.PartitionProto.SizeRetention;
 import io.stretchlog.replication.api.Groups;
-import java.util.List;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /** Advances a partition's log start by {@code retention.ms} and {@code retention.bytes}. */
 final class Retention {
   private final Groups groups;
-  private final ReplicaClient client;
+  private final VoterSizePoll voterSizes;
   private final SettingsConfirmer confirmer;
   private final BooleanSupplier isDiskFull;
 
   Retention(
       Groups groups,
-      ReplicaClient client,
+      VoterSizePoll voterSizes,
       SettingsConfirmer confirmer,
       BooleanSupplier isDiskFull) {
     this.groups = groups;
-    this.client = client;
+    this.voterSizes = voterSizes;
     this.confirmer = confirmer;
     this.isDiskFull = isDiskFull;
   }
 
   void deleteExpiredRecords(PartitionReplica replica, long confirmedTimeMillis) {
-    if (!mayPropose(replica)) {
-      return;
+    if (mayPropose(replica)) {
+      deleteByTime(replica, confirmedTimeMillis);
+      deleteBySize(replica);
+    } else if (replica.getSettings().isCompactEnabled() && isCurrentMember(replica)) {
+      // A follower's passes can keep the leader from ever being fully compacted.
+      deleteBySize(replica);
     }
+  }
+
+  private void deleteByTime(PartitionReplica replica, long confirmedTimeMillis) {
     PartitionSettings settings = replica.getSettings();
     long minTimestamp =
         settings.retentionMillis() < 0 ? -1 : confirmedTimeMillis - settings.retentionMillis();
@@ -39,44 +45,39 @@ final class Retention {
     } else if (minTimestamp > 0) {
       deleteFromFirstBlock(replica, minTimestamp);
     }
-    if (settings.retentionBytes() >= 0 && replica.getLeaderTerm() != PartitionReplica.NO_TERM) {
-      deleteBySize(replica);
-    }
   }
 
-  /**
-   * A replica that has missed a compaction, also one under an earlier {@code cleanup.policy}, is
-   * larger than the others. So a record stays while any complete log has it within the limit.
-   */
-  private void deleteBySize(PartitionReplica leader) {
-    PartitionSettings settings = leader.getSettings();
-    long localOffset = leader.getLog().findRetentionOffset(-1, settings.retentionBytes());
-    // A full disk fills no gap, so only the other replicas can count its bytes.
-    long maxOffset = leader.hasGaps() && isDiskFull.getAsBoolean() ? Long.MAX_VALUE : localOffset;
-    if (maxOffset <= leader.getState().getLogStartOffset()) {
+  /** Counts no bytes that another replica may have compacted. */
+  private void deleteBySize(PartitionReplica replica) {
+    PartitionSettings settings = replica.getSettings();
+    if (settings.retentionBytes() < 0) {
       return;
     }
-    client.findOversizeOffset(
-        leader.getGroupId(),
-        listOtherVoters(leader),
-        settings.retentionBytes(),
-        leader.getEndOffset(),
-        offset ->
-            requestLogStart(
-                leader,
-                settings,
-                offset == Long.MAX_VALUE ? localOffset : Math.min(offset, maxOffset)));
-  }
-
-  private List<Integer> listOtherVoters(PartitionReplica leader) {
-    GroupStatus status = groups.getStatus(leader.getGroupId());
-    return status == null
-        ? List.of()
-        : Stream.concat(status.voters().stream(), status.outgoingVoters().stream())
-            .map(ReplicaId::nodeId)
-            .filter(nodeId -> nodeId != leader.getSelf().nodeId())
-            .distinct()
-            .toList();
+    PartitionState state = replica.getState();
+    CompactionProgress progress = replica.getCompaction();
+    long offset = replica.findOversizeOffset();
+    boolean countsUnrecordedRange =
+        state.getFeatureLevel() < FeatureLevel.LEVEL_2
+            || Math.max(offset, progress.getCompactedOffset())
+                < state.getCleanup().getUnrecordedEndOffset();
+    if (countsUnrecordedRange) {
+      if (replica.getLeaderTerm() != PartitionReplica.NO_TERM) {
+        voterSizes.findOversizeOffset(
+            replica,
+            settings.retentionBytes(),
+            agreedOffset -> requestLogStart(replica, settings, agreedOffset));
+      }
+    } else if (offset > state.getLogStartOffset() && replica.isFullyCompactedFrom(offset)) {
+      SizeRetention.Builder retention =
+          SizeRetention.newBuilder()
+              .setLogStartOffset(offset)
+              .setCompactedOffset(progress.getCompactedOffset())
+              .setPurgedHorizon(progress.getPurgedHorizon());
+      confirmer.runIfConfirmed(
+          replica,
+          settings,
+          () -> proposeCommand(replica, ControlCommand.newBuilder().setDeleteBySize(retention)));
+    }
   }
 
   /**
@@ -85,9 +86,11 @@ final class Retention {
    */
   private boolean mayPropose(PartitionReplica replica) {
     return replica.getLeaderTerm() != PartitionReplica.NO_TERM
-        || (isDiskFull.getAsBoolean()
-            && replica.isTrusted()
-            && groups.hasCaughtUpWithLeader(replica.getGroupId()));
+        || (isDiskFull.getAsBoolean() && isCurrentMember(replica));
+  }
+
+  private boolean isCurrentMember(PartitionReplica replica) {
+    return replica.isTrusted() && groups.hasCaughtUpWithLeader(replica.getGroupId());
   }
 
   /**
@@ -115,11 +118,13 @@ final class Retention {
   }
 
   private void proposeLogStart(PartitionReplica replica, long startOffset) {
-    if (startOffset <= replica.getState().getLogStartOffset() || !mayPropose(replica)) {
-      return;
+    if (startOffset > replica.getState().getLogStartOffset() && mayPropose(replica)) {
+      proposeCommand(replica, ControlCommand.newBuilder().setAdvanceLogStart(startOffset));
     }
-    byte[] command =
-        ControlCommand.newBuilder().setAdvanceLogStart(startOffset).build().toByteArray();
+  }
+
+  private void proposeCommand(PartitionReplica replica, ControlCommand.Builder builder) {
+    byte[] command = builder.build().toByteArray();
     long term = replica.getLeaderTerm();
     if (term == PartitionReplica.NO_TERM) {
       groups.propose(replica.getGroupId(), command, ProposalAdapter.IGNORE_OUTCOME);

@@ -1,7 +1,8 @@
 package io.stretchlog.partition;
 
-import io.stretchlog.partition.PartitionProto.ControlCommand;
-import io.stretchlog.partition.PartitionProto.TombstoneMark;
+import io.stretchlog.partition.cleanup.CleanupState;
+import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
+import io.stretchlog.partition.proto.PartitionProto.TombstoneMark;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.api.GroupLocator;
 import io.stretchlog.replication.api.GroupStatus;
@@ -41,7 +42,7 @@ final class TombstoneHorizon {
 
   /** Takes the next step if one is due. {@code replica} must lead its group. */
   void advanceIfDue(PartitionReplica replica) {
-    PartitionState state = replica.getState();
+    CleanupState state = replica.getState().getCleanup();
     long compactedOffset = replica.getCompaction().getCompactedOffset();
     TombstoneMark mark = state.getTombstoneMark();
     boolean isDue =
@@ -100,7 +101,7 @@ final class TombstoneHorizon {
 
   private void pollMembers(
       PartitionReplica replica, GroupStatus status, List<ReplicaId> members, long minOffset) {
-    if (minOffset <= replica.getState().getTombstoneHorizon()) {
+    if (minOffset <= replica.getState().getCleanup().getTombstoneHorizon()) {
       return;
     }
     if (!members.isEmpty()) {

@@ -2,7 +2,7 @@ package io.stretchlog.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.partition.PartitionProto.LocalProgress;
+import io.stretchlog.partition.proto.PartitionProto.LocalProgress;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

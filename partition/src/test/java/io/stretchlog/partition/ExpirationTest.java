@@ -7,20 +7,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.partition.TestBatches.DecodedRecord;
 import io.stretchlog.partition.backfill.BackfillConfig;
 import io.stretchlog.storage.api.StorageConfig;
+import io.stretchlog.transport.FeatureLevel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records expire when the clocks of two regions say so. */
+@ParameterizedClass
+@ValueSource(ints = {FeatureLevel.LEVEL_1, FeatureLevel.LEVEL_2})
 class ExpirationTest {
   private static final long SETTLE_MILLIS = 30_000;
   private static final String HOUR_MILLIS = "3600000";
   private static final Duration CLOCK_ERROR = Duration.ofDays(30);
 
   private final PartitionCluster fixture = new PartitionCluster(1, 1);
+
+  ExpirationTest(int featureLevel) {
+    fixture.cluster.network.setFeatureLevel(featureLevel);
+  }
 
   @Test
   void fastLeaderDeletesNothingEvenWhileARegionIsDown() {

@@ -78,6 +78,12 @@ final class PartitionCluster {
     return cluster.getNode(4).loop().currentTimeMillis();
   }
 
+  /** Finalizes an upgrade. Every node must be running. */
+  void raiseFeatureLevel(int featureLevel) {
+    cluster.network.setFeatureLevel(featureLevel);
+    hosts.keySet().forEach(id -> cluster.getNode(id).transport().raiseFeatureLevel(featureLevel));
+  }
+
   void setClockOffset(Duration offset, int... nodeIds) {
     for (int nodeId : nodeIds) {
       cluster.getNode(nodeId).loop().setWallClockOffsetMillis(offset.toMillis());

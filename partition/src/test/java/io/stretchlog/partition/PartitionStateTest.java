@@ -6,10 +6,10 @@ import static io.stretchlog.partition.TestBatches.createRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stretchlog.partition.PartitionProto.ControlCommand;
-import io.stretchlog.partition.PartitionProto.PartitionSnapshot;
-import io.stretchlog.partition.PartitionProto.Producer;
-import io.stretchlog.partition.PartitionProto.TombstoneMark;
+import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
+import io.stretchlog.partition.proto.PartitionProto.PartitionSnapshot;
+import io.stretchlog.partition.proto.PartitionProto.Producer;
+import io.stretchlog.partition.proto.PartitionProto.TombstoneMark;
 import io.stretchlog.records.BatchHeader;
 import io.stretchlog.transport.FeatureLevel;
 import java.nio.ByteBuffer;
@@ -209,7 +209,7 @@ class PartitionStateTest {
         ControlCommand.newBuilder().setMarkTombstones(TombstoneMark.newBuilder().setOffset(8)));
     applyCommand(ControlCommand.newBuilder().setAdvanceTombstoneHorizon(8));
 
-    assertThat(state.getTombstoneHorizon()).isEqualTo(4);
+    assertThat(state.getCleanup().getTombstoneHorizon()).isEqualTo(4);
   }
 
   @Test

@@ -3,11 +3,11 @@ package io.stretchlog.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
-import io.stretchlog.partition.PartitionProto.ControlCommand;
-import io.stretchlog.partition.PartitionProto.PartitionSnapshot;
-import io.stretchlog.partition.PartitionProto.ReplicaRequest;
 import io.stretchlog.partition.backfill.BackfillProto.CopyRequest;
 import io.stretchlog.partition.backfill.BackfillProto.TransferRequest;
+import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
+import io.stretchlog.partition.proto.PartitionProto.PartitionSnapshot;
+import io.stretchlog.partition.proto.PartitionProto.ReplicaRequest;
 import io.stretchlog.raft.Configuration;
 import io.stretchlog.raft.Entry;
 import io.stretchlog.raft.Message;

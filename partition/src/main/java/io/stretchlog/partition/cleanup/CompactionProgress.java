@@ -1,10 +1,10 @@
-package io.stretchlog.partition;
+package io.stretchlog.partition.cleanup;
 
 /**
  * How far one replica has compacted its own log. Zero values are always safe. It is never stored: a
  * repair makes superseded records durable at once, and a stored value would outlive that.
  */
-final class CompactionProgress {
+public final class CompactionProgress {
   /** The log has no gap below this offset, and no record that one below it supersedes. */
   private long compactedOffset;
 
@@ -20,29 +20,29 @@ final class CompactionProgress {
   /** The lowest gap that has appeared since {@link #startPass}. */
   private long minNewGapOffset = Long.MAX_VALUE;
 
-  void addDirtyBytes(long sizeBytes) {
+  public void addDirtyBytes(long sizeBytes) {
     dirtyBytes += sizeBytes;
   }
 
   /** A gap starts at {@code offset}. Its source may have compacted less than this replica. */
-  void recordGap(long offset) {
+  public void recordGap(long offset) {
     compactedOffset = Math.min(compactedOffset, offset);
     purgedHorizon = Math.min(purgedHorizon, offset);
     minNewGapOffset = Math.min(minNewGapOffset, offset);
     gapEpoch++;
   }
 
-  void startPass() {
+  public void startPass() {
     minNewGapOffset = Long.MAX_VALUE;
   }
 
   /** Returns whether a gap below {@code offset} has appeared since {@link #startPass}. */
-  boolean hasNewGapBelow(long offset) {
+  public boolean hasNewGapBelow(long offset) {
     return minNewGapOffset < offset;
   }
 
   /** Records a finished pass, unless a gap has appeared in its range. */
-  void recordPass(long offset, long horizon, long cleanedBytes) {
+  public void recordPass(long offset, long horizon, long cleanedBytes) {
     if (!hasNewGapBelow(offset)) {
       compactedOffset = Math.max(compactedOffset, offset);
       purgedHorizon = Math.max(purgedHorizon, horizon);
@@ -50,19 +50,19 @@ final class CompactionProgress {
     }
   }
 
-  long getCompactedOffset() {
+  public long getCompactedOffset() {
     return compactedOffset;
   }
 
-  long getPurgedHorizon() {
+  public long getPurgedHorizon() {
     return purgedHorizon;
   }
 
-  long getDirtyBytes() {
+  public long getDirtyBytes() {
     return dirtyBytes;
   }
 
-  int getGapEpoch() {
+  public int getGapEpoch() {
     return gapEpoch;
   }
 }
