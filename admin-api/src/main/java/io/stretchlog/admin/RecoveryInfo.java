@@ -3,7 +3,6 @@ package io.stretchlog.admin;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stretchlog.storage.api.OffsetRange;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param warning what may be lost
  * @param partitions the partitions without a majority whose best reachable voter is on the broker,
  *     and those with records that no replica holds
- * @param planId a digest of what the plan discards; null from a controller before release 0.2.1
+ * @param planId a digest of what the plan discards
  */
 public record RecoveryInfo(
-    boolean isExecuted,
-    String warning,
-    List<PartitionRecovery> partitions,
-    @Nullable String planId) {
+    boolean isExecuted, String warning, List<PartitionRecovery> partitions, String planId) {
 
   /**
    * One partition.
@@ -33,12 +29,7 @@ public record RecoveryInfo(
       String partition,
       long lastIndex,
       List<Integer> abandonedBrokerIds,
-      List<OffsetRange> lostRanges) {
-    public PartitionRecovery {
-      // A controller of the previous release omits it.
-      lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
-    }
-  }
+      List<OffsetRange> lostRanges) {}
 
   /**
    * The body of {@code POST /v1/recoveries}.

@@ -67,13 +67,9 @@ final class RecoverCommand extends AdminCommand {
         });
   }
 
-  static String describeOutcome(boolean isExecuted, @Nullable String planId) {
-    if (isExecuted) {
-      return "The recovery has started.";
-    }
-    return planId == null
-        ? "Nothing was changed. The controller runs an earlier release; execute this plan with the"
-            + " command of that release."
+  static String describeOutcome(boolean isExecuted, String planId) {
+    return isExecuted
+        ? "The recovery has started."
         : "Nothing was changed. Add --accept-data-loss " + planId + " to execute this plan.";
   }
 

@@ -19,9 +19,9 @@ final class StatusCommand extends AdminCommand {
   void execute() throws IOException, InterruptedException {
     ClusterStatus status = cluster.getStatus();
     String releases =
-        UpgradeCommand.findStatus(cluster, status)
-            .map(UpgradeCommand::formatSummary)
-            .orElse("Feature level 0: " + UpgradeCommand.NO_UPGRADED_CONTROLLER);
+        status.upgrade() == null
+            ? UpgradeCommand.UNSUPPORTED_CONTROLLER
+            : UpgradeCommand.formatSummary(status.upgrade());
     output.print(status, () -> printStatus(status, releases));
   }
 

@@ -5,6 +5,7 @@ import io.stretchlog.admin.UpgradeStatus;
 import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.supervisor.Disruption;
 import io.stretchlog.supervisor.Policy;
+import io.stretchlog.supervisor.ReleaseCheck;
 import io.stretchlog.supervisor.Request;
 import io.stretchlog.supervisor.SupervisorClient;
 import io.stretchlog.supervisor.SupervisorState;
@@ -125,14 +126,14 @@ final class SupervisorCommand {
     }
 
     private void checkRelease(Path directory) throws IOException, InterruptedException {
-      Optional<UpgradeStatus> status;
+      UpgradeStatus status;
       try {
         ClusterStatus clusterStatus = cluster.getStatus();
         if (clusterStatus.isStale()) {
           throw new IOException(
               "controller " + clusterStatus.controllerId() + " cannot reach a leader");
         }
-        status = UpgradeCommand.findStatus(cluster, clusterStatus);
+        status = UpgradeCommand.getUpgrade(clusterStatus);
       } catch (IOException e) {
         // This command also replaces a release whose controller does not start.
         output.printNotice("Cannot check the feature level: " + e.getMessage());
@@ -142,9 +143,11 @@ final class SupervisorCommand {
             "the cluster may have been finalized, and would then need");
         return;
       }
-      if (status.isPresent()) {
-        UpgradeCommand.checkRelease(
-            directory, status.get().minRelease(), "since 'upgrade finalize' the cluster needs");
+      UpgradeCommand.checkRelease(directory, status.minRelease(), "the cluster needs");
+      Optional<String> error =
+          ReleaseCheck.findPeerError(directory, status.nodeIdsByRelease().keySet());
+      if (error.isPresent()) {
+        throw new CommandException(error.get());
       }
     }
   }

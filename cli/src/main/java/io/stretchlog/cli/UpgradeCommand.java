@@ -1,11 +1,10 @@
 package io.stretchlog.cli;
 
 import io.stretchlog.admin.AdminClient;
-import io.stretchlog.admin.AdminException;
 import io.stretchlog.admin.ClusterStatus;
 import io.stretchlog.admin.UpgradeStatus;
-import io.stretchlog.local.ClusterAdmin;
 import io.stretchlog.supervisor.ReleaseCheck;
+import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.Release;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,20 +19,22 @@ import picocli.CommandLine.Command;
     description = "Show the nodes' releases, and finalize an upgrade.",
     subcommands = {UpgradeCommand.Status.class, UpgradeCommand.Finalize.class})
 final class UpgradeCommand {
-  static final String NO_UPGRADED_CONTROLLER =
-      "every reachable controller runs release " + Release.FIRST.version();
+  static final String UNSUPPORTED_CONTROLLER =
+      "the leading controller reports no feature level: upgrade the cluster to release "
+          + Release.PREVIOUS.version()
+          + " first";
 
   private UpgradeCommand() {}
 
-  /** Returns the upgrade of {@code status}, or any controller's if release 0.1.0 has sent it. */
-  static Optional<UpgradeStatus> findStatus(ClusterOptions cluster, ClusterStatus status)
-      throws IOException, InterruptedException {
-    if (status.upgrade() != null) {
-      return Optional.of(status.upgrade());
+  static UpgradeStatus getUpgrade(ClusterStatus status) {
+    if (status.upgrade() == null) {
+      throw new CommandException(UNSUPPORTED_CONTROLLER);
     }
-    try (ClusterAdmin admin = cluster.connect()) {
-      return admin.findUpgradeStatus();
-    }
+    return status.upgrade();
+  }
+
+  private static boolean hasMixedReleases(UpgradeStatus status) {
+    return status.nodeIdsByRelease().size() > 1;
   }
 
   static String formatSummary(UpgradeStatus status) {
@@ -42,8 +43,13 @@ final class UpgradeCommand {
             .map(entry ->
                 ", release " + entry.getKey() + " on " + entry.getValue().size() + " nodes")
             .collect(Collectors.joining());
+    // A leader of the previous release reports the upgrade to its own highest level.
+    UpgradeStatus.State state =
+        status.state() == UpgradeStatus.State.FINALIZED && hasMixedReleases(status)
+            ? UpgradeStatus.State.IN_PROGRESS
+            : status.state();
     String advice =
-        switch (status.state()) {
+        switch (state) {
           case IN_PROGRESS -> ": an upgrade is in progress";
           case READY_TO_FINALIZE -> ": run 'stretchlog upgrade finalize' to end the upgrade";
           case FINALIZING -> ": 'stretchlog upgrade finalize' has not completed";
@@ -69,9 +75,7 @@ final class UpgradeCommand {
         output.printNotice(
             "warning: the controller cannot reach a leader; this status may be out of date");
       }
-      UpgradeStatus status =
-          findStatus(cluster, clusterStatus)
-              .orElseThrow(() -> new CommandException(NO_UPGRADED_CONTROLLER));
+      UpgradeStatus status = getUpgrade(clusterStatus);
       output.print(
           status,
           () -> {
@@ -94,17 +98,17 @@ final class UpgradeCommand {
   static final class Finalize extends AdminCommand {
     @Override
     void execute() throws IOException, InterruptedException {
-      try {
-        UpgradeStatus status = cluster.call(AdminClient::finalizeUpgrade);
-        output.print(status, () -> output.printLine(formatSummary(status)));
-      } catch (AdminException e) {
-        if (e.getHttpStatus() == 404) {
-          throw new CommandException(
-              "cannot finalize the upgrade: the leading controller runs release "
-                  + Release.FIRST.version());
-        }
-        throw e;
+      UpgradeStatus status = cluster.call(AdminClient::finalizeUpgrade);
+      if (status.featureLevel() < FeatureLevel.MAX_SUPPORTED && hasMixedReleases(status)) {
+        throw new CommandException(
+            "the feature level is %d, and level %d needs release %s on every node. The nodes by release: %s"
+                .formatted(
+                    status.featureLevel(),
+                    FeatureLevel.MAX_SUPPORTED,
+                    Release.getMinVersion(FeatureLevel.MAX_SUPPORTED),
+                    status.nodeIdsByRelease()));
       }
+      output.print(status, () -> output.printLine(formatSummary(status)));
     }
   }
 }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands that interpret the cluster's status, against a controller with scripted answers. */
@@ -71,6 +72,34 @@ class StatusCommandsTest {
         .contains("Feature level 1");
     run("supervisor", "upgrade", "--region", "a", "--lib", libDirectory, "--controller", url)
         .assertFailure(1, "the cluster needs release 0.2.0");
+  }
+
+  @Test
+  void upgradeIsNotReportedAsFinalizedByALeaderOfThePreviousRelease() throws IOException {
+    String upgrade =
+        formatUpgrade("FINALIZED", 1, "0.2.0").replace("{}", "{\"0.2.1\": [2], \"0.3.0\": [1]}");
+    String url = startLevelZeroController(false, upgrade);
+    server.createContext("/v1/upgrade/finalize", exchange -> sendResponse(exchange, 200, upgrade));
+
+    assertThat(run("upgrade", "status", "--controller", url).assertSuccess().out())
+        .contains("an upgrade is in progress");
+    run("upgrade", "finalize", "--controller", url)
+        .assertFailure(1, "level 2 needs release 0.3.0 on every node");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.2.0, 0.3.0", "0.3.0, 0.2.0"})
+  void supervisorUpgradeCannotSkipThePreviousRelease(
+      String runningVersion, String newVersion, @TempDir Path libDirectory) throws IOException {
+    Files.createFile(libDirectory.resolve("stretchlog-cli-" + newVersion + ".jar"));
+    String url =
+        startLevelZeroController(
+            false,
+            formatUpgrade("FINALIZED", 1, "0.2.0")
+                .replace("{}", "{\"" + runningVersion + "\": [1]}"));
+
+    run("supervisor", "upgrade", "--region", "a", "--lib", libDirectory, "--controller", url)
+        .assertFailure(1, "run release 0.2.1 on every node first");
   }
 
   @ParameterizedTest

@@ -3,7 +3,6 @@ package io.stretchlog.controller;
 import io.stretchlog.controller.state.RequestException;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
-import io.stretchlog.metadata.MetadataHistory;
 import io.stretchlog.metadata.MetadataHistory.Relation;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.wire.Wire;
@@ -19,7 +18,7 @@ final class HistoryCheck {
   /** For any controller, whose {@code image} may be older than the sender's. */
   static ControllerResult checkSender(
       MetadataImage image, int nodeId, boolean isController, Wire.ControllerRequest request) {
-    Relation relation = compareSender(image, request);
+    Relation relation = image.compareCopy(request.getPosition());
     if (isController && (relation == Relation.SUPERSEDED || relation == Relation.DIVERGED)) {
       return new ControllerResult(
           ControllerError.CONFLICT,
@@ -41,24 +40,11 @@ final class HistoryCheck {
     if (!result.isSuccess()) {
       throw new RequestException(result.error(), result.message());
     }
-    if (image.getVersion() > 0 && compareSender(image, request) == Relation.AHEAD) {
+    if (image.getVersion() > 0 && image.compareCopy(request.getPosition()) == Relation.AHEAD) {
       throw new RequestException(
           ControllerError.UNAVAILABLE,
           "node %d has newer metadata than the controller's version %d. Either that controller no longer leads, or it was restored from a backup"
               .formatted(nodeId, image.getVersion()));
     }
-  }
-
-  private static Relation compareSender(MetadataImage image, Wire.ControllerRequest request) {
-    if (request.hasPosition()) {
-      return image.compareCopy(request.getPosition());
-    }
-    // Before release 0.2.1, only a registration names a version, and none names a branch.
-    long version = request.getMetadataVersion();
-    if (version > image.getVersion()) {
-      return Relation.AHEAD;
-    }
-    long epochStart = image.getVersion() - image.getVersion() % MetadataHistory.VERSIONS_PER_EPOCH;
-    return version > 0 && version < epochStart ? Relation.SUPERSEDED : Relation.ANCESTOR;
   }
 }

@@ -85,9 +85,7 @@ final class ThreeClusters {
               directory));
       regions.getLast().kubelet().registerNode("node-1");
       regions.getLast().prepareNamespace();
-      if (!usesPreviousRelease) {
-        regions.getLast().createSchedulerTokenSecret();
-      }
+      regions.getLast().createSchedulerTokenSecret();
       regions.getLast().installChart(installed);
     }
   }

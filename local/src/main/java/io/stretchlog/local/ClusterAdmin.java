@@ -5,14 +5,12 @@ import io.stretchlog.admin.AdminException;
 import io.stretchlog.admin.ClusterStatus;
 import io.stretchlog.admin.ErrorResponse;
 import io.stretchlog.admin.TopicInfo;
-import io.stretchlog.admin.UpgradeStatus;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
@@ -68,24 +66,6 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Asks all controllers at once; returns the first current status, or else a stale one. */
   public ClusterStatus getStatus() throws IOException, InterruptedException {
     return selectControllerByStatus().value();
-  }
-
-  /**
-   * Returns the upgrade status of any controller; nothing if only those of release 0.1.0 answer.
-   */
-  public Optional<UpgradeStatus> findUpgradeStatus() throws IOException, InterruptedException {
-    AdminClient previous = selected;
-    try {
-      return Optional.of(selectController(AdminClient::getUpgradeStatus, _ -> false).value());
-    } catch (AdminException e) {
-      if (e.getHttpStatus() == 404 || isUnavailable(e)) {
-        return Optional.empty();
-      }
-      throw e;
-    } finally {
-      // The controller that answered need not reach a leader.
-      selected = previous;
-    }
   }
 
   /** Sends {@code call} once to a controller that answers, even if it has no leader. */
@@ -147,8 +127,6 @@ public final class ClusterAdmin implements AutoCloseable {
     UUID topicId = call(client -> client.getTopic(name)).id();
     run(client -> {
       try {
-        // A controller of an earlier release ignores the id in the request.
-        requireTopicId(client, name, topicId);
         client.deleteTopic(name, topicId);
       } catch (AdminException e) {
         if (e.getHttpStatus() != 404) {

@@ -14,7 +14,6 @@ import io.stretchlog.replication.api.Groups;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
-import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.Rpc;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;
@@ -199,7 +198,7 @@ public final class PartitionHost implements Partitions {
     byte[] command = batch;
     if (BatchHeader.hasLogAppendTime(batch)) {
       // An early stamp would expire early, and a late one would pin the partition's time.
-      if (!hasAgreedTime()) {
+      if (!clock.isTimeAgreed()) {
         client.keepSessions(locator.getReplicaNodeIds(groupId));
         callback.onComplete(PartitionError.UNAVAILABLE, UNKNOWN);
         return;
@@ -208,21 +207,6 @@ public final class PartitionHost implements Partitions {
     }
     featureLevels.proposeIfNeeded(groupId, replicas.get(groupId));
     groups.propose(groupId, command, new ProposalAdapter(callback));
-  }
-
-  private boolean hasAgreedTime() {
-    return clock.isTimeAgreed() || hasPeerWithoutClock();
-  }
-
-  /**
-   * Beside 0.1.0, which reports no clock, waiting for an agreed time would stop all such writes.
-   */
-  private boolean hasPeerWithoutClock() {
-    return transport.getFeatureLevel() == FeatureLevel.INITIAL
-        && transport.getPeers().stream()
-            .anyMatch(peer ->
-                !NodeOrder.isInLocalRegion(transport, peer.nodeId())
-                    && transport.getPeerClockMillis(peer.nodeId()) == ClusterClock.NOT_REPORTED);
   }
 
   /** A gateway retries a batch with the stamp of its first attempt. */
@@ -240,7 +224,8 @@ public final class PartitionHost implements Partitions {
 
   @Override
   public boolean isAgreedTime(long timeMillis) {
-    return hasAgreedTime() && ClusterClock.isWithinTolerance(timeMillis, clock.getTimeMillis());
+    return clock.isTimeAgreed()
+        && ClusterClock.isWithinTolerance(timeMillis, clock.getTimeMillis());
   }
 
   @Override

@@ -104,19 +104,14 @@ class SnapshotTransferTest {
   }
 
   @Test
-  void snapshotAboveTheMessageLimitWaitsForANodeOfTheFirstRelease() {
+  void snapshotAboveTheMessageLimitIsChunkedAtLevelZero() {
     cluster.network.setFeatureLevel(FeatureLevel.INITIAL);
-    cluster.network.setRelease(Release.FIRST);
+    cluster.network.setRelease(Release.PREVIOUS);
     runOutage(0, 65 * MIB);
-    runLoadForMillis(10_000);
 
-    assertThat(getHost(1).getStats().chunkedSnapshotCount).isZero();
-    assertThat(getHost(1).getStatus(1).commitIndex()).isGreaterThan(proposalCount - 50);
-
-    cluster.network.setRelease(Release.CURRENT);
-    cluster.powerOff(3);
-    cluster.start(3);
     runLoadUntil(() -> isInSync(1), 10_000);
+
+    assertThat(getHost(1).getStats().chunkedSnapshotCount).isEqualTo(1);
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import io.stretchlog.admin.PermitInfo;
 import io.stretchlog.admin.UpgradeStatus;
 import io.stretchlog.admin.UpgradeStatus.State;
 import io.stretchlog.metadata.ControllerError;
+import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.Release;
 import io.stretchlog.transport.Transport;
@@ -21,7 +22,7 @@ class FeatureLevelTest {
   private final SimulatedAdmin admin = cluster.getAdmin("a");
 
   private void startPreviousRelease() {
-    cluster.network.setRelease(Release.FIRST);
+    cluster.network.setRelease(Release.PREVIOUS);
     cluster.startAll();
   }
 
@@ -70,17 +71,17 @@ class FeatureLevelTest {
   @Test
   void newClusterStartsAtTheHighestLevelAndRefusesThePreviousRelease() {
     cluster.startAll();
-    assertVersions(1, 2);
+    assertVersions(2, 3);
     assertThat(admin.getStatus().upgrade())
         .isEqualTo(
             new UpgradeStatus(
                 State.FINALIZED,
-                1,
-                "0.2.0",
+                2,
+                "0.3.0",
                 Map.of(Release.CURRENT.version(), NODE_IDS),
                 List.of()));
 
-    replaceDisk(3, Release.FIRST);
+    replaceDisk(3, Release.PREVIOUS);
 
     assertThat(getTransport(3).getPeers()).isEmpty();
     assertThat(cluster.getProcess(3).getImage().getVersion()).isZero();
@@ -92,14 +93,31 @@ class FeatureLevelTest {
     assertThat(admin.getStatus().upgrade().state()).isEqualTo(State.READY_TO_FINALIZE);
     assertThat(admin.asScheduler().call("POST", UpgradeStatus.FINALIZE_PATH, null).error())
         .isEqualTo(ControllerError.FORBIDDEN);
-    assertVersions(0, 1);
+    assertVersions(1, 2);
 
     assertThat(finalizeUpgrade().parse(UpgradeStatus.class).state()).isEqualTo(State.FINALIZED);
 
-    assertVersions(1, 2);
+    assertVersions(2, 3);
     NODE_IDS.forEach(nodeId -> restartNode(nodeId, Release.CURRENT));
-    assertVersions(1, 2);
-    assertThat(finalizeUpgrade().parse(UpgradeStatus.class).featureLevel()).isEqualTo(1);
+    assertVersions(2, 3);
+    assertThat(finalizeUpgrade().parse(UpgradeStatus.class).featureLevel()).isEqualTo(2);
+  }
+
+  @Test
+  void clusterAtLevelZeroRollsBackAndThenFinalizesInOneStep() {
+    cluster.network.setRelease(new Release("0.1.0", FeatureLevel.INITIAL));
+    cluster.startAll();
+    NODE_IDS.forEach(nodeId -> restartNode(nodeId, Release.PREVIOUS));
+    NODE_IDS.forEach(nodeId -> restartNode(nodeId, Release.CURRENT));
+    restartNode(3, Release.PREVIOUS);
+    assertThat(finalizeUpgrade().result().message()).contains("nodes [3] run release 0.2.1");
+    assertThat(admin.getStatus().upgrade().minRelease()).isEqualTo("0.2.1");
+    assertVersions(0, 1);
+
+    restartNode(3, Release.CURRENT);
+    finalizeUpgrade().parse(UpgradeStatus.class);
+
+    assertVersions(2, 3);
   }
 
   @Test
@@ -108,12 +126,12 @@ class FeatureLevelTest {
 
     // The report of the killed process is still recent.
     cluster.kill(3);
-    cluster.network.setRelease(Release.FIRST);
+    cluster.network.setRelease(Release.PREVIOUS);
     cluster.start(3);
     cluster.scheduler.runForMillis(100);
     assertThat(finalizeUpgrade().error()).isEqualTo(ControllerError.BLOCKED);
     cluster.awaitInSync();
-    assertThat(finalizeUpgrade().result().message()).contains("nodes [3] run release 0.1.0");
+    assertThat(finalizeUpgrade().result().message()).contains("nodes [3] run release 0.2.1");
 
     cluster.kill(3);
     cluster.scheduler.runForMillis(1_000);
@@ -122,7 +140,7 @@ class FeatureLevelTest {
     startNode(3, Release.CURRENT);
     admin.call("POST", "/v1/permits", Map.of("nodeId", 2)).parse(PermitInfo.class);
     assertThat(finalizeUpgrade().result().message()).contains("nodes [2] have an open permit");
-    assertVersions(0, 1);
+    assertVersions(1, 2);
   }
 
   @Test
@@ -132,14 +150,14 @@ class FeatureLevelTest {
       replaceDisk(nodeId, Release.CURRENT);
     }
     cluster.awaitInSync();
-    assertVersions(0, 1);
+    assertVersions(1, 2);
 
     finalizeUpgrade().parse(UpgradeStatus.class);
     for (int nodeId : List.of(3, 1003)) {
       replaceDisk(nodeId, Release.CURRENT);
     }
     cluster.awaitInSync();
-    assertVersions(1, 2);
+    assertVersions(2, 3);
   }
 
   @Test
@@ -148,27 +166,27 @@ class FeatureLevelTest {
     // The controller does not notice at once, so it starts to finalize.
     cluster.powerOff(3);
     admin.send("POST", UpgradeStatus.FINALIZE_PATH, null, _ -> {});
-    cluster.scheduler.runUntil(() -> cluster.getImage().getTargetFeatureLevel() == 1, 1_000);
-    startNode(3, Release.FIRST);
+    cluster.scheduler.runUntil(() -> cluster.getImage().getTargetFeatureLevel() == 2, 1_000);
+    startNode(3, Release.PREVIOUS);
 
     assertThat(finalizeUpgrade().result().message())
-        .contains("level is still 0", "nodes [3] run release 0.1.0");
+        .contains("level is still 1", "nodes [3] run release 0.2.1");
     cluster.awaitInSync();
-    assertThat(cluster.getProcess(3).storage().getFormatVersion()).isEqualTo(1);
+    assertThat(cluster.getProcess(3).storage().getFormatVersion()).isEqualTo(2);
     assertThat(admin.getStatus().upgrade().state()).isEqualTo(State.FINALIZING);
 
     restartNode(3, Release.CURRENT);
     finalizeUpgrade().parse(UpgradeStatus.class);
-    assertVersions(1, 2);
+    assertVersions(2, 3);
   }
 
   @Test
   void raisedLevelEndsSessionsWithThePreviousRelease() {
     startUpgradedCluster();
-    restartNode(3, Release.FIRST);
+    restartNode(3, Release.PREVIOUS);
     assertThat(getTransport(1).isUp(3)).isTrue();
 
-    getTransport(1).raiseFeatureLevel(1);
+    getTransport(1).raiseFeatureLevel(2);
     cluster.scheduler.runForMillis(2_000);
 
     assertThat(getTransport(1).getPeers())

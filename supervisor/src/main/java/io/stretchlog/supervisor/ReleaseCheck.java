@@ -8,33 +8,44 @@ import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.Release;
 import java.io.IOException;
 import java.lang.module.ModuleDescriptor.Version;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** Decides whether the release in a {@code lib} directory is too old for a cluster. */
+/** Decides whether the release in a {@code lib} directory can run in a cluster. */
 public final class ReleaseCheck {
-  private static final String JAR_PREFIX = "stretchlog-cli-";
+  private static final Pattern CLI_JAR = Pattern.compile("stretchlog-cli-(.+)\\.jar");
 
   private ReleaseCheck() {}
 
   /** Returns an error for a release before {@code minRelease}, which {@code reason} requires. */
   public static Optional<String> findError(Path libDirectory, String minRelease, String reason)
       throws IOException {
-    try (DirectoryStream<Path> jars =
-        Files.newDirectoryStream(libDirectory, JAR_PREFIX + "*.jar")) {
-      for (Path jar : jars) {
-        String version = jar.getFileName().toString().replace(JAR_PREFIX, "").replace(".jar", "");
-        if (Version.parse(version).compareTo(Version.parse(minRelease)) < 0) {
-          return Optional.of(
-              "%s holds release %s, but %s release %s or later"
-                  .formatted(libDirectory, version, reason, minRelease));
-        }
-      }
-    }
-    return Optional.empty();
+    return findVersion(libDirectory)
+        .filter(version -> compareVersions(version, minRelease) < 0)
+        .map(version ->
+            "%s holds release %s, but %s release %s or later"
+                .formatted(libDirectory, version, reason, minRelease));
+  }
+
+  /** Returns an error if the release cannot run beside one of {@code runningVersions}. */
+  public static Optional<String> findPeerError(Path libDirectory, Set<String> runningVersions)
+      throws IOException {
+    // A release that already runs is allowed, so that a refused node can return to it.
+    return findVersion(libDirectory)
+        .filter(version -> !runningVersions.contains(version))
+        .flatMap(version ->
+            runningVersions.stream()
+                .filter(running -> !canRunTogether(version, running))
+                .findFirst()
+                .map(running ->
+                    "%s holds release %s, which cannot run beside release %s: run release %s on every node first"
+                        .formatted(libDirectory, version, running, Release.PREVIOUS.version())));
   }
 
   /**
@@ -46,22 +57,44 @@ public final class ReleaseCheck {
     if (!Files.isDirectory(libDirectory)) {
       return Optional.empty();
     }
-    Optional<String> error =
-        findError(
+    int level =
+        nodes.stream().mapToInt(ReleaseCheck::readPreparedLevel).max().orElse(FeatureLevel.INITIAL);
+    return level == FeatureLevel.INITIAL
+        ? Optional.empty()
+        : findError(
             libDirectory,
-            Release.getMinVersion(FeatureLevel.MAX_SUPPORTED),
+            Release.getMinVersion(level),
             "since 'upgrade finalize' the data directories need");
-    return error.filter(_ -> nodes.stream().anyMatch(ReleaseCheck::hasRaisedFormat));
   }
 
-  private static boolean hasRaisedFormat(NodeConfig node) {
+  private static int readPreparedLevel(NodeConfig node) {
     try {
       return Files.isDirectory(node.dataDirectory())
-          && DataDirectory.readFormatVersion(new FileSystemDisk(node.dataDirectory()))
-              == FormatVersion.MAX_SUPPORTED;
+          ? FormatVersion.toFeatureLevel(
+              DataDirectory.readFormatVersion(new FileSystemDisk(node.dataDirectory())))
+          : FeatureLevel.INITIAL;
     } catch (IOException e) {
       // A damaged directory says nothing of the feature level, and its node reports the damage.
-      return false;
+      return FeatureLevel.INITIAL;
+    }
+  }
+
+  private static boolean canRunTogether(String firstVersion, String secondVersion) {
+    String previous = Release.PREVIOUS.version();
+    return compareVersions(firstVersion, previous) * compareVersions(secondVersion, previous) >= 0;
+  }
+
+  private static int compareVersions(String first, String second) {
+    return Integer.signum(Version.parse(first).compareTo(Version.parse(second)));
+  }
+
+  private static Optional<String> findVersion(Path libDirectory) throws IOException {
+    try (Stream<Path> files = Files.list(libDirectory)) {
+      return files
+          .map(file -> CLI_JAR.matcher(file.getFileName().toString()))
+          .filter(Matcher::matches)
+          .map(matcher -> matcher.group(1))
+          .min(ReleaseCheck::compareVersions);
     }
   }
 }

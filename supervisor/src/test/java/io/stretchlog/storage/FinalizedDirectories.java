@@ -10,9 +10,12 @@ public final class FinalizedDirectories {
   private FinalizedDirectories() {}
 
   public static void writeIdentity(Path directory, int nodeId) throws IOException {
+    writeIdentity(directory, nodeId, FormatVersion.MAX_SUPPORTED);
+  }
+
+  public static void writeIdentity(Path directory, int nodeId, int formatVersion)
+      throws IOException {
     DataDirectory.writeIdentity(
-        new FileSystemDisk(directory),
-        new DiskIdentity("test", nodeId, "a", 1),
-        FormatVersion.MAX_SUPPORTED);
+        new FileSystemDisk(directory), new DiskIdentity("test", nodeId, "a", 1), formatVersion);
   }
 }

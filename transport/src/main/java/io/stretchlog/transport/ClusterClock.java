@@ -16,9 +16,6 @@ public final class ClusterClock {
   /** A time that is not known. */
   public static final long UNKNOWN = -1;
 
-  /** The clock of a peer whose release does not send it. */
-  public static final long NOT_REPORTED = 0;
-
   /** Clocks that differ by at most this much agree. It exceeds the age of any last heartbeat. */
   public static final long TOLERANCE_MILLIS = 5_000;
 
@@ -110,7 +107,7 @@ public final class ClusterClock {
 
   /**
    * Returns the time for deleting data: the latest that the clocks of two regions have reached, or
-   * {@link #UNKNOWN}. A peer whose release reports no clock confirms nothing.
+   * {@link #UNKNOWN}.
    */
   public long getConfirmedTimeMillis() {
     refreshIfDue();
@@ -151,7 +148,7 @@ public final class ClusterClock {
       if (!peer.region().equals(transport.getLocalNode().region())) {
         long millis = transport.getPeerClockMillis(peer.nodeId());
         // The upper bound keeps sums from overflowing.
-        if (millis > NOT_REPORTED && millis < Long.MAX_VALUE / 2) {
+        if (millis > 0 && millis < Long.MAX_VALUE / 2) {
           peerClocksByRegion.computeIfAbsent(peer.region(), _ -> new ArrayList<>()).add(millis);
         }
       }

@@ -6,7 +6,7 @@ package io.stretchlog.transport;
  * what the current level includes. The level never decreases. See docs/upgrading.md.
  */
 public final class FeatureLevel {
-  /** The level of the first release, which reports no level. */
+  /** The level of a cluster that 0.1.0 created, until it is finalized. */
   public static final int INITIAL = 0;
 
   public static final int LEVEL_1 = 1;

@@ -2,8 +2,6 @@ package io.stretchlog.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,23 +50,6 @@ class ClusterClockTest {
 
     assertIsCurrent(clock.getTimeMillis());
     assertThat(clock.isTimeAgreed()).isFalse();
-  }
-
-  @Test
-  void peersWithoutClockReportsConfirmNoTime() {
-    InvocationHandler handler =
-        (_, method, arguments) ->
-            method.getName().equals("getPeerClockMillis")
-                ? ClusterClock.NOT_REPORTED
-                : method.invoke(mesh.getTransport(0), arguments);
-    Transport transport =
-        (Transport)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Transport.class}, handler);
-    ClusterClock upgradedClock = new ClusterClock(mesh.nodes[0].getLoop(), transport);
-
-    assertThat(upgradedClock.getConfirmedTimeMillis()).isEqualTo(ClusterClock.UNKNOWN);
-    assertThat(upgradedClock.isTimeConfirmed()).isFalse();
   }
 
   private void killRegion(int regionIndex) {

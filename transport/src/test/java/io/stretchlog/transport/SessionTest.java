@@ -74,18 +74,22 @@ class SessionTest {
   }
 
   @Test
-  void peerWithoutControllerAddressesIsAcceptedAfterAnAddressChange() {
+  void peerIsRefusedUntilItSendsControllerAddresses() {
     SimulatedScheduler scheduler = new SimulatedScheduler(1);
     SimulatedNetwork network = new SimulatedNetwork(scheduler);
     List<PeerAddress> stored = List.of(SimulatedNetwork.getAddress(1001, "a"));
     List<PeerAddress> configured = List.of(new PeerAddress(1001, "a", "new-host", 9093));
     Transport dialer = network.startNode(1, "a", 11).getTransport();
     dialer.setControllerAddresses(new ControllerAddresses(configured, stored));
-    dialer.declarePeer(network.startNode(2, "b", 22).getAddress());
+    SimulatedNode acceptor = network.startNode(2, "b", 22);
+    dialer.declarePeer(acceptor.getAddress());
 
     dialer.setInterest(Service.METADATA, 2, PeerInterest.SLOW);
     scheduler.runForMillis(3_000);
+    assertThat(dialer.isUp(2)).isFalse();
 
+    acceptor.getTransport().setControllerAddresses(new ControllerAddresses(configured, stored));
+    scheduler.runForMillis(3_000);
     assertThat(dialer.isUp(2)).isTrue();
   }
 

@@ -342,10 +342,8 @@ public final class ControllerRecovery {
           if (response.hasRecovery()) {
             responses.add(response.getRecovery());
             callNextController(request, responses, onSuccess, onFailure);
-          } else if (MetadataCodec.decodeResult(response).error() == ControllerError.BLOCKED) {
-            onFailure.accept(response.getMessage());
           } else {
-            onFailure.accept("controller " + nodeId + " must run release 0.2.1 or later");
+            onFailure.accept(response.getMessage());
           }
         },
         failure -> onFailure.accept("controller " + nodeId + " did not answer: " + failure));
@@ -401,9 +399,7 @@ public final class ControllerRecovery {
           FETCH_TIMEOUT_MILLIS / 2,
           answer -> {
             response.addReportingNodeIds(nodeId);
-            if (answer.hasMetadataPosition()) {
-              response.putPositionsByBrokerId(nodeId, answer.getMetadataPosition());
-            }
+            response.putPositionsByBrokerId(nodeId, answer.getMetadataPosition());
             onCompleted.run();
           },
           _ -> onCompleted.run());

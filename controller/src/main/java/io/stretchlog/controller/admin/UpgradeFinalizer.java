@@ -124,12 +124,7 @@ public final class UpgradeFinalizer {
 
   private static Wire.@Nullable ReleaseReport findRelease(NodeReports reports, Node node) {
     Wire.NodeReport report = reports.findReport(node.nodeId());
-    if (report == null) {
-      return null;
-    }
-    return report.hasRelease()
-        ? report.getRelease()
-        : Wire.ReleaseReport.newBuilder().setVersion(Release.FIRST.version()).build();
+    return report == null ? null : report.getRelease();
   }
 
   private static @Nullable String findBlocker(

@@ -15,15 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Sends one group's large snapshots in chunks, and keeps the entries that follow each until its
  * receiver has caught up. See journal/snapshot-transfer.md.
  */
 final class SnapshotSender {
-  private static final Logger LOG = LoggerFactory.getLogger(SnapshotSender.class);
 
   /** Leaves room for the other messages of the batch. */
   private static final int MAX_UNCHUNKED_BYTES = Transport.MAX_MESSAGE_BYTES - (1 << 20);
@@ -51,8 +48,6 @@ final class SnapshotSender {
   /** This group's part of {@link RetainedEntries#getPinnedBytes}. */
   private long pinnedBytes;
 
-  private boolean hasLoggedSizeLimit;
-
   SnapshotSender(long groupId, RaftNode raft, ReplicatedStateHolder state, HostContext context) {
     this.groupId = groupId;
     this.raft = raft;
@@ -68,27 +63,17 @@ final class SnapshotSender {
       }
     }
     transfers.removeIf(transfer -> transfer.member.equals(member));
-    boolean canChunk = context.transport().getFeatureLevel() >= FeatureLevel.LEVEL_1;
+    boolean prefersChunks = context.transport().getFeatureLevel() >= FeatureLevel.LEVEL_1;
     int maxInlineBytes = context.options().maxInlineSnapshotBytes();
-    byte[] snapshot = state.serializeUpTo(canChunk ? maxInlineBytes : MAX_UNCHUNKED_BYTES);
+    byte[] snapshot = state.serializeUpTo(prefersChunks ? maxInlineBytes : MAX_UNCHUNKED_BYTES);
     if (snapshot != null) {
       if (snapshot.length > maxInlineBytes) {
         Transfer transfer = addTransfer(member);
         transfer.pinEntries(snapshot);
         transfer.onDelivered();
       }
-    } else if (canChunk
-        || context.transport().getPeerMaxFeatureLevel(member.nodeId()) >= FeatureLevel.LEVEL_1) {
+    } else {
       context.transport().sendInChunks(member.nodeId(), Service.REPLICATION, addTransfer(member));
-    } else if (!hasLoggedSizeLimit) {
-      hasLoggedSizeLimit = true;
-      LOG.error(
-          "The snapshot of group {} has {} bytes, above the limit of {} of release 0.1.0; node {}"
-              + " cannot catch up before it is upgraded",
-          groupId,
-          state.getLastSerializedBytes(),
-          MAX_UNCHUNKED_BYTES,
-          member.nodeId());
     }
     return snapshot;
   }

@@ -130,7 +130,6 @@ public final class DiskHistory {
   boolean hasSeenOtherBoot(NodeInfo node, List<Long> peerBootIds) {
     DiskPosition seen = getPeer(node);
     return seen.getDiskId() != 0
-        && !peerBootIds.isEmpty()
         && !peerBootIds.contains(seen.getBootId())
         && peerBootIds.size() < MAX_BOOT_COUNT;
   }

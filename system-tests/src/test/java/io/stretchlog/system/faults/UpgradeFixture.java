@@ -5,14 +5,15 @@ import static io.stretchlog.system.faults.RecordedClients.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.stretchlog.admin.UpgradeStatus;
 import io.stretchlog.local.ClusterAdmin;
 import io.stretchlog.local.LocalCluster;
 import io.stretchlog.metadata.config.NodeConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,21 +33,25 @@ abstract class UpgradeFixture {
   DurableState state;
   RecordedClients clients;
 
+  @BeforeEach
+  void findReleases() throws IOException {
+    previous = InstalledRelease.findInBuildDirectory("previous-release");
+    current = InstalledRelease.installCurrent(directory.resolve("lib"));
+  }
+
   /** Runs {@code steps} under load, and then verifies everything that the clients have seen. */
   void runUnderLoad(
-      String releaseDirectoryName, Map<String, String> compactionSettings, Executable steps)
+      InstalledRelease creator, Map<String, String> compactionSettings, Executable steps)
       throws Throwable {
-    previous = InstalledRelease.findInBuildDirectory(releaseDirectoryName);
-    current = InstalledRelease.installCurrent(directory.resolve("lib"));
     runCommand(
-        previous,
+        creator,
         "local up --brokers-per-region 1 --jvm-option=-XX:TieredStopAtLevel=1 --jvm-option=-Xmx256m"
             + " --set controller.offsets_partition_count=3 --set"
             + " transport.heartbeat_timeout_ms=1500");
     try (LocalCluster running = LocalCluster.open(directory)) {
       cluster = running;
       // Broker 6 exists only in the supervisor's state.
-      runCommand(previous, "supervisor scale --region a --brokers 2");
+      runCommand(creator, "supervisor scale --region a --brokers 2");
       state = new DurableState(cluster);
       state.createState(compactionSettings);
       try (RecordedClients load = new RecordedClients(cluster, "load")) {
@@ -77,6 +82,44 @@ abstract class UpgradeFixture {
     cluster.awaitInSync(TIMEOUT);
   }
 
+  /** Kills every node, and starts all on {@code release}. */
+  void crashCluster(InstalledRelease release) throws Exception {
+    cluster.killAll();
+    runCommand(release, "local up");
+  }
+
+  /** Upgrades the {@code regions} that run the previous release, one at a time, and finalizes. */
+  void upgradeAndFinalize(List<String> regions) throws Exception {
+    for (String region : regions) {
+      runCommand(current, formatRollingUpgrade(region, current));
+      state.extendState(region);
+    }
+    awaitReleases(Map.of("0.3.0", List.of(1, 2, 3, 6, 1001, 1002, 1003)));
+    awaitAdviceToFinalize();
+    assertThat(runCommand(current, "upgrade finalize")).contains("Feature level 2");
+    verifyCluster("after finalizing");
+    state.extendState("c");
+  }
+
+  void awaitAdviceToFinalize() {
+    await("the advice to finalize")
+        .atMost(TIMEOUT)
+        .until(() -> runCommand(current, "status").contains("run 'stretchlog upgrade finalize'"));
+  }
+
+  /** Starts region b on {@code release}, and expects its peers to ask for {@code minVersion}. */
+  void verifyPeersRefuse(InstalledRelease release, String minVersion) throws Exception {
+    cluster.killRegion("b");
+    // The state would make the supervisor start another release.
+    Files.deleteIfExists(directory.resolve("b/supervisor/state.json"));
+    runCommand(release, "local start-region b");
+    Path logFile = cluster.getNode(2).getLogFile();
+    String refusal = "node 2 needs release " + minVersion + " or later";
+    await("a refusal in " + logFile)
+        .atMost(TIMEOUT)
+        .until(() -> Files.readString(logFile).contains(refusal));
+  }
+
   void isolateRegion(String region, List<String> otherRegions) throws Exception {
     cluster.isolate(region);
     clients.awaitProgress(otherRegions);
@@ -98,9 +141,8 @@ abstract class UpgradeFixture {
     try (ClusterAdmin admin = cluster.createAdmin()) {
       await("the nodes' releases")
           .atMost(TIMEOUT)
-          .untilAsserted(() ->
-              assertThat(admin.findUpgradeStatus().map(UpgradeStatus::nodeIdsByRelease))
-                  .contains(expected));
+          .untilAsserted(
+              () -> assertThat(admin.getStatus().upgrade().nodeIdsByRelease()).isEqualTo(expected));
     }
   }
 

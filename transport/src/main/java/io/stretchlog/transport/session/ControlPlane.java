@@ -182,7 +182,7 @@ final class ControlPlane {
               .formatted(peerId, hello.getRegion(), declaredRegion));
     }
     int featureLevel = context.featureLevel().get();
-    if (hello.getMaxFeatureLevel() < featureLevel) {
+    if (hello.getMaxFeatureLevel() < featureLevel || controllerCheck.lacksRequiredHashes(hello)) {
       throw new IOException(describeRequiredRelease(peerId, featureLevel));
     }
     if (unavailableReason != null) {
@@ -212,9 +212,10 @@ final class ControlPlane {
     });
   }
 
-  private static String describeRequiredRelease(int nodeId, int featureLevel) {
-    return "the cluster is at feature level %d, so node %d needs release %s or later"
-        .formatted(featureLevel, nodeId, Release.getMinVersion(featureLevel));
+  private String describeRequiredRelease(int nodeId, int featureLevel) {
+    return "node %d needs release %s or later to run beside release %s at feature level %d"
+        .formatted(
+            nodeId, Release.getMinVersion(featureLevel), context.release().version(), featureLevel);
   }
 
   boolean isMissingRegion() {

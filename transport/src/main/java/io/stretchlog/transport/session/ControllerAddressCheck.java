@@ -34,6 +34,11 @@ final class ControllerAddressCheck {
         .setIsTargetTrusted(isTrusted(dialedRoute));
   }
 
+  /** Returns whether {@code hello} lacks the hashes, which every release since 0.2.1 sends. */
+  boolean lacksRequiredHashes(Hello hello) {
+    return !trustedHashes.isEmpty() && hello.getKnownControllerHashesCount() == 0;
+  }
+
   /** Returns whether {@code peer}, the sender of {@code hello}, is of this node's cluster. */
   boolean admitPeer(PeerAddress peer, Hello hello, @Nullable Route dialedRoute) {
     if (isTrusted(dialedRoute)) {
@@ -57,9 +62,8 @@ final class ControllerAddressCheck {
     return hashes;
   }
 
-  /** A release before 0.2.1 sends no hashes, and must be accepted for upgrades and rollbacks. */
   private static boolean areCompatible(Collection<Long> trusted, Collection<Long> known) {
-    return trusted.isEmpty() || known.isEmpty() || !Collections.disjoint(trusted, known);
+    return trusted.isEmpty() || !Collections.disjoint(trusted, known);
   }
 
   private static List<Long> hashAddresses(List<PeerAddress> addresses) {
