@@ -11,10 +11,13 @@ public interface AppendCallback {
    */
   void onComplete(PartitionError error, long baseOffset);
 
+  /** The batch has waited for a leader for longer than a transfer takes. May be repeated. */
+  default void onLeaderless() {}
+
   /**
-   * Called before a batch without a producer id fails with {@code OUTCOME_UNKNOWN}. The result
-   * later receives the batch's base offset, or {@link Partitions#UNKNOWN} if it was not stored or
-   * no leader answered for minutes. It must not retain the batch.
+   * Called before a batch fails with {@code OUTCOME_UNKNOWN}. The result later receives the batch's
+   * base offset, or {@link Partitions#UNKNOWN} if this attempt was not stored. It receives nothing
+   * if no leader answers for minutes, and must not retain the batch.
    */
   default LongConsumer createOutcomeListener() {
     return baseOffset -> {};

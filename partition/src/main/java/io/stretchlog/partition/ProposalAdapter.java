@@ -29,14 +29,18 @@ record ProposalAdapter(AppendCallback callback) implements ProposalCallback {
 
     @Override
     public void onFailed(ProposalFailure failure) {
-      listener.accept(Partitions.UNKNOWN);
+      // The outcome stays unknown; a listener that took it for "not stored" would append a copy.
     }
   }
 
-  /** The retry of an idempotent producer is deduplicated by its sequence number instead. */
+  @Override
+  public void onLeaderless() {
+    callback.onLeaderless();
+  }
+
   @Override
   public @Nullable OutcomeQuery createOutcomeQuery(byte[] command) {
-    return BatchHeader.isBatch(command) && !BatchHeader.isIdempotent(command)
+    return BatchHeader.isBatch(command)
         ? new BatchOutcomeQuery(callback.createOutcomeListener())
         : null;
   }

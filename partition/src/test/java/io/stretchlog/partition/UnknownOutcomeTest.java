@@ -2,9 +2,11 @@ package io.stretchlog.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.replication.api.OutcomeQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,6 +45,19 @@ class UnknownOutcomeTest implements AppendCallback {
         .isEqualTo(3L * (2 + missedBatchCount));
     assertThat(fixture.cluster.getNode(gatewayNodeId).host().getPendingProposalBytes()).isZero();
     fixture.assertReplicasEqual(1, 2, 3);
+  }
+
+  @Test
+  void expiredQueryDoesNotReportAStoredBatchAsLost() {
+    fixture.appendBatches(3, 1);
+    long lastIndex = getLeaderLastIndex();
+    fixture.getHost(3).append(1, fixture.createDistinctBatch(), this);
+    fixture.scheduler.runUntil(() -> getLeaderLastIndex() > lastIndex, 100);
+    fixture.cluster.network.isolateNode(3);
+    fixture.scheduler.runForMillis(OutcomeQuery.TIMEOUT_MILLIS + 10_000);
+    assertThat(errors).containsExactly(PartitionError.OUTCOME_UNKNOWN);
+    assertThat(fixture.cluster.getNode(3).host().getPendingProposalBytes()).isZero();
+    assertThat(outcomes).isEmpty();
   }
 
   private long getLeaderLastIndex() {

@@ -110,6 +110,17 @@ class ForwardingTest {
     list.assertConsistent(1, 2, 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 4})
+  void proposalWithoutALeaderIsReportedBeforeItFails(int gatewayNodeId) {
+    ListCluster list = new ListCluster(1, 1);
+    assertThat(list.proposeAndWait(gatewayNodeId, 1).wasLeaderless).isFalse();
+    list.cluster.network.isolateNode(gatewayNodeId);
+    Write held = list.propose(gatewayNodeId, 1);
+    list.scheduler.runUntil(() -> held.wasLeaderless, 1500);
+    assertThat(held.isDone()).isFalse();
+  }
+
   @Test
   void nodeWithoutReplicaForwardsThroughALeaderChange() {
     ListCluster list = new ListCluster(1, 6);

@@ -26,6 +26,7 @@ final class ListCluster {
     final long value = writes.size();
     final long startMillis = scheduler.getNowMillis();
     long waitMillis = -1;
+    boolean wasLeaderless;
     Long result;
     ProposalFailure failure;
 
@@ -44,6 +45,11 @@ final class ListCluster {
     public void onFailed(ProposalFailure cause) {
       finish();
       failure = cause;
+    }
+
+    @Override
+    public void onLeaderless() {
+      wasLeaderless = true;
     }
 
     boolean isDone() {

@@ -45,6 +45,9 @@ public interface KafkaRequest {
 
   Connection getConnection();
 
+  /** Stops counting this request's bytes in the Produce window. May be called repeatedly. */
+  default void releaseProduceWindow() {}
+
   /** Continues in a later task, with the exception handling of {@link RequestHandler#handle}. */
   default void continueWith(RequestHandler handler) {
     handler.handle(this);

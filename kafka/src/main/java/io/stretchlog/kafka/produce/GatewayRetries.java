@@ -7,6 +7,7 @@ import io.stretchlog.metadata.ControllerClient;
 import io.stretchlog.partition.AppendCallback;
 import io.stretchlog.partition.PartitionError;
 import io.stretchlog.partition.Partitions;
+import io.stretchlog.replication.api.OutcomeQuery;
 import io.stretchlog.transport.EventLoop;
 import java.util.HashSet;
 import java.util.List;
@@ -21,16 +22,23 @@ import org.apache.kafka.common.requests.ProduceRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Retries the failed batches of one connection's producer without idempotence. The producer's own
- * retries would be overtaken by its pipelined requests, and would repeat a batch whose outcome was
- * unknown. Meanwhile the connection starts no request. Replication fails a batch together with its
- * successors, so the order is kept. See journal/retries-without-idempotence.md.
+ * Holds the failed batches of one connection until their request's timeout: it finds out whether
+ * each was stored, and otherwise appends it again. A client's own retry can be overtaken by its
+ * pipelined requests, go to another partition or get another sequence, and so reorder or duplicate
+ * records. Meanwhile the connection starts no request. Replication fails a batch together with its
+ * successors, so the order is kept. See journal/holding-writes.md.
  */
 final class GatewayRetries implements Connection.Attachment {
   private static final long BACKOFF_MILLIS = 50;
 
+  /** The response precedes the request's timeout by a tenth of it, at most by this time. */
+  private static final long MAX_TIMEOUT_MARGIN_MILLIS = 1_000;
+
   /** How long an unhealthy gateway keeps a client waiting in order to spare it a duplicate. */
-  private static final long OUTCOME_TIMEOUT_MILLIS = 10_000;
+  private static final long UNHEALTHY_OUTCOME_TIMEOUT_MILLIS = 10_000;
+
+  /** Exceeds the clients' default retry backoffs, so that it lasts while they are refused. */
+  private static final long REFUSAL_HOLD_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(35);
 
   private static final long REFRESH_TIMEOUT_MILLIS = 1_000;
   private static final long REFRESH_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -41,6 +49,7 @@ final class GatewayRetries implements Connection.Attachment {
   private final EventLoop loop;
   private final ClusterView view;
   private final Partitions partitions;
+  private final HeldRequests heldRequests;
   private final Connection connection;
   private final NavigableMap<Long, Batch> failedBatchesByIndex = new TreeMap<>();
   private long batchCount;
@@ -49,20 +58,44 @@ final class GatewayRetries implements Connection.Attachment {
   private boolean awaitsMetadata;
   private long nextRefreshNanos;
 
+  /**
+   * Until then, refusals of new batches are not held, because the client has just had a failure. So
+   * a partition that stays unavailable delays the connection's other partitions only once.
+   */
+  private long nextRefusalHoldNanos;
+
   /** Starts the request that has got its metadata, and waits for the failed batches. */
   private @Nullable Runnable deferredStart;
 
-  GatewayRetries(EventLoop loop, ClusterView view, Partitions partitions, Connection connection) {
+  GatewayRetries(
+      EventLoop loop,
+      ClusterView view,
+      Partitions partitions,
+      HeldRequests heldRequests,
+      Connection connection) {
     this.loop = loop;
     this.view = view;
     this.partitions = partitions;
+    this.heldRequests = heldRequests;
     this.connection = connection;
+    nextRefusalHoldNanos = connection.getOpenNanos();
     nextRefreshNanos = connection.getOpenNanos();
   }
 
-  /** Like {@link Partitions#append}. After a retriable error, the connection is closed. */
-  void appendBatch(KafkaRequest request, long groupId, byte[] bytes, AppendCallback callback) {
-    partitions.append(groupId, bytes, new Batch(request, groupId, bytes, callback));
+  /**
+   * Like {@link Partitions#append}.
+   *
+   * @param needsRetryOrder whether later requests would overtake the client's own retry; if so, the
+   *     connection is closed after a retriable error
+   */
+  void appendBatch(
+      KafkaRequest request,
+      long groupId,
+      byte[] bytes,
+      boolean needsRetryOrder,
+      AppendCallback callback) {
+    partitions.append(
+        groupId, bytes, new Batch(request, groupId, bytes, needsRetryOrder, callback));
   }
 
   /**
@@ -118,13 +151,31 @@ final class GatewayRetries implements Connection.Attachment {
     }
   }
 
+  /** The requests that have not started would overtake the client's retries. */
+  private void closeConnection() {
+    isClosing = true;
+    connection.closeWhenIdle();
+  }
+
+  /** Ends the retries of the batches that may have none, and of their partitions' later batches. */
+  private void cancelRetries() {
+    Set<Long> cancelledGroupIds = new HashSet<>();
+    boolean needsClose = false;
+    for (Batch batch : failedBatchesByIndex.values()) {
+      if (!batch.mayRetry() || cancelledGroupIds.contains(batch.groupId)) {
+        batch.isRetryCancelled = true;
+        cancelledGroupIds.add(batch.groupId);
+        needsClose |= batch.needsRetryOrder;
+      }
+    }
+    if (needsClose) {
+      closeConnection();
+    }
+  }
+
   private void retryBatches() {
     isRetryScheduled = false;
-    if (!failedBatchesByIndex.values().stream().allMatch(Batch::mayRetry)) {
-      // The requests that have not started would overtake the client's retries.
-      isClosing = true;
-      connection.closeWhenIdle();
-    }
+    cancelRetries();
     Set<Long> blockedGroupIds = new HashSet<>();
     for (Batch batch : List.copyOf(failedBatchesByIndex.values())) {
       if (!batch.awaitsOutcome() && !blockedGroupIds.contains(batch.groupId)) {
@@ -148,32 +199,50 @@ final class GatewayRetries implements Connection.Attachment {
     private final KafkaRequest request;
     private final long groupId;
     private final byte[] bytes;
+    private final boolean needsRetryOrder;
     private final AppendCallback callback;
-    private PartitionError lastError = PartitionError.NONE;
+    private boolean isHeld;
+    private boolean exceedsBound;
+    private boolean isRetryCancelled;
 
     /**
      * Where the last attempt was stored although it has failed; incomplete while that is unknown.
      */
     private CompletableFuture<Long> storedOffset = NOT_STORED;
 
-    Batch(KafkaRequest request, long groupId, byte[] bytes, AppendCallback callback) {
+    Batch(
+        KafkaRequest request,
+        long groupId,
+        byte[] bytes,
+        boolean needsRetryOrder,
+        AppendCallback callback) {
       this.request = request;
       this.groupId = groupId;
       this.bytes = bytes;
+      this.needsRetryOrder = needsRetryOrder;
       this.callback = callback;
     }
 
     @Override
     public void onComplete(PartitionError error, long baseOffset) {
-      switch (error) {
-        case UNAVAILABLE, OVERLOADED, OUTCOME_UNKNOWN -> {
-          lastError = error;
-          failedBatchesByIndex.put(index, this);
-          connection.setSuspended(true);
-          scheduleRetry();
-        }
-        default -> callback.onComplete(error, baseOffset);
+      boolean isRetriable =
+          error == PartitionError.UNAVAILABLE
+              || error == PartitionError.OVERLOADED
+              || error == PartitionError.OUTCOME_UNKNOWN;
+      if (isRetriable && tryHold(error)) {
+        failedBatchesByIndex.put(index, this);
+        connection.setSuspended(true);
+        scheduleRetry();
+      } else if (isRetriable) {
+        reportFailure(error);
+      } else {
+        callback.onComplete(error, baseOffset);
       }
+    }
+
+    @Override
+    public void onLeaderless() {
+      callback.onLeaderless();
     }
 
     @Override
@@ -182,31 +251,63 @@ final class GatewayRetries implements Connection.Attachment {
       return storedOffset::complete;
     }
 
+    /** A batch beyond the bound is held for one round, so that it cancels its successors too. */
+    private boolean tryHold(PartitionError error) {
+      boolean isOutcomeUnknown = error == PartitionError.OUTCOME_UNKNOWN;
+      isHeld |=
+          isOutcomeUnknown
+              || needsRetryOrder
+              || (error == PartitionError.UNAVAILABLE && startNanos - nextRefusalHoldNanos >= 0);
+      exceedsBound = isHeld && !heldRequests.tryAddRequest(request, isOutcomeUnknown);
+      return isHeld;
+    }
+
     /** Returns false once the client must retry by itself, here or at another gateway. */
     boolean mayRetry() {
-      return isAwaitedByClient()
+      return !isRetryCancelled
+          && !isClosing
+          && mayHold()
           && !view.mayBeAbandoned(connection)
-          && view.canForwardWrites(request.getClientRegion());
+          && !hasBetterGateway();
     }
 
     boolean awaitsOutcome() {
       return !storedOffset.isDone()
-          && (!isClosing || (isAwaitedByClient() && isYoungerThan(OUTCOME_TIMEOUT_MILLIS)));
+          && mayHold()
+          && isYoungerThan(OutcomeQuery.TIMEOUT_MILLIS)
+          && (!hasBetterGateway()
+              || (needsRetryOrder && isYoungerThan(UNHEALTHY_OUTCOME_TIMEOUT_MILLIS)));
     }
 
     void retryOrComplete() {
       long baseOffset = storedOffset.getNow(Partitions.UNKNOWN);
       if (baseOffset != Partitions.UNKNOWN) {
         callback.onComplete(PartitionError.NONE, baseOffset);
-      } else if (isClosing) {
-        callback.onComplete(lastError, Partitions.UNKNOWN);
+      } else if (!storedOffset.isDone()) {
+        reportFailure(PartitionError.OUTCOME_UNKNOWN);
+      } else if (isRetryCancelled || isClosing) {
+        reportFailure(PartitionError.UNAVAILABLE);
       } else {
         partitions.append(groupId, bytes, this);
       }
     }
 
-    private boolean isAwaitedByClient() {
-      return request.isConnected() && isYoungerThan(((ProduceRequest) request.getBody()).timeout());
+    private void reportFailure(PartitionError error) {
+      nextRefusalHoldNanos = loop.nanoTime() + REFUSAL_HOLD_BACKOFF_NANOS;
+      callback.onComplete(error, Partitions.UNKNOWN);
+    }
+
+    /** A drain releases only the clients that keep their order by themselves. */
+    private boolean hasBetterGateway() {
+      String region = request.getClientRegion();
+      return needsRetryOrder ? !view.canForwardWrites(region) : view.shouldRedirect(region);
+    }
+
+    private boolean mayHold() {
+      long timeoutMillis = ((ProduceRequest) request.getBody()).timeout();
+      return !exceedsBound
+          && request.isConnected()
+          && isYoungerThan(timeoutMillis - Math.min(timeoutMillis / 10, MAX_TIMEOUT_MARGIN_MILLIS));
     }
 
     private boolean isYoungerThan(long millis) {

@@ -73,6 +73,7 @@ public final class ProduceHandler {
   private final ProducerRedirector redirector;
   private final DisplacedBatches displacedBatches = new DisplacedBatches();
   private final SequenceConflicts sequenceConflicts;
+  private final HeldRequests heldRequests;
   private final SecureRandom producerIdSource = new SecureRandom();
   private final MutableInteger refusedRecordCount = new MutableInteger();
   private long requestCount;
@@ -98,6 +99,8 @@ public final class ProduceHandler {
     this.quota = new ByteRateQuota(loop, view::getImage, QuotaType.PRODUCER_BYTE_RATE, tuning);
     this.validator = new BatchValidator(tuning.get(Settings.KAFKA_MAX_DECOMPRESSED_BYTES));
     this.sequenceConflicts = new SequenceConflicts(partitions, displacedBatches);
+    // The other half of the request buffer remains for available partitions.
+    this.heldRequests = new HeldRequests(tuning.get(Settings.KAFKA_REQUEST_BUFFER_BYTES) / 2);
     this.redirector =
         new ProducerRedirector(loop, view, tuning.get(Settings.KAFKA_FORWARDING_GRACE_MS));
   }
@@ -143,7 +146,8 @@ public final class ProduceHandler {
 
   private GatewayRetries getRetries(Connection connection) {
     return connection.getAttachment(
-        GatewayRetries.class, () -> new GatewayRetries(loop, view, partitions, connection));
+        GatewayRetries.class,
+        () -> new GatewayRetries(loop, view, partitions, heldRequests, connection));
   }
 
   public void setLatencyObserver(LongConsumer observer) {
@@ -220,10 +224,9 @@ public final class ProduceHandler {
     private Errors lastError = Errors.NONE;
     private long sizeBytes;
 
-    /** A client's own retries are safe with idempotence, and in order without a pipeline. */
-    private boolean needsRetryOrder;
+    /** Whether {@link #mayBeReorderedByRetry} is true of any valid batch. */
+    private boolean hasReorderableBatch;
 
-    private boolean isRetriedOutOfOrder;
     private boolean isRedirected;
     private boolean hasRenumberedRetry;
 
@@ -321,8 +324,10 @@ public final class ProduceHandler {
         return;
       }
       pendingCount++;
-      needsRetryOrder = mayBeReorderedByRetry(bytes);
-      isRetriedOutOfOrder = needsRetryOrder && ClientSoftware.isJavaClient(request.getConnection());
+      boolean needsRetryOrder = mayBeReorderedByRetry(bytes);
+      hasReorderableBatch |= needsRetryOrder;
+      boolean isRetriedOutOfOrder =
+          needsRetryOrder && ClientSoftware.isJavaClient(request.getConnection());
       boolean isRedirectDue =
           !isGateway && redirector.isRedirectDue(request.getConnection(), groupId);
       isRedirected |= isRedirectDue;
@@ -385,6 +390,7 @@ public final class ProduceHandler {
           : null;
     }
 
+    /** A client's own retries are in order with idempotence, and without a pipeline. */
     private boolean mayBeReorderedByRetry(byte[] bytes) {
       return body.acks() != 0
           && !BatchHeader.isIdempotent(bytes)
@@ -420,7 +426,7 @@ public final class ProduceHandler {
       Connection connection = request.getConnection();
       BooleanSupplier needsRefresh =
           () -> refreshTrigger.shouldRefuseBatch(connection, route, partitionIndex, bytes);
-      if (!needsRetryOrder) {
+      if (!mayBeReorderedByRetry(bytes)) {
         return isRedirectDue || needsRefresh.getAsBoolean();
       }
       RefusalFence fence =
@@ -436,10 +442,11 @@ public final class ProduceHandler {
     }
 
     private void appendBatch(long groupId, byte[] bytes, AppendCallback callback) {
-      if (!needsRetryOrder) {
+      if (body.acks() == 0) {
         partitions.append(groupId, bytes, callback);
       } else {
-        getRetries(request.getConnection()).appendBatch(request, groupId, bytes, callback);
+        getRetries(request.getConnection())
+            .appendBatch(request, groupId, bytes, mayBeReorderedByRetry(bytes), callback);
       }
     }
 
@@ -461,11 +468,12 @@ public final class ProduceHandler {
         return;
       }
       pendingRequestCount--;
+      heldRequests.removeRequest(request);
       if (lastError == Errors.NONE) {
         latencyObserver.accept(loop.nanoTime() - startNanos);
       }
-      if (needsRetryOrder && view.shouldRedirect(request.getClientRegion())) {
-        if (isRetriedOutOfOrder) {
+      if (hasReorderableBatch && view.shouldRedirect(request.getClientRegion())) {
+        if (ClientSoftware.isJavaClient(request.getConnection())) {
           raiseThrottleTime(ProducerHandover.THROTTLE_MILLIS);
           handover.closeAfterResponse(request, requestIndex);
         } else if (isRedirected) {
@@ -530,6 +538,11 @@ public final class ProduceHandler {
         } else {
           handleVerdict(error, baseOffset);
         }
+      }
+
+      @Override
+      public void onLeaderless() {
+        request.releaseProduceWindow();
       }
 
       private void handleVerdict(PartitionError error, long baseOffset) {

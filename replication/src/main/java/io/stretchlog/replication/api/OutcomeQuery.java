@@ -6,6 +6,9 @@ package io.stretchlog.replication.api;
  * callback receives the result of that one.
  */
 public interface OutcomeQuery extends ProposalCallback {
+  /** A query fails after the longest default delivery timeout of the Kafka clients. */
+  long TIMEOUT_MILLIS = 300_000;
+
   /** Returns a command that does not change the state machine. */
   byte[] getNoOpCommand();
 }

@@ -36,8 +36,8 @@ public final class Forwarder {
   private static final long REMOTE_SESSION_PERIOD_MILLIS = 1_500;
   private static final long REMOTE_SESSION_IDLE_MILLIS = 10_000;
 
-  /** The longest default delivery timeout of the Kafka clients. */
-  private static final long PLACEHOLDER_TIMEOUT_MILLIS = 300_000;
+  /** Longer than a leadership transfer; see {@link ProposalCallback#onLeaderless}. */
+  private static final long LEADERLESS_MILLIS = 400;
 
   private final HostContext context;
   private final Long2ObjectHashMap<Replica> replicas;
@@ -382,9 +382,15 @@ public final class Forwarder {
       queue.leaderHintNodeId = NO_NODE;
       sendAll(queue);
     }
+    if (oldest != null
+        && queue.isHeld
+        && hasElapsed(queue.heldSinceNanos, LEADERLESS_MILLIS)
+        && !hasTarget) {
+      List.copyOf(queue.proposals).forEach(proposal -> proposal.callback.onLeaderless());
+    }
     while (!queue.proposals.isEmpty()
         && queue.proposals.getFirst().isPlaceholder
-        && hasElapsed(queue.proposals.getFirst().createdNanos, PLACEHOLDER_TIMEOUT_MILLIS)) {
+        && hasElapsed(queue.proposals.getFirst().createdNanos, OutcomeQuery.TIMEOUT_MILLIS)) {
       removeFirst(queue).callback.onFailed(ProposalFailure.OUTCOME_UNKNOWN);
     }
   }
