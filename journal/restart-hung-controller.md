@@ -10,7 +10,7 @@ Reproducer: `restart-hung-controller`. Found by an independent model tester of g
 
 **Rejected, without building it.** A liveness timer in the supervisor would stop a process without a permit. Other regions' controllers do not accept its token.
 
-**Tests.** `PermitCommandsTest`, `PermitExitTest#withdrawalEndsWithoutADeadProcess`.
+**Tests.** `PermitCommandsTest`, `PermitExitTest#withdrawalEndsWithoutADeadProcessAtLevel1`.
 
 **Measured.** With the fix, the reproducer passed 1 of 1, and its control passed 1 of 1.
 

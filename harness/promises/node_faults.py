@@ -59,7 +59,8 @@ class NodeFault:
     def apply_fault(self) -> None:
         actions: dict[str, Callable[[], bool]] = {
             "kill": lambda: self._send_signal(signal.SIGKILL),
-            "terminate": lambda: self._send_signal(signal.SIGTERM),
+            # An orderly stop that ignores the gate.
+            "terminate": lambda: self._send_signal(signal.SIGUSR1),
             "pause": self._pause_process,
             "pause-controllers": self._pause_process,
             "kill-supervisor": self._machine.kill_supervisor,

@@ -102,6 +102,6 @@ class TemporaryBroker:
     def _stop_process(self, fault_name: str) -> None:
         with contextlib.suppress(ProcessLookupError):
             start_ms, pid = self._machine.get_time_ms(), self._machine.get_pid(self._node)
-            os.kill(pid, signal.SIGTERM)
+            os.kill(pid, signal.SIGUSR1)
             wait_for_exit(pid)
             self._machine.record_fault(fault_name, self._node.node_id, start_ms)

@@ -1,21 +1,36 @@
-"""A permit whose requester has died must not block other regions. --control revokes it."""
+"""A grant whose requester has read it and died must not block other regions. --control withdraws it."""
 
 import json
+import urllib.request
+from typing import Any
 
-from lib.acceptance import Cluster
+from lib.acceptance import Cluster, wait_until
+from lib.permits import find_blocked_restart
 from lib.scenario import IS_CONTROL, run_scenario
 
 
+def call_admin_api(cluster: Cluster, path: str, body: object = None) -> Any:
+    token = next(cluster.directory.rglob("admin-a.token")).read_text().strip()
+    request = urllib.request.Request(
+        cluster.get_region("a")["controllerUrl"] + path,
+        None if body is None else json.dumps(body).encode(),
+        {"Authorization": f"Bearer {token}"},
+    )
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(request, timeout=20) as response:
+        return json.load(response)
+
+
 def find_violation(cluster: Cluster) -> str | None:
-    permit = json.loads(cluster.run_command("permit", "acquire", 1001, "--json").stdout)
+    permit_id = call_admin_api(cluster, "/v1/permits", {"nodeId": 1001})["permitId"]
+    wait_until(
+        lambda: call_admin_api(cluster, f"/v1/permits/{permit_id}")["state"] == "GRANTED",
+        30,
+        "the grant",
+    )
     if IS_CONTROL:
-        cluster.run_command("permit", "revoke", permit["permitId"], "--no-pending-stop")
-    restart = cluster.run_command("broker", "restart", 2, "--timeout", "60s", check=False)
-    if restart.returncode == 0:
-        return None
-    if "holds permit" not in restart.stderr:
-        raise RuntimeError(restart.stderr)
-    return "60 s after its requester exited, an unused permit still blocks another region"
+        cluster.run_command("permit", "withdraw", permit_id)
+    return find_blocked_restart(cluster)
 
 
 run_scenario(find_violation, "--brokers-per-region", 1)

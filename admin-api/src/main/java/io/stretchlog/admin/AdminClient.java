@@ -274,6 +274,11 @@ public final class AdminClient implements AutoCloseable {
     return send("POST", UpgradeStatus.FINALIZE_PATH, null, UpgradeStatus.class);
   }
 
+  /** Stops every node that this controller reaches, without the gate. */
+  public ClusterStopInfo stopCluster() throws IOException {
+    return send("POST", ClusterStopInfo.PATH, null, ClusterStopInfo.class);
+  }
+
   @Override
   public void close() {
     http.close();

@@ -274,6 +274,11 @@ public final class BrokerAgent {
     nodeAgent.addDrainListener(listener);
   }
 
+  /** May be called on any thread. */
+  public StopControl getStopControl() {
+    return nodeAgent.getStopControl();
+  }
+
   /** See {@link NodeAgent#prepareToStop}. */
   public void prepareToStop(Runnable onReady) {
     nodeAgent.prepareToStop(onReady);

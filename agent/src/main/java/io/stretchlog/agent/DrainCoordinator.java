@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A process's side of the permit protocol: it drains while its permit says so, confirms a
- * withdrawal, and has the controller check once more before it stops.
+ * withdrawal, and has the controller check once more before it stops. Until its permit drains it, a
+ * process that waits for the gate keeps its leaders and clients.
  */
 final class DrainCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(DrainCoordinator.class);
@@ -31,8 +32,8 @@ final class DrainCoordinator {
   private static final long UNKNOWN_VERSION = Long.MAX_VALUE;
 
   /**
-   * A process without a permit stops after this many unanswered requests. A deadline instead could
-   * pass during a pause, before the process has noticed that its sessions have ended.
+   * A process that needs no last check stops after this many unanswered requests. A deadline
+   * instead could pass during a pause, before the process has noticed that its sessions have ended.
    */
   private static final int OPTIONAL_ATTEMPT_COUNT = 3;
 
@@ -47,11 +48,15 @@ final class DrainCoordinator {
   private final AbsenceDetector detector;
   private final long clientDrainNanos;
   private final long shutdownTimeoutNanos;
+  private final StopControl stopControl = new StopControl();
   private final List<Runnable> listeners = new ArrayList<>();
   private BooleanSupplier areClientsDrained = () -> true;
   private boolean isDraining;
   private long drainStartNanos;
   private boolean isStopRequested;
+  private long stopRequestNanos;
+  private boolean isStopConfirmed;
+  private String lastRefusal = "";
   private boolean isAcknowledging;
   private boolean isReadingVersion;
 
@@ -88,6 +93,10 @@ final class DrainCoordinator {
     areClientsDrained = condition;
   }
 
+  StopControl getStopControl() {
+    return stopControl;
+  }
+
   boolean isDraining() {
     return isDraining;
   }
@@ -105,11 +114,7 @@ final class DrainCoordinator {
   /** Acts on the current image. Idempotent. */
   void update() {
     Permit permit = findOwnPermit();
-    Node node = metadata.getImage().findNode(transport.getLocalNode().nodeId());
-    setDraining(
-        isStopRequested
-            || (permit != null && permit.state().requiresDrain())
-            || (node != null && node.state() == Node.State.DECOMMISSIONED));
+    updateDraining(permit);
     // A process that is stopping stays counted: its permit ends when its successor is in sync.
     if (permit != null
         && permit.state() == Permit.State.WITHDRAWING
@@ -146,23 +151,24 @@ final class DrainCoordinator {
   /** See {@link NodeAgent#prepareToStop}. */
   void prepareToStop(Runnable onReady) {
     isStopRequested = true;
-    update();
-    long deadlineNanos = loop.nanoTime() + shutdownTimeoutNanos;
-    confirmStop(0, deadlineNanos, () -> awaitDrain(deadlineNanos, onReady));
+    stopRequestNanos = loop.nanoTime();
+    confirmStop(0);
+    awaitDrain(onReady);
   }
 
-  /** Asks the controller leader, without limit while a permit may require the last check. */
-  private void confirmStop(int unansweredCount, long deadlineNanos, Runnable onConfirmed) {
+  /** Asks the controller leader, without limit while the last check is required. */
+  private void confirmStop(int unansweredCount) {
+    if (stopControl.isGateBypassed()) {
+      return;
+    }
     Permit permit = findOwnPermit();
     // The grant of a draining permit may be committed, and not have arrived yet.
     boolean isRequired =
-        (permit != null && permit.state().isActive()) || mayServeUnderUnknownPermit();
-    boolean hasTimedOut =
-        hasRemotePeer()
-            ? unansweredCount >= OPTIONAL_ATTEMPT_COUNT
-            : unansweredCount > 0 && loop.nanoTime() - deadlineNanos >= 0;
-    if (!isRequired && hasTimedOut) {
-      onConfirmed.run();
+        mustPassGate()
+            || (permit != null && permit.state().isActive())
+            || mayServeUnderUnknownPermit();
+    if (!isRequired && unansweredCount >= OPTIONAL_ATTEMPT_COUNT) {
+      isStopConfirmed = true;
       return;
     }
     long startNanos = loop.nanoTime();
@@ -172,18 +178,37 @@ final class DrainCoordinator {
         response -> {
           ControllerResult result = MetadataCodec.decodeResult(response);
           if (result.isSuccess()) {
-            onConfirmed.run();
+            isStopConfirmed = true;
             return;
           }
-          LOGGER.warn("The last check before the stop has not passed: {}", result.message());
-          int nextCount = result.error() == ControllerError.BLOCKED ? 0 : unansweredCount + 1;
+          logRefusal(result.message());
+          int nextCount =
+              isRequired || result.error() == ControllerError.BLOCKED ? 0 : unansweredCount + 1;
           long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNanos);
           loop.scheduleMillis(
               isRequired
                   ? RETRY_DELAY_MILLIS
                   : Math.max(0, OPTIONAL_ATTEMPT_MILLIS - elapsedMillis),
-              () -> confirmStop(nextCount, deadlineNanos, onConfirmed));
+              () -> confirmStop(nextCount));
         });
+  }
+
+  private void logRefusal(String refusal) {
+    if (!refusal.equals(lastRefusal)) {
+      LOGGER.warn(
+          "The last check before the stop has not passed: {}. SIGUSR1 stops the node without it",
+          refusal);
+    }
+    lastRefusal = refusal;
+  }
+
+  private boolean mayStop() {
+    return isStopConfirmed || stopControl.isGateBypassed();
+  }
+
+  /** A process without a session with another region is part of no quorum. */
+  private boolean mustPassGate() {
+    return StopControl.isEveryStopGated(metadata.getImage()) && hasRemotePeer();
   }
 
   private boolean mayServeUnderUnknownPermit() {
@@ -195,11 +220,14 @@ final class DrainCoordinator {
     return transport.getPeers().stream().anyMatch(peer -> !peer.region().equals(region));
   }
 
-  private void awaitDrain(long deadlineNanos, Runnable onReady) {
-    if (isDrained() || loop.nanoTime() - deadlineNanos >= 0) {
+  private void awaitDrain(Runnable onReady) {
+    updateDraining(findOwnPermit());
+    long nowNanos = loop.nanoTime();
+    long elapsedNanos = Math.min(nowNanos - stopRequestNanos, nowNanos - drainStartNanos);
+    if (mayStop() && (isDrained() || elapsedNanos >= shutdownTimeoutNanos)) {
       onReady.run();
     } else {
-      loop.scheduleMillis(POLL_INTERVAL_MILLIS, () -> awaitDrain(deadlineNanos, onReady));
+      loop.scheduleMillis(POLL_INTERVAL_MILLIS, () -> awaitDrain(onReady));
     }
   }
 
@@ -209,7 +237,12 @@ final class DrainCoordinator {
     return permit != null && permit.incarnation() == self.incarnation() ? permit : null;
   }
 
-  private void setDraining(boolean shouldDrain) {
+  private void updateDraining(@Nullable Permit permit) {
+    Node node = metadata.getImage().findNode(transport.getLocalNode().nodeId());
+    boolean shouldDrain =
+        (isStopRequested && (mayStop() || !mustPassGate()))
+            || (permit != null && permit.state().requiresDrain())
+            || (node != null && node.state() == Node.State.DECOMMISSIONED);
     if (shouldDrain == isDraining) {
       return;
     }

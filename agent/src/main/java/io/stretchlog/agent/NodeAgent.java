@@ -33,6 +33,9 @@ public final class NodeAgent {
   private static final long REQUEST_TIMEOUT_MILLIS = 5_000;
   private static final int REPORTS_PER_ADDRESS_CHANGE = 3;
 
+  /** Lets the responses to a stop of the cluster leave before the process exits. */
+  private static final long CLUSTER_STOP_DELAY_MILLIS = 500;
+
   /** What differs between a broker and a controller. */
   public interface Owner {
     /** Returns whether the node has finished starting. */
@@ -160,13 +163,17 @@ public final class NodeAgent {
   }
 
   /**
-   * Drains the node, then calls {@code onReady}. Under a permit that {@linkplain
-   * io.stretchlog.metadata.Permit#needsLastCheck needs it}, it first waits, without limit, until
-   * the controller's last check passes. The drain itself is limited by {@code
-   * controller.shutdown_drain_timeout_ms}.
+   * Drains the node, then calls {@code onReady}. Unless {@link StopControl} bypasses the gate, it
+   * first waits, without limit, until the controller's last check passes. The drain after that is
+   * limited by {@code controller.shutdown_drain_timeout_ms}.
    */
   public void prepareToStop(Runnable onReady) {
     drain.prepareToStop(onReady);
+  }
+
+  /** May be called on any thread. */
+  public StopControl getStopControl() {
+    return drain.getStopControl();
   }
 
   private void updateDrain() {
@@ -250,6 +257,9 @@ public final class NodeAgent {
 
   private Wire.AgentResponse.Builder createProbeResponse(Wire.AgentRequest request) {
     Wire.AgentResponse.Builder response = Wire.AgentResponse.newBuilder();
+    if (request.getStopsCluster()) {
+      loop.scheduleMillis(CLUSTER_STOP_DELAY_MILLIS, getStopControl()::requestClusterStop);
+    }
     if (request.getNeedsMetadata()) {
       response.setMetadata(MetadataCodec.encodeSnapshot(metadata.getImage()));
     }

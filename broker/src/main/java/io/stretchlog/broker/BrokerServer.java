@@ -6,6 +6,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stretchlog.agent.AgentConfig;
 import io.stretchlog.agent.BrokerAgent;
 import io.stretchlog.agent.NodeRuntime;
+import io.stretchlog.agent.StopControl;
 import io.stretchlog.kafka.network.KafkaListener;
 import io.stretchlog.kafka.security.ClientSecurity;
 import io.stretchlog.metadata.config.BrokerConfig;
@@ -171,6 +172,11 @@ public final class BrokerServer implements AutoCloseable {
    */
   public void awaitTermination() throws IOException {
     runtime.awaitTermination();
+  }
+
+  /** May be called on any thread. */
+  public StopControl getStopControl() {
+    return services.node().getAgent().getStopControl();
   }
 
   /** Hands leaders and clients to other brokers, answers the writes in flight, and stops. */

@@ -2,6 +2,7 @@ package io.stretchlog.cli;
 
 import io.stretchlog.admin.ClusterStatus;
 import io.stretchlog.admin.PermitInfo;
+import io.stretchlog.metadata.Permit;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,7 +54,10 @@ final class CheckRegionCommand extends AdminCommand {
                 output,
                 admin -> requireNoBlockers(admin.getStatus(), open -> open.state().isActive()))
             .acquirePermit(
-                controllerId, false, "stop of region " + regionName, RESERVATION_TIMEOUT);
+                controllerId,
+                false,
+                Permit.formatRegionStopReason(regionName),
+                RESERVATION_TIMEOUT);
     output.printMessage(
         "Stop region "
             + regionName

@@ -174,7 +174,8 @@ final class LocalCommand {
   @Command(name = "down", description = "Stop every process. The data stays.")
   void stopCluster(
       @Mixin Target target,
-      @Option(names = "--kill", description = "Use SIGKILL instead of SIGTERM.") boolean kill,
+      @Option(names = "--kill", description = "Use SIGKILL instead of an orderly shutdown.")
+          boolean kill,
       @Mixin Output output)
       throws IOException, InterruptedException {
     if (kill) {

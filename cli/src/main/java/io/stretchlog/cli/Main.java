@@ -40,6 +40,7 @@ public final class Main {
           TopicCommand.class,
           BrokerCommand.class,
           RollingRestartCommand.class,
+          StopClusterCommand.class,
           UpgradeCommand.class,
           PermitCommand.class,
           MoveCommand.class,

@@ -111,13 +111,14 @@ final class PermitRequests {
         }
         progress.reportAndPause(state);
         try {
+          // Read first: a grant may have expired since the last attempt.
+          permit = admin.callOnce(client -> client.getPermit(permitId));
           if (expected == Permit.State.STOPPING
               && (permit.state() == Permit.State.GRANTED || permit.state() == expected)) {
             lastCheck.run(admin);
             permit = admin.callOnce(client -> client.confirmPermit(permitId));
             break;
           }
-          permit = admin.callOnce(client -> client.getPermit(permitId));
           state = describe(permit);
           HungControllers.killIfHung(cluster, admin, permit);
         } catch (IOException e) {

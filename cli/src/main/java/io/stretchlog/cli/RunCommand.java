@@ -1,10 +1,14 @@
 package io.stretchlog.cli;
 
+import io.stretchlog.agent.StopControl;
 import io.stretchlog.broker.BrokerServer;
 import io.stretchlog.broker.HeapSizer;
 import io.stretchlog.controller.ControllerServer;
 import io.stretchlog.kubernetes.Operator;
+import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.supervisor.Supervisor;
+import io.stretchlog.supervisor.SupervisorClient;
+import io.stretchlog.supervisor.process.UngatedStopSignal;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +22,9 @@ import picocli.CommandLine.Option;
     description = "Run one broker, controller, supervisor or operator in the foreground.")
 final class RunCommand {
   private static final Logger LOG = LoggerFactory.getLogger(RunCommand.class);
+
+  /** Tells systemd not to restart the node: see deploy/systemd/stretchlog.service. */
+  private static final int CLUSTER_STOP_EXIT_CODE = 80;
 
   private interface Termination {
     void await() throws Exception;
@@ -33,7 +40,9 @@ final class RunCommand {
               description = "The broker's id in the file.")
           int nodeId)
       throws IOException {
-    BrokerServer server = BrokerServer.start(config.read(), nodeId);
+    ClusterConfig clusterConfig = config.read();
+    BrokerServer server = BrokerServer.start(clusterConfig, nodeId);
+    handleUngatedStops(server.getStopControl(), clusterConfig, nodeId);
     HeapSizer.startSizing();
     return serve(server, server::awaitTermination);
   }
@@ -48,7 +57,9 @@ final class RunCommand {
               description = "The controller's id in the file.")
           int nodeId)
       throws IOException {
-    ControllerServer server = ControllerServer.start(config.read(), nodeId);
+    ClusterConfig clusterConfig = config.read();
+    ControllerServer server = ControllerServer.start(clusterConfig, nodeId);
+    handleUngatedStops(server.getStopControl(), clusterConfig, nodeId);
     return serve(server, server::awaitTermination);
   }
 
@@ -75,6 +86,34 @@ final class RunCommand {
   int runOperator(@Mixin OperatorOptions options) throws IOException {
     Operator operator = Operator.start(options.convertOptions());
     return serve(operator, operator::runReconciler);
+  }
+
+  /** Makes the node exit on SIGUSR1, and when the whole cluster stops. */
+  private static void handleUngatedStops(StopControl control, ClusterConfig config, int nodeId) {
+    UngatedStopSignal.setHandler(() -> {
+      LOG.warn("Node {} stops without the gate, on SIGUSR1", nodeId);
+      control.bypassGate();
+      System.exit(0);
+    });
+    Thread.ofPlatform()
+        .name("cluster-stop")
+        .daemon()
+        .start(() -> {
+          control.awaitClusterStop();
+          LOG.warn("Node {} stops, because an operator stops the whole cluster", nodeId);
+          notifySupervisor(config, config.getRegionOf(nodeId));
+          System.exit(CLUSTER_STOP_EXIT_CODE);
+        });
+  }
+
+  private static void notifySupervisor(ClusterConfig config, String region) {
+    try {
+      if (config.getRegion(region).supervisor() != null) {
+        new SupervisorClient(config, region).announceClusterStop();
+      }
+    } catch (IOException e) {
+      LOG.error("Cannot tell the supervisor that the cluster stops: {}", e.toString());
+    }
   }
 
   /** Blocks until the server ends, and returns the exit code. */

@@ -57,8 +57,12 @@ public final class StartupTraining {
     ClusterConfig config = ConfigFile.read(configFile);
     List<AutoCloseable> servers = new ArrayList<>();
     for (RegionConfig region : config.regions().values()) {
-      servers.add(ControllerServer.start(config, region.controller().id()));
-      servers.addFirst(BrokerServer.start(config, region.brokers().getFirst().id()));
+      ControllerServer controller = ControllerServer.start(config, region.controller().id());
+      BrokerServer broker = BrokerServer.start(config, region.brokers().getFirst().id());
+      controller.getStopControl().bypassGate();
+      broker.getStopControl().bypassGate();
+      servers.add(controller);
+      servers.addFirst(broker);
     }
     for (String command :
         List.of("permit list", "topic create training", "broker list", "status")) {

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stretchlog.local.LocalCluster;
+import io.stretchlog.supervisor.process.Processes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,16 @@ class LocalClusterCommandsTest {
     runOnCluster("local", "heal").assertSuccess();
     runOnCluster("broker", "restart", 1, "--timeout", "5m").assertSuccess();
     assertThat(readRegion("a").at("/brokers/0/pid")).isNotEqualTo(region.at("/brokers/0/pid"));
+
+    List<ProcessHandle> servers =
+        cluster.getInfo().listServerPids().stream()
+            .map(pid -> ProcessHandle.of(pid).orElseThrow())
+            .toList();
+    runOnCluster("stop-cluster").assertFailure(1, "--accept-outage");
+    runOnCluster("stop-cluster", "--accept-outage").assertSuccess();
+    assertThat(Processes.awaitExit(servers, TIMEOUT)).isTrue();
+    assertThat(cluster.getInfo().listServerPids()).isEmpty();
+    runOnCluster("local", "up", "--timeout", "5m").assertSuccess();
 
     runOnCluster("local", "down").assertSuccess();
     assertThat(cluster.getInfo().listServerPids()).isEmpty();

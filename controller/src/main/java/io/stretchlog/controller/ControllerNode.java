@@ -1,14 +1,17 @@
 package io.stretchlog.controller;
 
 import io.stretchlog.admin.ClusterStatus;
+import io.stretchlog.admin.ClusterStopInfo;
 import io.stretchlog.admin.ControllerRecoveryInfo;
 import io.stretchlog.admin.UpgradeStatus;
 import io.stretchlog.agent.ControllerChannel;
 import io.stretchlog.agent.FeatureLevelTracker;
 import io.stretchlog.agent.LocalReplicas;
 import io.stretchlog.agent.NodeAgent;
+import io.stretchlog.agent.StopControl;
 import io.stretchlog.controller.admin.AdminCall;
 import io.stretchlog.controller.admin.AdminRouter;
+import io.stretchlog.controller.admin.ClusterStop;
 import io.stretchlog.controller.admin.CoalescedRead;
 import io.stretchlog.controller.admin.ControllerRecovery;
 import io.stretchlog.controller.admin.NewPartitions;
@@ -151,6 +154,11 @@ public final class ControllerNode {
     agent.start();
   }
 
+  /** May be called on any thread. */
+  public StopControl getStopControl() {
+    return agent.getStopControl();
+  }
+
   /** See {@link NodeAgent#prepareToStop}. */
   public void prepareToStop(Runnable onReady) {
     agent.prepareToStop(onReady);
@@ -192,6 +200,11 @@ public final class ControllerNode {
     if (request.getMethod().equals("POST")
         && request.getPath().equals(ControllerRecoveryInfo.PATH)) {
       recovery.handleRequest(request, response -> callback.accept(response.build()));
+      return;
+    }
+    if (request.getMethod().equals("POST") && request.getPath().equals(ClusterStopInfo.PATH)) {
+      new ClusterStop(agent.getAgentRpc(), self.nodeId(), request, callback)
+          .stopNodes(state.getImage());
       return;
     }
     boolean isRead = request.getMethod().equals("GET");

@@ -1,6 +1,7 @@
 package io.stretchlog.controller;
 
 import io.stretchlog.agent.NodeRuntime;
+import io.stretchlog.agent.StopControl;
 import io.stretchlog.controller.admin.AdminHttpServer;
 import io.stretchlog.controller.admin.StatusPage;
 import io.stretchlog.metadata.config.ClusterConfig;
@@ -132,6 +133,11 @@ public final class ControllerServer implements AutoCloseable {
   /** Waits for {@link #close}; throws as soon as the controller has failed. */
   public void awaitTermination() throws IOException {
     runtime.awaitTermination();
+  }
+
+  /** May be called on any thread. */
+  public StopControl getStopControl() {
+    return node.getStopControl();
   }
 
   /** Hands over the leadership, then stops. */

@@ -91,6 +91,7 @@ class ControllerServerTest {
   @AfterAll
   void stopControllers() throws IOException {
     for (ControllerServer server : servers) {
+      server.getStopControl().bypassGate();
       server.close();
     }
   }

@@ -11,6 +11,7 @@ import io.stretchlog.supervisor.process.JavaLauncher;
 import io.stretchlog.supervisor.process.JvmSizing;
 import io.stretchlog.supervisor.process.ProcessTag;
 import io.stretchlog.supervisor.process.Processes;
+import io.stretchlog.supervisor.process.UngatedStopSignal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -141,14 +142,14 @@ final class LocalProcesses {
     killMatching(tag -> tag.scope().equals(scope) || isNodeOf(config.getRegionNames(), tag));
   }
 
-  /** Lets the nodes shut down on SIGTERM, and kills what remains after a timeout. */
+  /** Lets the nodes shut down without the gate, and kills what remains after a timeout. */
   void stopAll() throws IOException, InterruptedException {
     killSupervisors(config.getRegionNames());
     List<ProcessHandle> nodes =
         findMatching(tag -> isNodeOf(config.getRegionNames(), tag)).stream()
             .filter(node -> !Processes.isPaused(node))
             .toList();
-    nodes.forEach(ProcessHandle::destroy);
+    UngatedStopSignal.sendTo(nodes);
     Processes.awaitExit(nodes, GRACEFUL_STOP_TIMEOUT);
     killAll();
   }

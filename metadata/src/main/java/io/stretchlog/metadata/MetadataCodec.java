@@ -251,6 +251,7 @@ public final class MetadataCodec {
         .setRequestTimeMillis(permit.requestTimeMillis())
         .setIsExempt(permit.isExempt())
         .setIsExpired(permit.isExpired())
+        .setReplacesConfirmed(permit.replacesConfirmed())
         .build();
   }
 
@@ -267,7 +268,8 @@ public final class MetadataCodec {
         wire.getReason(),
         wire.getRequestTimeMillis(),
         wire.getIsExempt(),
-        wire.getIsExpired());
+        wire.getIsExpired(),
+        wire.getReplacesConfirmed());
   }
 
   private static <T> int internValue(Map<T, Integer> table, T value) {

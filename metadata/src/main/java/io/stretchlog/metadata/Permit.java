@@ -10,6 +10,8 @@ package io.stretchlog.metadata;
  * @param rollingRestartId the rolling restart that the request belongs to, or 0
  * @param isExempt whether the last check skipped the gate, because the process was dead or hung
  * @param isExpired whether it was withdrawn because its requester did not renew the lease
+ * @param replacesConfirmed whether it has replaced a confirmed permit, whose requester may still
+ *     kill the process
  */
 public record Permit(
     long permitId,
@@ -23,7 +25,10 @@ public record Permit(
     String reason,
     long requestTimeMillis,
     boolean isExempt,
-    boolean isExpired) {
+    boolean isExpired,
+    boolean replacesConfirmed) {
+  /** The reason of a permit that a process has requested for itself. */
+  public static final String SIGTERM_REASON = "SIGTERM";
 
   /** The ordinals are part of the disk and peer formats. */
   public enum State {
@@ -63,6 +68,11 @@ public record Permit(
     }
   }
 
+  /** Returns the reason of the controller's permit under which all of {@code region} stops. */
+  public static String formatRegionStopReason(String region) {
+    return "stop of region " + region;
+  }
+
   /** Returns whether the permit has been granted, and its process may still stop under it. */
   public boolean needsLastCheck() {
     return state == State.GRANTED || state == State.STOPPING || state == State.WITHDRAWING;
@@ -98,6 +108,7 @@ public record Permit(
         reason,
         requestTimeMillis,
         newIsExempt,
-        newIsExpired);
+        newIsExpired,
+        replacesConfirmed);
   }
 }

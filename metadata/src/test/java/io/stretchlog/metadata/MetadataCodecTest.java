@@ -113,6 +113,7 @@ class MetadataCodecTest {
                 "why",
                 4,
                 random.nextBoolean(),
+                random.nextBoolean(),
                 random.nextBoolean()));
     return delta.build();
   }

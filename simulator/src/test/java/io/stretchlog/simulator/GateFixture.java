@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.admin.PermitInfo;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.Permit.State;
+import io.stretchlog.transport.FeatureLevel;
+import io.stretchlog.transport.Release;
 
 /** A simulated cluster under load, and the steps of a permit's requester. */
 abstract class GateFixture {
@@ -26,6 +28,13 @@ abstract class GateFixture {
     cluster.awaitInSync();
     load = new SimulatedLoad(cluster, "orders");
     cluster.scheduler.runForMillis(500);
+  }
+
+  /** At level 1, a process obeys SIGTERM without a permit, and grants do not expire. */
+  void startClusterAtLevel1() {
+    SimulatedCluster newCluster = new SimulatedCluster(2, 1);
+    newCluster.network.setRelease(new Release("0.2.1", FeatureLevel.LEVEL_1));
+    startCluster(newCluster, 1);
   }
 
   long grantAsHung(int brokerId) {

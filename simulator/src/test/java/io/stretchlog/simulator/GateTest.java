@@ -205,17 +205,25 @@ class GateTest extends GateFixture {
     assertThat(getState(permitId)).isEqualTo(State.RELEASED);
   }
 
-  @Test
-  void permitOfAVanishedHolderNeverExpires() {
-    startCluster(1);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void permitOfAVanishedHolderNeverExpiresIfConfirmedOrAtLevel1(boolean isConfirmed) {
+    if (isConfirmed) {
+      startCluster(1);
+    } else {
+      startClusterAtLevel1();
+    }
     long permitId = admin.requestPermit(1);
     awaitState(permitId, State.GRANTED);
+    if (isConfirmed) {
+      admin.confirmPermit(permitId);
+    }
     load.stop();
     long otherId = admin.requestPermit(2);
     pollPermit(otherId, 600_000);
     assertThat(List.of(permitId, otherId))
         .map(this::getState)
-        .containsExactly(State.GRANTED, State.WAITING);
+        .containsExactly(isConfirmed ? State.STOPPING : State.GRANTED, State.WAITING);
   }
 
   @Test
@@ -351,8 +359,8 @@ class GateTest extends GateFixture {
   }
 
   @Test
-  void brokerThatHungWithoutAPermitStopsWithoutControllers() {
-    startCluster(1);
+  void brokerThatHungWithoutAPermitStopsWithoutControllersAtLevel1() {
+    startClusterAtLevel1();
     cluster.getProcess(2).node().pause();
     cluster.scheduler.runForMillis(6_000);
     cluster.getProcess(2).node().resume();
@@ -499,8 +507,8 @@ class GateTest extends GateFixture {
   }
 
   @Test
-  void withdrawnGrantStaysCountedUntilItsProcessConfirms() {
-    startCluster(1);
+  void withdrawnGrantStaysCountedUntilItsProcessConfirmsAtLevel1() {
+    startClusterAtLevel1();
     long permitId = admin.requestPermit(1);
     awaitState(permitId, State.GRANTED);
     cluster.getProcess(1).node().pause();

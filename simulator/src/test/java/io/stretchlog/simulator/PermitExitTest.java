@@ -66,8 +66,8 @@ class PermitExitTest extends GateFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void withdrawalEndsWithoutADeadProcess(boolean isRestart) {
-    startCluster(1);
+  void withdrawalEndsWithoutADeadProcessAtLevel1(boolean isRestart) {
+    startClusterAtLevel1();
     cluster.kill(1002);
     long permitId = admin.requestPermit(new PermitRequest(1002, false, isRestart, "test"));
     awaitState(permitId, State.GRANTED);

@@ -37,7 +37,7 @@ class RemainingQuorumTest extends GateFixture {
     long permitId = admin.requestPermit(new PermitRequest(1, true, false, "disk"));
     assertThat(getState(permitId)).isEqualTo(State.GRANTED);
     cluster.getProcess(1).node().resume();
-    cluster.scheduler.runForMillis(60_000);
+    pollPermit(permitId, 60_000);
     cluster.maxIoNanos = nodeId -> nodeId == 3 ? 900_000_000 : 1_500_000;
     cluster.scheduler.runForMillis(5_000);
 
@@ -45,7 +45,7 @@ class RemainingQuorumTest extends GateFixture {
         .contains("broker 3 (region c) is degraded");
 
     cluster.maxIoNanos = _ -> 1_500_000;
-    cluster.scheduler.runForMillis(60_000);
+    pollPermit(permitId, 60_000);
     assertThat(admin.confirmPermit(permitId).error()).isEqualTo(ControllerError.NONE);
   }
 

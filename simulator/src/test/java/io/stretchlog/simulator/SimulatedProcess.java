@@ -1,5 +1,6 @@
 package io.stretchlog.simulator;
 
+import io.stretchlog.agent.StopControl;
 import io.stretchlog.broker.BrokerNode;
 import io.stretchlog.broker.ClientServices;
 import io.stretchlog.controller.ControllerNode;
@@ -61,6 +62,10 @@ public record SimulatedProcess(
   public boolean hasGaps(long groupId) {
     PartitionLog log = findLog(groupId);
     return log != null && !log.getGaps(getPartitions().getEndOffset(groupId)).isEmpty();
+  }
+
+  StopControl getStopControl() {
+    return broker != null ? broker.getAgent().getStopControl() : controller.getStopControl();
   }
 
   /** Drains the node and closes its storage, as on SIGTERM. */

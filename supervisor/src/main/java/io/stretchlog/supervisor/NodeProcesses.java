@@ -11,6 +11,7 @@ import io.stretchlog.supervisor.process.JvmSizing;
 import io.stretchlog.supervisor.process.ProcessTag;
 import io.stretchlog.supervisor.process.Processes;
 import io.stretchlog.supervisor.process.StateFiles;
+import io.stretchlog.supervisor.process.UngatedStopSignal;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -47,7 +48,7 @@ final class NodeProcesses {
   private static final class NodeProcess {
     @Nullable ProcessHandle handle;
 
-    /** Set once SIGTERM has been sent without a permit. */
+    /** Set once the process has been told to stop without a permit. */
     @Nullable Long killDeadlineNs;
 
     /** The task whose permit was last confirmed for this process, or 0. */
@@ -189,6 +190,19 @@ final class NodeProcesses {
     }
   }
 
+  /** Stops every node without a permit. Returns whether all have exited. */
+  synchronized boolean stopAllNodes() {
+    boolean haveAllExited = true;
+    for (NodeConfig node : store.getNodes()) {
+      NodeProcess process = getProcess(node.id());
+      if (process.handle != null && Processes.isRunning(process.handle)) {
+        stop(node, process, process.handle);
+        haveAllExited = false;
+      }
+    }
+    return haveAllExited;
+  }
+
   private NodeProcess getProcess(int nodeId) {
     return processes.computeIfAbsent(nodeId, unused -> new NodeProcess());
   }
@@ -213,9 +227,13 @@ final class NodeProcesses {
     if (process.killDeadlineNs == null) {
       LOG.info("Stopping node {} with pid {}", node.id(), handle.pid());
       process.killDeadlineNs = System.nanoTime() + getStopTimeoutNs();
-      handle.destroy();
+      try {
+        UngatedStopSignal.sendTo(List.of(handle));
+      } catch (IOException e) {
+        LOG.error("Cannot signal node {}: {}", node.id(), e.toString());
+      }
     } else if (System.nanoTime() - process.killDeadlineNs > 0 || Processes.isPaused(handle)) {
-      LOG.warn("Node {} did not exit on SIGTERM; sending SIGKILL", node.id());
+      LOG.warn("Node {} did not exit on SIGUSR1; sending SIGKILL", node.id());
       handle.destroyForcibly();
     }
   }

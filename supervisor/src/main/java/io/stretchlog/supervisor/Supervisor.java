@@ -44,6 +44,7 @@ public final class Supervisor implements AutoCloseable {
     ClusterConfig config = ConfigFile.read(configFile);
     SupervisorFiles files = SupervisorFiles.open(config, region);
     lock = StateFiles.lock(files.getLockFile(), "another supervisor uses " + files.directory());
+    Files.deleteIfExists(files.getClusterStopFile());
     store = new StateStore(files, configFile);
     controller = AdminClient.createForScheduler(config, region);
     NodeProcesses processes = new NodeProcesses(files, store, controller, nodeMainClass);
@@ -58,7 +59,7 @@ public final class Supervisor implements AutoCloseable {
                     () -> checkDirectoryExists(files),
                     store::reloadConfig,
                     inbox::applyPendingRequests,
-                    processes::reconcile)),
+                    () -> reconcileProcesses(files, processes))),
             startLoop(
                 "supervisor-permits", this::getPermitPollInterval, List.of(tasks::advanceTasks)),
             startLoop(
@@ -71,7 +72,7 @@ public final class Supervisor implements AutoCloseable {
     return new Supervisor(configFile, region, JavaLauncher.CLI_MAIN_CLASS);
   }
 
-  /** Blocks until {@link #close}, or throws the error that stopped the supervisor. */
+  /** Blocks until {@link #close} or a stop of the cluster, or throws the supervisor's failure. */
   public void awaitTermination() throws ExecutionException, InterruptedException {
     termination.get();
   }
@@ -90,7 +91,16 @@ public final class Supervisor implements AutoCloseable {
     }
     controller.close();
     lock.close();
-    LOG.info("The supervisor has stopped; its nodes keep running");
+    LOG.info("The supervisor has stopped; running nodes are unaffected");
+  }
+
+  private void reconcileProcesses(SupervisorFiles files, NodeProcesses processes) {
+    if (!Files.exists(files.getClusterStopFile())) {
+      processes.reconcile();
+    } else if (processes.stopAllNodes()) {
+      LOG.info("The supervisor exits, because an operator has stopped the whole cluster");
+      termination.complete(null);
+    }
   }
 
   /** Without its state, a supervisor would start removed brokers and forget its open permits. */

@@ -51,6 +51,11 @@ public final class SupervisorClient {
     }
   }
 
+  /** Makes a running supervisor stop its remaining nodes and exit. The next one is unaffected. */
+  public void announceClusterStop() throws IOException {
+    Files.write(files.getClusterStopFile(), new byte[0]);
+  }
+
   public SupervisorState readState() throws IOException {
     return files.readState();
   }

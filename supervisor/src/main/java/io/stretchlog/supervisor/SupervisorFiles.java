@@ -39,6 +39,11 @@ record SupervisorFiles(String region, Path directory, String scope) {
     return directory.resolve("admin-address");
   }
 
+  /** Created by a node that exits because the whole cluster stops. */
+  Path getClusterStopFile() {
+    return directory.resolve("cluster-stop");
+  }
+
   Path getLockFile() {
     return directory.resolve("lock");
   }

@@ -2,6 +2,7 @@ package io.stretchlog.supervisor;
 
 import io.stretchlog.metadata.config.ConfigFile;
 import io.stretchlog.metadata.config.NodeConfig;
+import io.stretchlog.supervisor.process.UngatedStopSignal;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -20,6 +21,7 @@ final class FakeNode {
   public static void main(String[] arguments) throws IOException, InterruptedException {
     NodeConfig node =
         ConfigFile.read(Path.of(arguments[3])).getNode(Integer.parseInt(arguments[5]));
+    UngatedStopSignal.setHandler(() -> System.exit(0));
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> {

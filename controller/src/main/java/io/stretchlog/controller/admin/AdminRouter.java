@@ -7,6 +7,7 @@ import io.stretchlog.admin.RecoveryInfo;
 import io.stretchlog.admin.RollingRestartInfo;
 import io.stretchlog.admin.TopicInfo;
 import io.stretchlog.admin.UpgradeStatus;
+import io.stretchlog.agent.StopControl;
 import io.stretchlog.controller.gate.PermitChanges;
 import io.stretchlog.controller.gate.PermitCoordinator;
 import io.stretchlog.controller.move.MoveChanges;
@@ -365,8 +366,12 @@ public final class AdminRouter {
     writer.update(
         (image, delta) -> permitId.set(permits.requestPermit(image, delta, request)),
         call.respondAfterCommit(() -> {
-          permits.renewLease(permitId.get());
           Permit permit = PermitChanges.requirePermit(getImage(), permitId.get());
+          // A requester that waits for another one's permit to end must not keep it alive.
+          if (permit.reason().equals(request.reason())
+              || !StopControl.isEveryStopGated(getImage())) {
+            permits.renewLease(permit.permitId());
+          }
           // An earlier confirmation says nothing about the present: this requester needs its own.
           return StatusBuilder.describePermit(
               permit.state() == Permit.State.STOPPING

@@ -93,7 +93,11 @@ public final class PermitChanges {
             request.reason(),
             nowMillis,
             false,
-            false));
+            false,
+            open != null
+                && PermitLeases.doGrantsExpire(image)
+                && (open.state() == Permit.State.STOPPING
+                    || (open.needsLastCheck() && open.replacesConfirmed()))));
     pruneFinalPermits(image, delta);
     return permitId;
   }
@@ -177,6 +181,7 @@ public final class PermitChanges {
                 rollingRestartId,
                 "rolling restart",
                 nowMillis,
+                false,
                 false,
                 false));
       } else if (open.rollingRestartId() != 0) {

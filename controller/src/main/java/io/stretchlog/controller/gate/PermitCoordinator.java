@@ -83,7 +83,7 @@ public final class PermitCoordinator {
     this.writer = writer;
     this.reports = reports;
     this.prober = prober;
-    leases = new PermitLeases(loop);
+    leases = new PermitLeases(loop, writer::getCommittedImage);
     gate = new StopGate(reports, tuning.get(Settings.CONTROLLER_MAX_STOPPED_PERCENT));
   }
 
@@ -122,26 +122,62 @@ public final class PermitCoordinator {
   }
 
   /**
-   * Runs the last check for {@code process}, which is about to stop, if a permit requires one. The
-   * process cannot tell: it does not know of a permit that was granted while it hung.
+   * Decides whether {@code process}, which has received SIGTERM, may exit now. It repeats the call
+   * until that succeeds. From feature level 2, the call requests a permit if the process has none.
    *
    * @param isReadOnly whether only to make the version in the response current
    */
   public void confirmStop(
       NodeInfo process, boolean isReadOnly, Consumer<ControllerResult> callback) {
     writer.confirmRead(result -> {
-      Permit permit = writer.getPendingImage().findOpenPermit(process.nodeId());
-      if (result.isSuccess()
-          && !isReadOnly
-          && permit != null
+      MetadataImage image = writer.getPendingImage();
+      Permit permit = image.findOpenPermit(process.nodeId());
+      if (!result.isSuccess() || isReadOnly) {
+        callback.accept(result);
+      } else if (permit != null
           && permit.incarnation() == process.incarnation()
           && permit.needsLastCheck()) {
+        leases.renewLease(permit);
         // A process that has received SIGTERM never acknowledges a withdrawal.
         runLastCheck(permit, true, callback);
-      } else {
+      } else if (!SignalledStops.needsPermit(image, process)) {
         callback.accept(result);
+      } else if (SignalledStops.findRegionReservation(image, process.region()) != null) {
+        runLastCheckUnderReservation(process, callback);
+      } else {
+        requestOwnPermit(process, callback);
       }
     });
+  }
+
+  /** Records or renews the request of {@code process}, and answers with what it waits for. */
+  private void requestOwnPermit(NodeInfo process, Consumer<ControllerResult> callback) {
+    writer.update(
+        (image, delta) -> requestPermit(image, delta, SignalledStops.createRequest(image, process)),
+        result -> {
+          Permit permit = writer.getCommittedImage().findOpenPermit(process.nodeId());
+          if (!result.isSuccess()) {
+            callback.accept(result);
+          } else if (permit == null) {
+            callback.accept(
+                new ControllerResult(ControllerError.BLOCKED, "its permit has been withdrawn"));
+          } else {
+            leases.renewLease(permit);
+            callback.accept(SignalledStops.describeWait(permit, getBlockers(permit.permitId())));
+          }
+        });
+  }
+
+  /** The reservation already excludes the other regions, so no further permit is recorded. */
+  private void runLastCheckUnderReservation(NodeInfo process, Consumer<ControllerResult> callback) {
+    probeNode(
+        writer.getCommittedImage(),
+        process.nodeId(),
+        evidence ->
+            writer.update(
+                (image, _) ->
+                    decideLastCheck(image, SignalledStops.derivePermit(image, process), evidence),
+                callback));
   }
 
   /**
@@ -248,9 +284,9 @@ public final class PermitCoordinator {
       } else if (!isUngranted && PermitChanges.isRemoved(node, reports)) {
         endPermitOfRemovedBroker(permit);
       } else if (permit.state() == Permit.State.WITHDRAWING
-          && permit.isRestart()
+          && (permit.isRestart() || leases.isLateStopGated(permit))
           && reports.isDead(node)) {
-        // The region's scheduler confirms before every signal, so none is pending.
+        // A restart's scheduler confirms before every signal, so none is pending.
         changeState(permit, Permit.State.WITHDRAWN);
       } else if (permit.state() == Permit.State.DRAINING
           || (permit.state() == Permit.State.RECOVERING && checkStartup(image, permit))) {
@@ -277,16 +313,19 @@ public final class PermitCoordinator {
     }
   }
 
-  /**
-   * An unreachable node could not acknowledge the withdrawal of a grant, nor get another permit.
-   */
+  /** Below level 2, the withdrawal of an unreachable node's grant might never end. */
   private boolean isAbandoned(Permit permit) {
     return leases.isExpired(permit)
         && (permit.state().isUngranted()
-            || (permit.state() == Permit.State.GRANTED && reports.isReachable(permit.nodeId())));
+            || (permit.state() == Permit.State.GRANTED
+                && (leases.isLateStopGated(permit) || reports.isReachable(permit.nodeId()))));
   }
 
   private void expireRequest(Permit permit) {
+    if (permit.rollingRestartId() != 0) {
+      requeueRollingRestart(permit);
+      return;
+    }
     writer.update((image, delta) -> {
       if (permit.equals(image.findPermit(permit.permitId()))) {
         LOGGER.info(
@@ -296,6 +335,22 @@ public final class PermitCoordinator {
         PermitChanges.recordWithdrawal(delta, permit.withExpiry());
       }
     });
+  }
+
+  /**
+   * No node may be skipped, so the requests of a region whose scheduler has not used {@code
+   * expired} queue again, all at once and behind those of the other regions.
+   */
+  private void requeueRollingRestart(Permit expired) {
+    for (Permit permit : writer.getCommittedImage().getOpenPermits()) {
+      if (permit.rollingRestartId() == expired.rollingRestartId()
+          && permit.region().equals(expired.region())) {
+        blockedRounds.put(permit.permitId(), roundCount);
+        if (permit.state() == Permit.State.DRAINING || permit.state() == Permit.State.GRANTED) {
+          changeState(permit, Permit.State.WAITING);
+        }
+      }
+    }
   }
 
   /** Returns whether the new process reports that it serves; otherwise records that blocker. */

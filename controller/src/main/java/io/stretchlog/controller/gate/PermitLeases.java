@@ -1,27 +1,43 @@
 package io.stretchlog.controller.gate;
 
 import io.stretchlog.admin.PermitRequest;
+import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
- * Tracks which requests still have a requester. A request is leased until its requester has read
- * the grant; those of a rolling restart never are. Leases are not in the log: a new leader restarts
- * those of ungranted requests, and assumes that every earlier grant has been read.
+ * Tracks which requests still have a requester. A request is leased until it is confirmed; one of a
+ * rolling restart only while it is granted. Leases are not in the log: a new leader restarts them.
+ *
+ * <p>Below feature level 2, a process obeys SIGTERM without a permit, so a lease ends when the
+ * requester has read the grant, and a new leader assumes that every earlier grant has been read.
  */
 final class PermitLeases {
   /** {@code incarnation} is the process that the permit named at the last renewal, if any. */
   private record Lease(long startNanos, OptionalLong incarnation) {}
 
   private final EventLoop loop;
+  private final Supplier<MetadataImage> imageSupplier;
   private final Map<Long, Lease> leasesByPermitId = new HashMap<>();
 
-  PermitLeases(EventLoop loop) {
+  PermitLeases(EventLoop loop, Supplier<MetadataImage> imageSupplier) {
     this.loop = loop;
+    this.imageSupplier = imageSupplier;
+  }
+
+  static boolean doGrantsExpire(MetadataImage image) {
+    return image.getFeatureLevel() >= FeatureLevel.LEVEL_2;
+  }
+
+  /** Returns whether a stop that is still pending under {@code permit} would pass the gate anew. */
+  boolean isLateStopGated(Permit permit) {
+    return doGrantsExpire(imageSupplier.get()) && !permit.replacesConfirmed();
   }
 
   /** Records that the requester is being sent {@code permit}. */
@@ -30,7 +46,7 @@ final class PermitLeases {
       leasesByPermitId.put(
           permit.permitId(), new Lease(loop.nanoTime(), OptionalLong.of(permit.incarnation())));
     } else {
-      leasesByPermitId.remove(permit.permitId());
+      endLease(permit);
     }
   }
 
@@ -38,6 +54,8 @@ final class PermitLeases {
   void adoptRequest(Permit permit) {
     if (needsLease(permit)) {
       startLease(permit);
+    } else if (permit.rollingRestartId() != 0) {
+      endLease(permit);
     }
   }
 
@@ -59,11 +77,17 @@ final class PermitLeases {
         && loop.nanoTime() - lease.startNanos() > PermitRequest.LEASE_DURATION.toNanos();
   }
 
+  private void endLease(Permit permit) {
+    leasesByPermitId.remove(permit.permitId());
+  }
+
   void retainLeases(Set<Long> openPermitIds) {
     leasesByPermitId.keySet().retainAll(openPermitIds);
   }
 
-  private static boolean needsLease(Permit permit) {
-    return permit.rollingRestartId() == 0 && permit.state().isUngranted();
+  private boolean needsLease(Permit permit) {
+    return permit.state() == Permit.State.GRANTED
+        ? isLateStopGated(permit)
+        : permit.rollingRestartId() == 0 && permit.state().isUngranted();
   }
 }

@@ -452,7 +452,7 @@ public final class Settings {
               3_000,
               0,
               600_000,
-              "Limit on the drain of a node that gets SIGTERM without a permit."));
+              "Limit on the drain of a node that stops without a permit."));
 
   // Section: supervisor
 

@@ -6,6 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /** Signals processes and waits for them, whether or not they are children of this JVM. */
 public final class Processes {
@@ -50,10 +52,22 @@ public final class Processes {
   /** Sends SIGSTOP if {@code paused}, and SIGCONT otherwise. */
   public static void setPaused(ProcessHandle process, boolean paused)
       throws IOException, InterruptedException {
-    String command = "kill -" + (paused ? "STOP " : "CONT ") + process.pid();
-    if (!process.isAlive() || new ProcessBuilder("/bin/sh", "-c", command).start().waitFor() != 0) {
-      throw new IOException("'" + command + "' failed: the process has ended");
+    String signal = paused ? "STOP" : "CONT";
+    if (startKillCommand(signal, List.of(process)).waitFor() != 0) {
+      throw new IOException(
+          "'kill -" + signal + " " + process.pid() + "' failed: the process has ended");
     }
+  }
+
+  /** Starts {@code kill}, which fails if none of {@code processes} is alive. */
+  static Process startKillCommand(String signal, Collection<ProcessHandle> processes)
+      throws IOException {
+    String pids =
+        processes.stream()
+            .filter(ProcessHandle::isAlive)
+            .map(process -> " " + process.pid())
+            .collect(Collectors.joining());
+    return new ProcessBuilder("/bin/sh", "-c", "kill -" + signal + pids).start();
   }
 
   private static String readStatus(ProcessHandle process) {

@@ -1,0 +1,89 @@
+package io.stretchlog.controller.admin;
+
+import io.stretchlog.admin.ClusterStopInfo;
+import io.stretchlog.agent.LoopbackRpc;
+import io.stretchlog.controller.state.RequestException;
+import io.stretchlog.metadata.ControllerError;
+import io.stretchlog.metadata.MetadataImage;
+import io.stretchlog.metadata.Node;
+import io.stretchlog.metadata.wire.Wire;
+import io.stretchlog.transport.FeatureLevel;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One request to stop every node without the gate. Any controller executes it, without a leader.
+ * Nothing is stored, so it does not affect a process that starts later.
+ */
+public final class ClusterStop {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterStop.class);
+  private static final long TIMEOUT_MILLIS = 2_500;
+
+  private final LoopbackRpc<Wire.AgentRequest, Wire.AgentResponse> rpc;
+  private final int controllerId;
+  private final AdminCall call;
+  private final SortedSet<Integer> stoppingNodeIds = new TreeSet<>();
+  private final SortedSet<Integer> unreachableNodeIds = new TreeSet<>();
+  private int outstandingCount;
+
+  public ClusterStop(
+      LoopbackRpc<Wire.AgentRequest, Wire.AgentResponse> rpc,
+      int controllerId,
+      Wire.AdminRequest request,
+      Consumer<Wire.ControllerResponse> callback) {
+    this.rpc = rpc;
+    this.controllerId = controllerId;
+    call = new AdminCall(request, List.of(), response -> callback.accept(response.build()));
+  }
+
+  /** Stops this controller last, because it must outlive the calls to the other nodes. */
+  public void stopNodes(MetadataImage image) {
+    call.runGuarded(() -> {
+      call.requireAuthority(null);
+      call.requireEmptyBody();
+      if (image.getTargetFeatureLevel() < FeatureLevel.LEVEL_2) {
+        throw new RequestException(
+            ControllerError.CONFLICT,
+            "the feature level is %d; below level 2, stop the cluster with SIGTERM to every node"
+                .formatted(image.getFeatureLevel()));
+      }
+      LOGGER.warn("An operator stops the whole cluster");
+      List<Node> others =
+          image.getNodes().stream().filter(node -> node.nodeId() != controllerId).toList();
+      outstandingCount = others.size();
+      Runnable countDown =
+          () -> {
+            if (--outstandingCount == 0) {
+              stopNode(image.getNode(controllerId), this::sendResponse);
+            }
+          };
+      others.forEach(node -> stopNode(node, countDown));
+    });
+  }
+
+  private void stopNode(Node node, Runnable onFinished) {
+    rpc.call(
+        node.nodeId(),
+        Wire.AgentRequest.newBuilder().setStopsCluster(true).build(),
+        TIMEOUT_MILLIS,
+        _ -> {
+          stoppingNodeIds.add(node.nodeId());
+          onFinished.run();
+        },
+        _ -> {
+          if (node.state() != Node.State.DECOMMISSIONED) {
+            unreachableNodeIds.add(node.nodeId());
+          }
+          onFinished.run();
+        });
+  }
+
+  private void sendResponse() {
+    call.respond(
+        new ClusterStopInfo(List.copyOf(stoppingNodeIds), List.copyOf(unreachableNodeIds)));
+  }
+}
