@@ -128,6 +128,45 @@ class SequenceErrorTest {
     assertThat(produceWithoutState(9)).isEqualTo(Errors.NONE);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "librdkafka, DUPLICATE_SEQUENCE_NUMBER",
+    "billing-service, DUPLICATE_SEQUENCE_NUMBER",
+    "kafka-python, NONE"
+  })
+  void successInAResumedEpochAcknowledgesNoEarlierBatch(String name, Errors expected)
+      throws Exception {
+    var first = sendBatch(client, "t", 8);
+    broker.runOnLoop(() -> broker.partitions.commitAppend(first));
+    try (RawClient producer = broker.connect()) {
+      producer.identifyAs(name, "2.13.2");
+      var retry = sendBatch(producer, "t", 8);
+      broker.runOnLoop(() -> retry.callback().onStoredInResumedEpoch(0));
+
+      var result = producer.receiveProduceResult();
+      assertThat(Errors.forCode(result.errorCode())).isEqualTo(expected);
+      assertThat(result.baseOffset()).isZero();
+    }
+  }
+
+  @Test
+  void lateOutcomeInAResumedEpochAcknowledgesNoEarlierBatch() {
+    client.sendRequest(
+        RawClient.createProduce("t", 0, createBatch(8, "value")).setTimeoutMs(600_000),
+        RawClient.PRODUCE_VERSION);
+    var callback = takeAppend().callback();
+    long resumedEpochFlag = 1L << 62;
+    broker.runOnLoop(() -> {
+      var listener = callback.createOutcomeListener();
+      callback.onComplete(PartitionError.OUTCOME_UNKNOWN, -1);
+      listener.accept(resumedEpochFlag | 41);
+    });
+
+    var result = client.receiveProduceResult();
+    assertThat(Errors.forCode(result.errorCode())).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+    assertThat(result.baseOffset()).isEqualTo(41);
+  }
+
   @Test
   void refusedBatchIsNotKnownToBeTheOldest() {
     produceWithResult(1, PartitionError.UNKNOWN_PARTITION);

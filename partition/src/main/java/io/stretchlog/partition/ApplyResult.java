@@ -4,7 +4,18 @@ package io.stretchlog.partition;
 final class ApplyResult {
   private static final PartitionError[] ERRORS = PartitionError.values();
 
+  private static final long RESUMED_EPOCH_FLAG = 1L << 62;
+
   private ApplyResult() {}
+
+  /** See {@link AppendCallback#onStoredInResumedEpoch}. */
+  static long encodeResumedOffset(long offset) {
+    return offset | RESUMED_EPOCH_FLAG;
+  }
+
+  static boolean isInResumedEpoch(long result) {
+    return result >= RESUMED_EPOCH_FLAG;
+  }
 
   static long encodeError(PartitionError error) {
     return -error.ordinal();
@@ -15,7 +26,7 @@ final class ApplyResult {
   }
 
   static long decodeOffset(long result) {
-    return result >= 0 ? result : Partitions.UNKNOWN;
+    return result >= 0 ? result & ~RESUMED_EPOCH_FLAG : Partitions.UNKNOWN;
   }
 
   /** Returns the error with {@code ordinal}; an error of a newer peer counts as unavailability. */

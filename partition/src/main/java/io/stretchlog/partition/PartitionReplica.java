@@ -113,7 +113,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
       compaction.addDirtyBytes(command.length);
       listeners.notifyListeners(groupId);
     }
-    return result;
+    return state.markResumedEpoch(command, result);
   }
 
   /**

@@ -74,6 +74,15 @@ final class PartitionState {
     return result;
   }
 
+  /** Returns the {@code result} of {@link #applyBatch} as the batch's gateway gets it. */
+  long markResumedEpoch(byte[] batch, long result) {
+    return result >= 0
+            && featureLevel >= FeatureLevel.LEVEL_2
+            && producers.hasResumed(BatchHeader.getProducerId(batch))
+        ? ApplyResult.encodeResumedOffset(result)
+        : result;
+  }
+
   /**
    * Returns the bytes to store for a batch that {@link #applyBatch} has just added. Gateways stamp
    * batches before the log orders them, so a LogAppendTime is raised to that of its predecessor.

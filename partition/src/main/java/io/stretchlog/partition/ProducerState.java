@@ -26,6 +26,11 @@ final class ProducerState {
   /** Every sequence from this one to the last batch is in the log. A lower one may not be. */
   private int minStoredSequence;
 
+  /** Returns whether a result of {@link #encodeState} has a positive {@link #minStoredSequence}. */
+  static boolean hasResumed(byte[] encoded) {
+    return encoded[Byte.BYTES + Short.BYTES] != 0;
+  }
+
   /** Replaces the state by one without batches. */
   void startEpoch(short newEpoch, int firstSequence) {
     epoch = newEpoch;

@@ -130,6 +130,12 @@ final class ProducerTable {
         : state.decodeState(encoded).getLastBatch();
   }
 
+  /** Returns whether the present epoch of {@code producerId} has resumed above sequence 0. */
+  boolean hasResumed(long producerId) {
+    byte[] encoded = encodedStatesById.get(producerId);
+    return encoded != null && ProducerState.hasResumed(encoded);
+  }
+
   /** Returns whether the last batch of some producer starts below {@code offset}. */
   boolean hasProducerBelow(long offset) {
     if (encodedStatesById.isEmpty() || offset <= minBaseOffset) {

@@ -24,7 +24,7 @@ record ProposalAdapter(AppendCallback callback) implements ProposalCallback {
 
     @Override
     public void onApplied(long result) {
-      listener.accept(ApplyResult.decodeOffset(result));
+      listener.accept(result >= 0 ? result : Partitions.UNKNOWN);
     }
 
     @Override
@@ -47,7 +47,7 @@ record ProposalAdapter(AppendCallback callback) implements ProposalCallback {
 
   @Override
   public void onApplied(long result) {
-    callback.onComplete(ApplyResult.decodeError(result), ApplyResult.decodeOffset(result));
+    callback.onApplied(result);
   }
 
   @Override

@@ -241,6 +241,11 @@ final class GatewayRetries implements Connection.Attachment {
     }
 
     @Override
+    public void onStoredInResumedEpoch(long baseOffset) {
+      callback.onStoredInResumedEpoch(baseOffset);
+    }
+
+    @Override
     public void onLeaderless() {
       callback.onLeaderless();
     }
@@ -280,9 +285,9 @@ final class GatewayRetries implements Connection.Attachment {
     }
 
     void retryOrComplete() {
-      long baseOffset = storedOffset.getNow(Partitions.UNKNOWN);
-      if (baseOffset != Partitions.UNKNOWN) {
-        callback.onComplete(PartitionError.NONE, baseOffset);
+      long encodedOffset = storedOffset.getNow(Partitions.UNKNOWN);
+      if (encodedOffset != Partitions.UNKNOWN) {
+        callback.onApplied(encodedOffset);
       } else if (!storedOffset.isDone()) {
         reportFailure(PartitionError.OUTCOME_UNKNOWN);
       } else if (isRetryCancelled || isClosing) {

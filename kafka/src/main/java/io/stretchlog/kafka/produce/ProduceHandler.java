@@ -514,6 +514,7 @@ public final class ProduceHandler {
       private final PartitionProduceResponse result;
       private boolean mayWithholdOffset;
       private boolean redirectsOnFailure;
+      private Errors successCode = Errors.NONE;
 
       Batch(
           long groupId,
@@ -543,6 +544,18 @@ public final class ProduceHandler {
       @Override
       public void onLeaderless() {
         request.releaseProduceWindow();
+      }
+
+      /**
+       * After a plain success, librdkafka reports all earlier batches as delivered. It takes this
+       * code for the success of this batch alone. See journal/librdkafka-first-batch-overtaken.md.
+       */
+      @Override
+      public void onStoredInResumedEpoch(long baseOffset) {
+        if (ClientSoftware.of(request.getConnection()).mayBeLibrdkafka()) {
+          successCode = Errors.DUPLICATE_SEQUENCE_NUMBER;
+        }
+        onComplete(PartitionError.NONE, baseOffset);
       }
 
       private void handleVerdict(PartitionError error, long baseOffset) {
@@ -578,7 +591,7 @@ public final class ProduceHandler {
       }
 
       private void acknowledge(long baseOffset) {
-        result.setBaseOffset(baseOffset);
+        result.setErrorCode(successCode.code()).setBaseOffset(baseOffset);
         OldestBatches oldestBatches = findOldestBatches(bytes);
         if (oldestBatches != null) {
           oldestBatches.recordAcknowledgement(groupId, bytes);
