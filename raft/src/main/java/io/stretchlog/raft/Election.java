@@ -22,6 +22,8 @@ final class Election {
 
   private static final int LAST_RESORT_TIMEOUT_FACTOR = 2;
 
+  private static final int MAX_DOUBLING_COUNT = 3;
+
   /** A granted vote, and the end of the voter's log. */
   record Vote(ReplicaId voter, long lastIndex, long lastTerm) {}
 
@@ -47,6 +49,9 @@ final class Election {
   /** Once set, ties are no longer broken by rank, so a stuck favourite cannot block the group. */
   private boolean hasTimedOut;
 
+  /** The votes that this replica has cast since a leader was known or a session changed. */
+  private int castVoteCount;
+
   private boolean isCampaignAllowed = true;
   private boolean isAwaitingSuccessor;
 
@@ -66,6 +71,7 @@ final class Election {
   void onLeaderFound(ReplicaId leader) {
     setPhase(Phase.IDLE);
     hasTimedOut = false;
+    castVoteCount = 0;
     successorOrder.setLastLeader(leader);
   }
 
@@ -99,6 +105,7 @@ final class Election {
   }
 
   void onSessionChanged(int nodeId) {
+    castVoteCount = 0;
     if (!canCampaign()) {
       setPhase(Phase.IDLE);
       hasTimedOut = false;
@@ -135,8 +142,10 @@ final class Election {
         && configuration.hasQuorum(replica::isReachable);
   }
 
+  /** Backs off, because votes that queue for longer than a fixed timeout would elect nobody. */
   private long getTimeoutMillis() {
-    long timeoutMillis = replica.options.electionTimeoutMillis();
+    int doublingCount = Math.clamp(castVoteCount - 1, 0, MAX_DOUBLING_COUNT);
+    long timeoutMillis = replica.options.electionTimeoutMillis() << doublingCount;
     if (replica.getTerm() == 0) {
       return timeoutMillis * NEW_GROUP_TIMEOUT_FACTOR;
     }
@@ -155,6 +164,7 @@ final class Election {
   }
 
   private void startVote() {
+    castVoteCount++;
     long unforcedTerm = replica.getTerm() % MembershipChange.FORCED_TERM_INCREMENT;
     long increment = replica.host.chooseNextTerm(unforcedTerm) - unforcedTerm;
     replica.startOwnTerm(replica.getTerm() + increment);
@@ -273,6 +283,7 @@ final class Election {
             && isLogComplete
             && (votedFor == null || votedFor.equals(from));
     if (isGranted) {
+      castVoteCount++;
       replica.writer.setHardState(request.term(), from);
       setPhase(Phase.IDLE);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.raft.Message.AppendRejection;
 import io.stretchlog.raft.Message.VoteRequest;
 import io.stretchlog.raft.Message.VoteResponse;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** {@code settle} fires no timer, so an election that it completes needed no timeout. */
@@ -27,6 +28,22 @@ class ElectionTest {
     assertThat(group.sentMessages).isEmpty();
     assertThat(group.replicas)
         .allMatch(replica -> replica.timerDeadline == SimulatedReplica.NO_TIMER);
+  }
+
+  @Test
+  void aGroupElectsALeaderAlthoughARoundTripExceedsTheTimeout() {
+    group.isolate(0);
+    List<SimulatedReplica> survivors = group.replicas.subList(1, 3);
+    for (int hop = 0;
+        hop < 40 && survivors.stream().noneMatch(each -> each.node.isLeader());
+        hop++) {
+      group.runHop();
+      group.nowMillis += RaftOptions.DEFAULT.electionTimeoutMillis();
+      survivors.stream()
+          .filter(replica -> replica.timerDeadline <= group.nowMillis)
+          .forEach(SimulatedReplica::fireTimer);
+    }
+    assertThat(survivors).anyMatch(replica -> replica.node.isLeader());
   }
 
   @Test
