@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.LongAdder;
 /** The latency series and counters of one shard, and the names that reports use. Thread-safe. */
 public final class Metrics {
   public static final String ACK = "ack";
+  public static final String SEND_FAILURE = "send_failure";
   public static final String SEND_LAG = "send_lag";
   public static final String END_TO_END = "end_to_end";
   public static final String END_TO_END_FROM = "end_to_end_from_";

@@ -198,6 +198,8 @@ final class ProducerTask {
       unknownSequences.clear(Payload.getSequence(send.id()));
     }
     metrics.recordError("send", error);
-    metrics.getSeries("send_failure").recordLatency(send.scheduledMicros(), clock.getMicros());
+    metrics
+        .getSeries(Metrics.SEND_FAILURE)
+        .recordLatency(send.scheduledMicros(), clock.getMicros());
   }
 }

@@ -79,6 +79,13 @@ public record CheckReport(
           1,
           summary.ackMs().max() + " ms and " + summary.failedSends() + " failed sends" + limit);
     }
+    if (summary.returnedFailedSends() > 0 || summary.maxReturnedAckMs() > maxWaitMs) {
+      findings.addViolation(
+          Violation.ACK_WAIT_EXCEEDED,
+          1,
+          "%s ms and %d failed sends from 15 s after a region's return%s"
+              .formatted(summary.maxReturnedAckMs(), summary.returnedFailedSends(), limit));
+    }
     if (summary.maxFirstDeliveryMs() > maxWaitMs) {
       findings.addViolation(
           Violation.DELIVERY_DELAY_EXCEEDED, 1, summary.maxFirstDeliveryMs() + " ms" + limit);

@@ -57,7 +57,13 @@ public record Report(
         Workload.REGIONS.stream()
             .filter(region -> windows.stream().noneMatch(window -> window.region().equals(region)))
             .toList();
-    Summary summary = Summary.computeSummary(workload, regions, survivingRegions, run);
+    Summary summary =
+        Summary.computeSummary(
+            workload,
+            regions,
+            survivingRegions,
+            new ReturnedRegions(timelines, windows, clock),
+            run);
     return new Report(
         workload.getEffectiveValues(),
         summary,

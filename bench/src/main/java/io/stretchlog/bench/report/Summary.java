@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param failedSends in surviving regions; each counts as an infinite wait, and is not in {@code
  *     ackMs}
  * @param maxFirstDeliveryMs like the maximum of {@code endToEndMs}, without known redeliveries
+ * @param maxReturnedAckMs the longest wait of a region's writes from 15 s after its return
+ * @param returnedFailedSends the failures among those writes
  */
 public record Summary(
     long offeredPerSecond,
@@ -24,6 +26,8 @@ public record Summary(
     Percentiles ackMs,
     Percentiles endToEndMs,
     double maxFirstDeliveryMs,
+    double maxReturnedAckMs,
+    long returnedFailedSends,
     Percentiles sendLagMs,
     @Nullable Double wanBytesPerPayloadByte) {
 
@@ -31,6 +35,7 @@ public record Summary(
       Workload workload,
       Map<String, RegionReport> regions,
       List<String> survivingRegions,
+      ReturnedRegions returnedRegions,
       RunRecord run) {
     RegionReport all = Objects.requireNonNull(regions.get(Report.ALL_REGIONS));
     List<RegionReport> survivors =
@@ -54,6 +59,8 @@ public record Summary(
                 survivingRegions.stream()
                     .map(source -> region.maxFirstDeliveryMs().getOrDefault(source, 0.0)))
             .reduce(0.0, Math::max),
+        returnedRegions.findMaxAckMs(),
+        returnedRegions.countFailedSends(),
         selectWorst(survivors, List.of(Metrics.SEND_LAG)),
         wanBytes == null || payloadBytes == 0
             ? null

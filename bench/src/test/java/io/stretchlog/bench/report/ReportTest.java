@@ -123,6 +123,21 @@ class ReportTest {
         .containsOnlyKeys(Violation.ACK_WAIT_EXCEEDED, Violation.DELIVERY_DELAY_EXCEEDED);
   }
 
+  /** Region a returns at 25 s, and is cut off again at 70 s. */
+  @ParameterizedTest
+  @CsvSource({"39000, true", "40000, false", "69900, true"})
+  void limitsTheWaitsOfARegionFrom15SecondsAfterItsReturn(int sendMillis, boolean expected)
+      throws IOException {
+    recordSend("a", sendMillis, sendMillis + 16_000);
+    Report report =
+        buildReport(
+            ISOLATION + "; 60 isolate a; 70 heal",
+            "duration.s=80",
+            "fault.margin.ms=0",
+            "max.wait.ms=15000");
+    assertThat(report.hasPassed()).isEqualTo(expected);
+  }
+
   @Test
   void failsOnAViolationFromAShard() throws IOException {
     findings.addViolation(Violation.ACKNOWLEDGED_MISSING, 1, "test");
