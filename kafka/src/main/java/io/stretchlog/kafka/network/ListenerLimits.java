@@ -20,7 +20,7 @@ public record ListenerLimits(
 
   public static ListenerLimits readFrom(Tuning tuning) {
     return new ListenerLimits(
-        tuning.get(Settings.KAFKA_MAX_CONNECTIONS),
+        DescriptorLimit.capConnectionCount(tuning.get(Settings.KAFKA_MAX_CONNECTIONS)),
         tuning.get(Settings.KAFKA_MAX_REQUEST_BYTES),
         tuning.get(Settings.KAFKA_CONNECTION_BUFFER_BYTES),
         tuning.get(Settings.KAFKA_REQUEST_BUFFER_BYTES),
