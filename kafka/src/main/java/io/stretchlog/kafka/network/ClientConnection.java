@@ -187,7 +187,11 @@ final class ClientConnection implements Connection {
       }
       waitingFrames.add(frame);
       notifyNextRequestListener();
-      advance();
+      if (frame instanceof Frame.Request request && !request.isProduce()) {
+        listener.getRequestScheduler().runTask(this::advance);
+      } else {
+        advance();
+      }
     }
   }
 

@@ -61,6 +61,7 @@ public final class KafkaListener {
 
   private final ListenerContext context;
   private final ProduceWindow produceWindow;
+  private final RequestScheduler requestScheduler;
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
   private final Map<ByteString, Set<ClientConnection>> connectionsByAddress = new HashMap<>();
   private final AtomicInteger socketCount = new AtomicInteger();
@@ -92,6 +93,7 @@ public final class KafkaListener {
                 context.congestion(),
                 limits.produceWindowBytes(),
                 limits.getMinProduceBytesPerSecond()));
+    this.requestScheduler = new RequestScheduler(context.loop());
     this.sweepIntervalMillis =
         Math.min(limits.idleTimeoutMillis(), limits.stallTimeoutMillis()) / 8;
     ApiRegistry registry = context.registry();
@@ -309,6 +311,10 @@ public final class KafkaListener {
                   + budget.getLimitBytes()
                   + ") is reached");
     }
+  }
+
+  RequestScheduler getRequestScheduler() {
+    return requestScheduler;
   }
 
   ProduceWindow getProduceWindow() {

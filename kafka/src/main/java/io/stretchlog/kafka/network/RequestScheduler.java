@@ -1,0 +1,62 @@
+package io.stretchlog.kafka.network;
+
+import io.stretchlog.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Bounds the time for which newly read requests run in one iteration of the node's event loop, so
+ * that a burst of them delays other clients, but not replication or health probes. Confined to that
+ * loop.
+ */
+final class RequestScheduler {
+  static final long MAX_INLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private final EventLoop loop;
+  private final Runnable resetTask = this::resetInlineTime;
+  private final Runnable deferredTask = this::runOldestTask;
+  private final ArrayDeque<Runnable> waitingTasks = new ArrayDeque<>();
+  private boolean hasRunInline;
+  private long inlineStartNanos;
+
+  RequestScheduler(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Runs {@code task} now if the iteration has time left, and otherwise later, in order. */
+  void runTask(Runnable task) {
+    if (waitingTasks.isEmpty() && hasInlineTime()) {
+      task.run();
+      return;
+    }
+    waitingTasks.add(task);
+    if (waitingTasks.size() == 1) {
+      loop.execute(deferredTask);
+    }
+  }
+
+  private boolean hasInlineTime() {
+    long nowNanos = loop.nanoTime();
+    if (!hasRunInline) {
+      hasRunInline = true;
+      inlineStartNanos = nowNanos;
+      loop.executeAfterBatch(resetTask);
+    }
+    return nowNanos - inlineStartNanos < MAX_INLINE_NANOS;
+  }
+
+  private void resetInlineTime() {
+    hasRunInline = false;
+  }
+
+  /**
+   * Only one is in the loop's queue at a time, so that timers and disk completions pass the rest.
+   */
+  private void runOldestTask() {
+    Runnable task = waitingTasks.remove();
+    if (!waitingTasks.isEmpty()) {
+      loop.execute(deferredTask);
+    }
+    task.run();
+  }
+}
