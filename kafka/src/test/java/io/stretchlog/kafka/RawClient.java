@@ -113,6 +113,10 @@ final class RawClient implements AutoCloseable {
     }
   }
 
+  void skipBytes(int byteCount) throws IOException {
+    socket.getInputStream().skipNBytes(byteCount);
+  }
+
   /** Fails unless the next response answers the oldest unanswered request. */
   @SuppressWarnings("unchecked")
   <T extends ApiMessage> T receiveResponse() {

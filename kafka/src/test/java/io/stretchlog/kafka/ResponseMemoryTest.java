@@ -159,6 +159,28 @@ class ResponseMemoryTest {
   }
 
   @Test
+  void aResponseMayOutlastTheStallTimeoutWhileItsClientReads() throws Exception {
+    startBroker(
+        TUNING
+            .with(Settings.KAFKA_STALL_TIMEOUT_MS, 2_000)
+            .with(Settings.KAFKA_RESPONSE_BUFFER_BYTES, 8 * LIMIT_BYTES),
+        false);
+    RawClient client = connect();
+    client.sendRequest(createFetch(600_000, new long[PARTITION_COUNT]), VERSION);
+    for (int i = 0; i < 160; i++) {
+      client.skipBytes(100_000);
+      Thread.sleep(30);
+    }
+    assertThat(getStats().rejectedConnectionCount()).isZero();
+  }
+
+  @Test
+  void aResponseHoldsAtMostOneSecondOfTheQuota() {
+    startBroker(TUNING.with(Settings.KAFKA_FETCH_QUOTA_BYTES_PER_SECOND, 2_500_000L), false);
+    assertThat(fetchBytes(connect(), new long[PARTITION_COUNT])).isBetween(1_000_000, 2_500_000);
+  }
+
+  @Test
   void unreadResponsesOfOtherApisCloseTheOldestConnections() {
     broker = new TestBroker(TUNING.with(Settings.KAFKA_RESPONSE_BUFFER_BYTES, 1L << 20));
     broker.createTopic("t", 5_000);

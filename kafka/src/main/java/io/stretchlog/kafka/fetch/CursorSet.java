@@ -62,8 +62,8 @@ final class CursorSet {
    *
    * @param isFull whether the request lists every partition, instead of the changes
    */
-  void applyRequest(KafkaRequest request, FetchRequestData body, boolean isFull) {
-    int newMaxBytes = Math.clamp(body.maxBytes(), 1, context.maxFetchBytes());
+  void applyRequest(KafkaRequest request, FetchRequestData body, int limitBytes, boolean isFull) {
+    int newMaxBytes = Math.clamp(limitBytes, 1, context.maxFetchBytes());
     if (newMaxBytes != maxBytes) {
       maxBytes = newMaxBytes;
       cursors.values().forEach(PartitionCursor::reset);

@@ -111,6 +111,11 @@ public final class FetchHandler {
     return cursorCount > maxCursorCount;
   }
 
+  /** A larger response would pause every connection that shares the quota. */
+  int limitResponseBytes(KafkaRequest request, int requestedBytes) {
+    return (int) Math.min(requestedBytes, quota.getBurstBytes(request));
+  }
+
   boolean isQuotaExhausted(KafkaRequest request) {
     return quota.isExhausted(request);
   }

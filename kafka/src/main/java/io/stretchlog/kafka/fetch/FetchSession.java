@@ -98,7 +98,8 @@ final class FetchSession implements Connection.Attachment, CursorSet.Listener {
       return;
     }
     int previousSize = cursors.getSize();
-    cursors.applyRequest(newRequest, body, isFullRequest);
+    cursors.applyRequest(
+        newRequest, body, handler.limitResponseBytes(newRequest, body.maxBytes()), isFullRequest);
     handler.addCursorCount(cursors.getSize() - previousSize);
     request = newRequest;
     minBytes = body.minBytes();

@@ -33,6 +33,11 @@ final class UnsentBytes {
     }
   }
 
+  /** Records that the socket has accepted a part of a response. */
+  void recordProgress() {
+    progressNanos = clock.nanoTime();
+  }
+
   /** Releases everything, and ignores later calls. */
   synchronized void close() {
     release(byteCount);
@@ -43,7 +48,7 @@ final class UnsentBytes {
     return byteCount;
   }
 
-  /** Returns how long the oldest unsent response has been the next to send, or 0 without one. */
+  /** Returns how long the socket has accepted no byte of an unsent response, or 0 without one. */
   long getStallNanos(long nowNanos) {
     return byteCount == 0 ? 0 : nowNanos - progressNanos;
   }

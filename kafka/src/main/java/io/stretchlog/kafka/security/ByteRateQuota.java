@@ -106,6 +106,12 @@ public final class ByteRateQuota {
     return lastFetch.deadlineNanos - nowNanos > TimeUnit.MILLISECONDS.toNanos(MAX_PAUSE_MILLIS);
   }
 
+  /** Returns the bytes that the client may burst: {@link Long#MAX_VALUE} without a quota. */
+  public long getBurstBytes(KafkaRequest request) {
+    long bytesPerSecond = hasAnyRate() ? findBucket(request).bytesPerSecond() : 0;
+    return bytesPerSecond == 0 ? Long.MAX_VALUE : (long) (BURST_NANOS / 1e9 * bytesPerSecond);
+  }
+
   /** Reloads {@link #rates} if the metadata has changed. */
   private boolean hasAnyRate() {
     MetadataImage image = imageSupplier.get();
