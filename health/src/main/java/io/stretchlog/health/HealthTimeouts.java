@@ -18,6 +18,7 @@ import io.stretchlog.transport.SessionOptions;
  *     than the heartbeat timeout, so that a slow node is replaced as early as a dead one
  * @param unresponsiveNanos 650 ms: the lag at which one missing response suffices; longer than a
  *     retransmission timeout in each direction
+ * @param maxQueueingNanos 900 ms: the longest lag that load excuses
  * @param silenceNanos 1.25 s: how long a session counts as heard; two slow heartbeats and a tick
  * @param flappingNanos 10 s: repeated disconnections or interruptions within this time are flapping
  * @param holdNanos 5 s: how long a judgement outlasts its evidence
@@ -33,6 +34,7 @@ record HealthTimeouts(
     long interruptionNanos,
     long impairmentNanos,
     long unresponsiveNanos,
+    long maxQueueingNanos,
     long silenceNanos,
     long flappingNanos,
     long holdNanos,
@@ -56,6 +58,7 @@ record HealthTimeouts(
         /* interruptionNanos= */ factor * timeoutNanos / 4,
         /* impairmentNanos= */ factor * timeoutNanos * 9 / 10,
         /* unresponsiveNanos= */ factor * timeoutNanos + intervalNanos * 3 / 2,
+        /* maxQueueingNanos= */ factor * timeoutNanos * 9 / 5,
         /* silenceNanos= */ 2 * slowIntervalNanos + timeoutNanos / 2,
         /* flappingNanos= */ 20 * timeoutNanos,
         /* holdNanos= */ 10 * timeoutNanos,

@@ -124,7 +124,7 @@ public final class NodeHealth implements HealthView {
         continue;
       }
       boolean isServing = peer.isHeard(nowNanos) && peer.hasFlag(PeerFlags.SERVING_CLIENTS);
-      if (isServing && !getStatus(peer.nodeId).isDegraded() && !peer.isUnproven(nowNanos)) {
+      if (isServing && !delaysConsumers(peer, nowNanos) && !peer.isUnproven(nowNanos)) {
         return RegionStatus.HEALTHY;
       }
       status = isServing ? RegionStatus.DEGRADED : status;
@@ -135,6 +135,14 @@ public final class NodeHealth implements HealthView {
     return status == RegionStatus.UNREACHABLE && isHeard && drainedCount > 1
         ? RegionStatus.HEALTHY
         : status;
+  }
+
+  /** A busy broker that still answers promptly serves group members sooner than a rebalance. */
+  private boolean delaysConsumers(PeerMonitor peer, long nowNanos) {
+    NodeStatus status = getStatus(peer.nodeId);
+    return status.isDegraded()
+        && (status.reason() != Reason.SLOW_PROCESS
+            || peer.getPeakLagNanos(nowNanos) > timeouts.impairmentNanos());
   }
 
   @Override
@@ -203,6 +211,30 @@ public final class NodeHealth implements HealthView {
   public boolean hasLinkFault(int nodeId) {
     PeerMonitor peer = hasLinkFault ? peers.find(nodeId) : null;
     return peer != null && peer.hasLinkFault(readClock());
+  }
+
+  /** Returns whether a probe to {@code nodeId} has queued for long in the last seconds. */
+  public boolean isCongested(int nodeId) {
+    PeerMonitor peer = peers.find(nodeId);
+    return peer != null && peer.getPeakLagNanos(readClock()) > timeouts.impairmentNanos() / 2;
+  }
+
+  /** Returns the queues that load has built on this node's connections. */
+  public LinkLoad getLinkLoad() {
+    long queueingNanos = 0;
+    boolean isOverloaded = false;
+    for (PeerMonitor peer : peers.getAll()) {
+      NodeStatus status = getStatus(peer.nodeId);
+      if (status.isImpaired() || hasLinkFault(peer.nodeId)) {
+        continue;
+      }
+      isOverloaded |= peer.load.isOverloaded();
+      // Live writes neither wait for a peer that has just returned, nor yield to its catch-up.
+      if (RoutingPolicy.shouldCampaign(status)) {
+        queueingNanos = Math.max(queueingNanos, peer.load.getQueueingNanos());
+      }
+    }
+    return new LinkLoad(isOverloaded, queueingNanos);
   }
 
   /** Returns whether {@link #hasLinkFault} holds for any peer. */
@@ -352,7 +384,7 @@ public final class NodeHealth implements HealthView {
 
   private void sendProbe(PeerMonitor peer, long nowNanos) {
     if (transport.send(peer.nodeId, Channel.LIVE, Service.HEALTH_PROBE, PROBE)) {
-      peer.probes.recordProbe(nowNanos);
+      peer.onProbeSent(transport.getLiveTraffic(peer.nodeId).sentBytes(), nowNanos);
     }
   }
 
@@ -444,7 +476,7 @@ public final class NodeHealth implements HealthView {
     }
     return peer.isStable(nowNanos)
         ? condition
-        : condition.selectWorse(Condition.of(State.RECOVERING, Reason.RECENT_FAILURE));
+        : Condition.of(State.RECOVERING, Reason.RECENT_FAILURE).selectWorse(condition);
   }
 
   /** Among equally bad conditions, the node's own explains the most, unless it is out of date. */

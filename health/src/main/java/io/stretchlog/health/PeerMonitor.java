@@ -29,6 +29,7 @@ final class PeerMonitor {
   final int nodeId;
   final String region;
   final ProbeHistory probes;
+  final ConnectionLoad load;
   private final HealthTimeouts timeouts;
   private final RoundTripBaseline baseline;
   private final Hysteresis suspicion;
@@ -77,6 +78,7 @@ final class PeerMonitor {
     this.timeouts = timeouts;
     baseline = new RoundTripBaseline(timeouts);
     probes = new ProbeHistory(timeouts);
+    load = new ConnectionLoad(timeouts);
     suspicion = new Hysteresis(timeouts.holdNanos());
     interruptions = new Hysteresis(timeouts.holdNanos());
     linkFault = new Hysteresis(timeouts.holdNanos());
@@ -110,6 +112,7 @@ final class PeerMonitor {
     roundTripTime = RoundTripTime.UNKNOWN;
     receivedMessageCount = 0;
     probes.clearUnansweredProbes();
+    load.clearSession();
   }
 
   /** Reads the session's counters. Call it once per tick. */
@@ -132,11 +135,27 @@ final class PeerMonitor {
     if (hasSlowRoundTrips(1)) {
       slowRoundTripNanos = nowNanos;
     }
+    sampleLoad(transport.getLiveTraffic(nodeId).receivedBytes(), nowNanos);
     lastSampleNanos = nowNanos;
+  }
+
+  /** Load does not excuse a suspected peer, or a queue that admission fails to keep short. */
+  private void sampleLoad(long receivedBytes, long nowNanos) {
+    long lagNanos = probes.getRecentLagNanos(getPathNanos(), nowNanos);
+    load.recordTick(receivedBytes, lagNanos, nowNanos - lastSampleNanos);
+    boolean isExcused = !suspicion.isActive(nowNanos) && lagNanos < timeouts.maxQueueingNanos();
+    probes.setQueueingNanos(isExcused ? load.getQueueingNanos() : 0);
+  }
+
+  /** {@code sentBytes} is the total of the session's live channel. */
+  void onProbeSent(long sentBytes, long nowNanos) {
+    probes.recordProbe(nowNanos);
+    load.recordProbe(sentBytes);
   }
 
   void onProbeResponse(long nowNanos) {
     probes.recordResponse(getPathNanos(), nowNanos);
+    load.recordResponse();
   }
 
   /** Updates the suspicion of a peer in this region, whose other faults the other regions judge. */
@@ -147,8 +166,17 @@ final class PeerMonitor {
     }
   }
 
-  /** Updates the suspicion of a peer in another region, and of the link to it. */
-  void compareWith(PeerMonitor reference, long nowNanos) {
+  /**
+   * Updates the suspicion of a peer in another region, and of the link to it.
+   *
+   * @param queueingNanos see {@link PeerMonitors#getPeakQueueingNanos}
+   */
+  void compareWith(PeerMonitor reference, long queueingNanos, long nowNanos) {
+    // A slow path delays probes and heartbeats alike. On a full link, only the probes also wait in
+    // the sender's queue. A path that is faster than the reference's queue is no worse than it.
+    boolean isPathSlow =
+        getExcessRoundTripNanos()
+            > Math.max(queueingNanos / 2, reference.load.getPeakQueueingNanos());
     long noiseNanos = 2 * reference.getPeakLagNanos(nowNanos);
     int lateCount =
         isActive
@@ -161,7 +189,7 @@ final class PeerMonitor {
         probes.getInterruptionCount() == 0 || noiseNanos > timeouts.interruptionNanos()
             ? 0
             : interruptionReferenceCount + reference.newMessageCount;
-    Reason reason = findFault(reference, lateDurationNanos, nowNanos);
+    Reason reason = findFault(reference, isPathSlow, lateDurationNanos, nowNanos);
     // Trouble with both other regions, at once or in turn, is congestion. Moving work adds to it.
     boolean isOnlyFault =
         !reference.suspicion.isActive(nowNanos)
@@ -170,7 +198,7 @@ final class PeerMonitor {
       suspicion.trigger(reason, nowNanos);
     } else if (reason != Reason.NONE
         || lateDurationNanos >= timeouts.impairmentNanos() / 3
-        || hasSlowRoundTrips(2)) {
+        || (isPathSlow && hasSlowRoundTrips(2))) {
       suspicion.extend(nowNanos);
     }
     int minInterruptionCount = lateDurationNanos > timeouts.impairmentNanos() / 2 ? 2 : 3;
@@ -185,8 +213,10 @@ final class PeerMonitor {
     }
   }
 
-  private Reason findFault(PeerMonitor reference, long lateDurationNanos, long nowNanos) {
-    if (hasSlowRoundTrips(1)
+  private Reason findFault(
+      PeerMonitor reference, boolean isPathSlow, long lateDurationNanos, long nowNanos) {
+    if (isPathSlow
+        && hasSlowRoundTrips(1)
         && getExcessRoundTripNanos() > 3 * reference.getExcessRoundTripNanos()) {
       return Reason.SLOW_LINK;
     }
@@ -303,7 +333,7 @@ final class PeerMonitor {
   private long getPendingLagNanos(long nowNanos) {
     return awaitsHeartbeat
         ? nowNanos - lastHeardNanos
-        : probes.getPendingLagNanos(getPathNanos(), nowNanos);
+        : probes.getFaultLagNanos(getPathNanos(), nowNanos);
   }
 
   private boolean hasStalled(long minLagNanos, PeerMonitor reference, long nowNanos) {

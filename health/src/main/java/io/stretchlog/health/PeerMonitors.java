@@ -41,6 +41,8 @@ final class PeerMonitors {
   /** By suspect, and then by the region of the nodes that suspect it. */
   private final Map<Integer, Map<String, Reason>> suspicions = new HashMap<>();
 
+  private long peakQueueingNanos;
+
   PeerMonitors(Transport transport, HealthTimeouts timeouts) {
     this.transport = transport;
     this.timeouts = timeouts;
@@ -80,7 +82,11 @@ final class PeerMonitors {
 
   /** Samples every session, and updates this node's suspicions. */
   void judgePeers(long nowNanos) {
-    peers.values().forEach(peer -> peer.sampleSession(transport, nowNanos));
+    peakQueueingNanos = 0;
+    for (PeerMonitor peer : peers.values()) {
+      peer.sampleSession(transport, nowNanos);
+      peakQueueingNanos = Math.max(peakQueueingNanos, peer.load.getPeakQueueingNanos());
+    }
     List<PeerMonitor> references = new ArrayList<>();
     for (List<PeerMonitor> candidates : referencesByRegion.values()) {
       references.add(selectMedian(candidates, peer -> peer.getPeakLagNanos(nowNanos)));
@@ -89,13 +95,18 @@ final class PeerMonitors {
     for (PeerMonitor peer : peers.values()) {
       PeerMonitor reference = findOutsideRegion(references, peer.region);
       if (reference != null && !isLocal(peer)) {
-        peer.compareWith(reference, nowNanos);
+        peer.compareWith(reference, peakQueueingNanos, nowNanos);
       } else if (reference != null
           && listAccusingRegions(peer).stream().anyMatch(region -> !region.equals(peer.region))) {
         // Without a second region, the fault could be this node's own packet loss.
         peer.checkResponsiveness(reference, nowNanos);
       }
     }
+  }
+
+  /** Returns the longest recent delay that load has caused on the connection to any peer. */
+  long getPeakQueueingNanos() {
+    return peakQueueingNanos;
   }
 
   /** Returns the typical level, in the bits of {@code mask}, of the slower other region. */

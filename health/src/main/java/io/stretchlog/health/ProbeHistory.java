@@ -23,6 +23,8 @@ final class ProbeHistory {
   private long previousPeakNanos;
   private long peakStartNanos;
   private long peakMessageCount;
+  private long lastLagNanos;
+  private long queueingNanos;
 
   ProbeHistory(HealthTimeouts timeouts) {
     this.timeouts = timeouts;
@@ -34,8 +36,9 @@ final class ProbeHistory {
 
   void recordResponse(long baselineNanos, long nowNanos) {
     if (!unansweredSendNanos.isEmpty()) {
-      lagNanos[nextIndex] = getPendingLagNanos(baselineNanos, nowNanos);
-      currentPeakNanos = Math.max(currentPeakNanos, lagNanos[nextIndex]);
+      lastLagNanos = getPendingLagNanos(baselineNanos, nowNanos);
+      currentPeakNanos = Math.max(currentPeakNanos, lastLagNanos);
+      lagNanos[nextIndex] = getFaultLagNanos(baselineNanos, nowNanos);
       boolean wasInterrupted = isInterrupted;
       isInterrupted = lagNanos[nextIndex] > timeouts.interruptionNanos();
       if (isInterrupted && !wasInterrupted) {
@@ -65,11 +68,13 @@ final class ProbeHistory {
   /** Forgets the answered probes, but not their peak. */
   void clearResponses() {
     Arrays.fill(lagNanos, 0);
+    lastLagNanos = 0;
     interruptionNanos.clear();
   }
 
   void clearUnansweredProbes() {
     unansweredSendNanos.clear();
+    lastLagNanos = 0;
   }
 
   /** Returns the lag that the oldest unanswered probe has reached. */
@@ -79,7 +84,22 @@ final class ProbeHistory {
         : Math.max(0, nowNanos - unansweredSendNanos.peekLong() - baselineNanos);
   }
 
-  /** Returns the longest lag of the last seconds. */
+  /** Sets how much of a probe's lag is no evidence of a fault. */
+  void setQueueingNanos(long newQueueingNanos) {
+    queueingNanos = newQueueingNanos;
+  }
+
+  /** Returns the part of {@link #getPendingLagNanos} that queueing does not explain. */
+  long getFaultLagNanos(long baselineNanos, long nowNanos) {
+    return Math.max(0, getPendingLagNanos(baselineNanos, nowNanos) - queueingNanos);
+  }
+
+  /** Returns the lag of the last answered probe or the oldest unanswered one, with queueing. */
+  long getRecentLagNanos(long baselineNanos, long nowNanos) {
+    return Math.max(lastLagNanos, getPendingLagNanos(baselineNanos, nowNanos));
+  }
+
+  /** Returns the longest lag of the last seconds, with queueing. */
   long getPeakLagNanos(long baselineNanos, long nowNanos) {
     return Math.max(
         Math.max(currentPeakNanos, previousPeakNanos), getPendingLagNanos(baselineNanos, nowNanos));
@@ -90,13 +110,13 @@ final class ProbeHistory {
     return interruptionNanos.size();
   }
 
-  /** Counts the recent probes, answered or not, whose lag exceeds {@code limitNanos}. */
+  /** Counts the recent probes, answered or not, whose fault lag exceeds {@code limitNanos}. */
   int countLateProbes(long limitNanos, long baselineNanos, long nowNanos) {
     int lateCount = 0;
     for (long lag : lagNanos) {
       lateCount += lag > limitNanos ? 1 : 0;
     }
-    long overdueNanos = getPendingLagNanos(baselineNanos, nowNanos) - limitNanos;
+    long overdueNanos = getFaultLagNanos(baselineNanos, nowNanos) - limitNanos;
     long overdueCount = Math.ceilDiv(overdueNanos, timeouts.activeTickNanos());
     return lateCount + Math.clamp(overdueCount, 0, unansweredSendNanos.size());
   }

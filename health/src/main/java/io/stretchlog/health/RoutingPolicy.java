@@ -21,9 +21,9 @@ public final class RoutingPolicy {
    * A voter of a group.
    *
    * @param hasLinkFault whether its link to another voter is cut or slow
-   * @param hasGaps whether it lacks committed records of the group
+   * @param isCatchingUp whether its gaps or its backfill make it a worse leader of the group
    */
-  public record Voter(int nodeId, NodeStatus status, boolean hasLinkFault, boolean hasGaps) {}
+  public record Voter(int nodeId, NodeStatus status, boolean hasLinkFault, boolean isCatchingUp) {}
 
   /** How suitable a voter is as the leader, from best to worst. */
   private enum LeaderRank {
@@ -136,7 +136,7 @@ public final class RoutingPolicy {
 
   /** Returns false for a node that should win an election only if no other voter can. */
   public static boolean shouldCampaign(NodeStatus status) {
-    return status.state() == State.HEALTHY && !status.isDraining();
+    return isFitToLead(status) && !status.isDraining();
   }
 
   /**
@@ -171,13 +171,21 @@ public final class RoutingPolicy {
     if (status.isImpaired()) {
       return status.state() == State.SLOW ? LeaderRank.SLOW : LeaderRank.DEGRADED;
     }
-    if (voter.hasGaps() || status.reason() == Reason.BACKFILLING) {
+    if (voter.isCatchingUp()) {
       return LeaderRank.CATCHING_UP;
     }
     if (voter.hasLinkFault()) {
       return LeaderRank.LINK_FAULT;
     }
-    return status.state() == State.HEALTHY ? LeaderRank.HEALTHY : LeaderRank.RECENTLY_FAILED;
+    return isFitToLead(status) ? LeaderRank.HEALTHY : LeaderRank.RECENTLY_FAILED;
+  }
+
+  /**
+   * A backfilling node leads its share of the groups. If one region led all of them, each of its
+   * links would carry up to all produced bytes.
+   */
+  private static boolean isFitToLead(NodeStatus status) {
+    return status.state() == State.HEALTHY || status.reason() == Reason.BACKFILLING;
   }
 
   private static boolean canWrite(NodeStatus status) {

@@ -15,6 +15,7 @@ import io.stretchlog.transport.SimulatedScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -214,6 +215,21 @@ class NodeHealthTest {
       scheduler.runForMillis(10);
     }
     assertThat(getReason(1, 1)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"120, HEALTHY", "700, DEGRADED"})
+  void aBusyRegionLosesItsMembersOnlyIfItAnswersLate(long pauseMillis, RegionStatus expected) {
+    views.get(1).setActivePeers(Set.of(11, 21));
+    views.get(21).setActivePeers(Set.of(1, 11));
+    for (int round = 0; round < 40; round++) {
+      nodes.get(21).getLoop().pauseThread();
+      scheduler.runForMillis(pauseMillis);
+      nodes.get(21).resume();
+      scheduler.runForMillis(10);
+    }
+    assertThat(views.get(1).getStatus(21).isDegraded()).isTrue();
+    assertThat(views.get(1).getRegionStatus("c")).isEqualTo(expected);
   }
 
   @Test

@@ -45,9 +45,7 @@ class RoutingPolicyTest {
   void selectsTheLeaderThatSucceedsNodeZero(String names, int preferredNodeId, int expectedNodeId) {
     List<NodeStatus> statuses = parseStatuses(names);
     List<Voter> voters =
-        listNodeIds(statuses).stream()
-            .map(id -> new Voter(id, statuses.get(id), false, false))
-            .toList();
+        listNodeIds(statuses).stream().map(id -> createVoter(id, statuses.get(id))).toList();
     for (long groupId = 0; groupId < 6; groupId++) {
       assertThat(
               RoutingPolicy.selectLeader(
@@ -90,6 +88,10 @@ class RoutingPolicyTest {
 
   private static List<Integer> listNodeIds(List<NodeStatus> statuses) {
     return IntStream.range(0, statuses.size()).boxed().toList();
+  }
+
+  private static Voter createVoter(int nodeId, NodeStatus status) {
+    return new Voter(nodeId, status, false, status.reason() == Reason.BACKFILLING);
   }
 
   private static NodeStatus createStatus(State state, Reason reason) {

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.stretchlog.health.LinkLoad;
 import io.stretchlog.kafka.security.ClientSecurity;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.NewTopic;
@@ -91,7 +92,9 @@ final class TestBroker implements AutoCloseable {
               controller,
               partitions,
               new CongestionMonitor(
-                  loop, nodeId, new CongestionMonitor.Signals(() -> 0, () -> 0, _ -> false)),
+                  loop,
+                  nodeId,
+                  new CongestionMonitor.Signals(() -> 0, () -> 0, _ -> false, () -> LinkLoad.NONE)),
               health,
               otherGateways);
       service = callOnLoop(() -> new KafkaService(config, nodeId, backend, security));

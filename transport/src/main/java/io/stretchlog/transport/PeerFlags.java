@@ -22,7 +22,7 @@ public final class PeerFlags {
   /** The broker has just begun to serve, and no broker of its region has served for longer. */
   public static final int REGION_STARTING = 1 << 5;
 
-  /** The broker is filling gaps, so the leaderships that prefer it do not return yet. */
+  /** The broker is filling gaps, so it gets only the leaderships that prefer it. */
   public static final int BACKFILLING = 1 << 8;
 
   /** The number of shares into which a starting broker divides its groups. */

@@ -15,7 +15,6 @@ import java.util.Arrays;
 final class SimulatedConnection implements Connection {
   private static final int FRAME_HEADER_BYTES = 9;
   private static final long SEGMENT_BYTES = 64 << 10;
-  private static final long WINDOW_BYTES = 512 << 10;
   private static final long SYN_RETRY_NANOS = 1_000_000_000;
   private static final long RETRANSMIT_NANOS = 200_000_000;
 
@@ -220,7 +219,7 @@ final class SimulatedConnection implements Connection {
     while (remote != null
         && !closed
         && transmittedOffset < flushedOffset
-        && transmittedOffset - deliveredOffset < WINDOW_BYTES) {
+        && transmittedOffset - deliveredOffset < network.getWindowBytes()) {
       addSegment(Math.min(SEGMENT_BYTES, flushedOffset - transmittedOffset), false);
     }
     checkDrained();

@@ -35,6 +35,7 @@ public final class SimulatedNetwork {
   private final Set<Integer> isolatedNodeIds = new LinkedHashSet<>();
   private final Map<Integer, Double> lossProbabilitiesByNode = new HashMap<>();
   private SessionOptions options = SessionOptions.DEFAULT;
+  private long windowBytes = 512 << 10;
   private String clusterId = "simulated";
   private Release release = Release.CURRENT;
   private int featureLevel = FeatureLevel.MAX_SUPPORTED;
@@ -113,6 +114,15 @@ public final class SimulatedNetwork {
   public void setBytesPerSecond(String firstRegion, String secondRegion, long bytesPerSecond) {
     getBothDirections(firstRegion, secondRegion)
         .forEach(link -> link.bytesPerSecond = bytesPerSecond);
+  }
+
+  /** Sets the bytes that a connection may have on its path. The rest wait at the sender. */
+  public void setWindowBytes(long windowBytes) {
+    this.windowBytes = windowBytes;
+  }
+
+  long getWindowBytes() {
+    return windowBytes;
   }
 
   /** Makes that share of segments, below 100%, wait for a TCP retransmission timeout. */

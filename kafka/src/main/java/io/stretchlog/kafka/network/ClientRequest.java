@@ -139,6 +139,13 @@ final class ClientRequest implements KafkaRequest {
             };
   }
 
+  /** Takes this request out of the Produce window, because it waits for a leader. */
+  public void releaseProduceWindow() {
+    if (admission != null && reply == null) {
+      window.excludeHeldRequest(admission);
+    }
+  }
+
   private void complete(Reply newReply) {
     if (reply != null) {
       throw new IllegalStateException("request " + frame.header() + " was answered twice");

@@ -116,6 +116,25 @@ class BacklogPriorityTest {
   }
 
   @Test
+  void resentBatchesArePacedFromTheReturnOnAndDelayAdmission() {
+    startLiveTraffic(1);
+    disconnectFor(3_000);
+    List<Long> resendMillis = new ArrayList<>();
+    for (int i = 0; i < 1_000; i++) {
+      returning
+          .congestion
+          .getShaper()
+          .enqueueSend(
+              BACKLOG_BATCH_BYTES, () -> resendMillis.add(simulation.scheduler.getNowMillis()));
+    }
+    simulation.scheduler.runForMillis(1_000);
+
+    // The initial rate of a backlog is 6.3 MB/s.
+    assertThat(resendMillis.size() * BACKLOG_BATCH_BYTES).isBetween(6_000_000, 8_000_000);
+    assertThat(returning.sizer.isShaperFull()).isTrue();
+  }
+
+  @Test
   void aShortInterruptionLeavesNoBacklog() {
     disconnectFor(600);
     assertThat(returning.congestion.hasBacklog()).isFalse();

@@ -1,5 +1,6 @@
 package io.stretchlog.kafka.network;
 
+import io.stretchlog.health.LinkLoad;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.replication.proto.PeerBatch;
@@ -60,7 +61,10 @@ final class GatewaySimulation {
       this.index = index;
       var signals =
           new CongestionMonitor.Signals(
-              () -> ROUND_TRIP_NANOS, () -> storagePressure, id -> gateways.get(id).isImpaired);
+              () -> ROUND_TRIP_NANOS,
+              () -> storagePressure,
+              id -> gateways.get(id).isImpaired,
+              () -> LinkLoad.NONE);
       congestion = new CongestionMonitor(loop, index, signals);
       sizer =
           new WindowSizer(

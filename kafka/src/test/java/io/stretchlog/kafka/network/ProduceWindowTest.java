@@ -2,6 +2,7 @@ package io.stretchlog.kafka.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.health.LinkLoad;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.transport.EventLoop;
@@ -39,7 +40,10 @@ class ProduceWindowTest {
   private ProduceWindow createWindow(long baseBytes, double minBytesPerSecond) {
     EventLoop loop = scheduler.createLoop();
     var congestion =
-        new CongestionMonitor(loop, 0, new CongestionMonitor.Signals(() -> 0, () -> 0, _ -> false));
+        new CongestionMonitor(
+            loop,
+            0,
+            new CongestionMonitor.Signals(() -> 0, () -> 0, _ -> false, () -> LinkLoad.NONE));
     return new ProduceWindow(loop, new WindowSizer(loop, congestion, baseBytes, minBytesPerSecond));
   }
 
@@ -97,9 +101,18 @@ class ProduceWindowTest {
   }
 
   @Test
-  void anUnansweredRequestStopsCountingAndIsNotReleasedTwice() {
+  void anUnansweredRequestCountsHoweverLongItTakes() {
+    List.of(1_000, 1_101).forEach(size -> new Sender(size).sendRequest());
+    scheduler.runForMillis(60_000);
+    assertThat(admittedSizes).containsExactly(1_000);
+  }
+
+  @Test
+  void aHeldRequestStopsCountingAndIsNotReleasedTwice() {
     List.of(1_000, 1_101, 1_102).forEach(size -> new Sender(size).sendRequest());
-    scheduler.runForMillis(2 * ProduceWindow.PERIOD_MILLIS + 1);
+    window.excludeHeldRequest(admissions.getFirst());
+    window.excludeHeldRequest(admissions.getFirst());
+    scheduler.runForMillis(1);
     assertThat(admittedSizes).containsExactly(1_000, 1_101);
     window.releaseBytes(admissions.getFirst());
     scheduler.runForMillis(1);

@@ -12,8 +12,11 @@ public final class BacklogShaper {
   /** Above the rate of admission, so that the queue holds little more than one request. */
   private static final double RATE_FACTOR = 1.1;
 
-  /** Resent batches need no admission, so a queue that would take longer raises the rate. */
-  private static final double MAX_QUEUE_SECONDS = 0.5;
+  /** Resent batches need no admission. Behind a longer queue of them, nothing is admitted. */
+  private static final double FULL_QUEUE_SECONDS = 0.5;
+
+  /** A queue that would take longer raises the rate, so that its requests do not time out. */
+  private static final double MAX_QUEUE_SECONDS = 4;
 
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -38,6 +41,11 @@ public final class BacklogShaper {
   /** Returns whether batches must go through {@link #enqueueSend}. */
   public boolean isActive() {
     return Double.isFinite(bytesPerSecond) || !queue.isEmpty();
+  }
+
+  /** Returns whether admission must wait, so that new and resent batches share one rate. */
+  public boolean isFull() {
+    return queuedBytes > FULL_QUEUE_SECONDS * bytesPerSecond;
   }
 
   /** Runs {@code action}, which sends {@code sizeBytes}, in a later task. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.stretchlog.health.LinkLoad;
 import io.stretchlog.replication.proto.PeerBatch;
 import io.stretchlog.transport.EventLoop;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -48,7 +50,10 @@ public final class CongestionMonitor {
    * @param isImpaired selects the nodes with a fault of their own, which writes no longer wait for
    */
   public record Signals(
-      LongSupplier maxRoundTripNanos, DoubleSupplier storagePressure, IntPredicate isImpaired) {}
+      LongSupplier maxRoundTripNanos,
+      DoubleSupplier storagePressure,
+      IntPredicate isImpaired,
+      Supplier<LinkLoad> linkLoad) {}
 
   private record PeerReport(int nodeId, String region, PeerBatch header, long receivedNanos) {}
 
@@ -58,6 +63,7 @@ public final class CongestionMonitor {
   private final BacklogShaper shaper;
   private final Int2ObjectHashMap<PeerReport> reports = new Int2ObjectHashMap<>();
   private final WindowedMinimum usualLatency = new WindowedMinimum(SECONDS.toNanos(60));
+  private Runnable returnListener = () -> {};
   private long smoothedLatencyNanos;
   private int localDelayMillis;
   private int localRiseMillis = NOT_REPORTED;
@@ -117,14 +123,24 @@ public final class CongestionMonitor {
     backlogDeadlineNanos = loop.nanoTime() + BACKLOG_TIMEOUT_NANOS;
   }
 
+  /** Runs {@code listener} when this node returns from an outage, before it resends any write. */
+  public void setReturnListener(Runnable listener) {
+    returnListener = listener;
+  }
+
   /** Records a change in the connections to the nodes that share a group with this one. */
   public void setConnected(boolean hasAnyPeer) {
     if (!hasAnyPeer && !isDisconnected) {
       disconnectionNanos = loop.nanoTime();
     } else if (isDisconnected && loop.nanoTime() - disconnectionNanos >= MIN_OUTAGE_NANOS) {
       markBacklog();
+      returnListener.run();
     }
     isDisconnected = !hasAnyPeer;
+  }
+
+  public LinkLoad getLinkLoad() {
+    return signals.linkLoad().get();
   }
 
   /** Returns how long writes take beyond their round trip, here or in both other regions. */

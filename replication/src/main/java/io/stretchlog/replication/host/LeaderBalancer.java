@@ -75,7 +75,7 @@ public final class LeaderBalancer {
     }
     // Without this node's unsynced entries, the target needs the vote of the other follower.
     boolean isStarted =
-        health.hasImpairedDisk() && listFollowers(replica.getRaft()).size() >= 2
+        health.hasImpairedDisk() && listFollowers(replica.getRaft(), preferredNodeId).size() >= 2
             ? replica.modifyRaft().transferLeadershipWithoutSync(targetNodeId)
             : replica.modifyRaft().transferLeadership(targetNodeId);
     if (isStarted) {
@@ -101,7 +101,7 @@ public final class LeaderBalancer {
             && context.transport().getFeatureLevel() >= FeatureLevel.LEVEL_1
             && raft.getConfiguration().voters().stream()
                 .anyMatch(voter -> health.hasLinkFault(voter.nodeId()));
-    List<Voter> followers = listFollowers(raft);
+    List<Voter> followers = listFollowers(raft, preferredNodeId);
     int targetNodeId =
         RoutingPolicy.selectLeader(
             replica.getGroupId(),
@@ -111,7 +111,7 @@ public final class LeaderBalancer {
     return targetNodeId == nodeId ? NO_NODE : targetNodeId;
   }
 
-  private List<Voter> listFollowers(RaftNode raft) {
+  private List<Voter> listFollowers(RaftNode raft, int preferredNodeId) {
     List<ReplicaId> voters = raft.getConfiguration().voters();
     List<Voter> followers = new ArrayList<>();
     for (MemberStatus member : raft.listMemberStatuses()) {
@@ -127,10 +127,24 @@ public final class LeaderBalancer {
                 health.getStatus(nodeId),
                 health.hasLinkFault(nodeId)
                     || voters.stream().anyMatch(voter -> hasLinkFault(nodeId, voter.nodeId())),
-                member.gapFreeIndex() < member.matchIndex()));
+                isCatchingUp(member, preferredNodeId)));
       }
     }
     return followers;
+  }
+
+  /**
+   * A backfilling follower counts as healthy only if it is {@code preferredNodeId} and its link has
+   * no queue. Writes do not wait for a follower behind a queue, but they would wait for a leader.
+   */
+  private boolean isCatchingUp(MemberStatus member, int preferredNodeId) {
+    int nodeId = member.replica().nodeId();
+    boolean hasGaps = member.gapFreeIndex() < member.matchIndex();
+    // An overload stalls the backfill, and then the follower does not report it.
+    boolean isBackfilling =
+        health.getStatus(nodeId).reason() == NodeStatus.Reason.BACKFILLING
+            || (hasGaps && health.getLinkLoad().isOverloaded());
+    return isBackfilling ? nodeId != preferredNodeId || health.isCongested(nodeId) : hasGaps;
   }
 
   private static boolean needsSnapshot(MemberStatus member, RaftNode raft) {

@@ -142,7 +142,8 @@ public final class PeerLinks implements SessionListener {
             new CongestionMonitor.Signals(
                 this::findMaxRoundTripNanos,
                 wal::getPressure,
-                nodeId -> health.getStatus(nodeId).isImpaired()));
+                nodeId -> health.getStatus(nodeId).isImpaired(),
+                health::getLinkLoad));
     this.loop = loop;
     this.transport = transport;
     this.history = history;
