@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.stretchlog.coordinator.proto.ShardRequest;
 import io.stretchlog.coordinator.proto.ShardResponse;
 import io.stretchlog.coordinator.proto.ShardStatus;
+import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RoutingView;
 import io.stretchlog.metadata.MetadataSource;
@@ -15,6 +16,7 @@ import java.util.function.Function;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
@@ -97,7 +99,16 @@ final class GroupGateway {
         .setClientRegion(client.getClientRegion())
         .setClientAddress(ByteString.copyFrom(client.getClientAddress().getAddress()))
         .setPrincipalType(client.getPrincipal().getPrincipalType())
-        .setPrincipalName(client.getPrincipal().getName());
+        .setPrincipalName(client.getPrincipal().getName())
+        .setMaySkipRecordsInRebalance(maySkipRecordsInRebalance(client));
+  }
+
+  private static boolean maySkipRecordsInRebalance(KafkaRequest client) {
+    ClientSoftware software = ClientSoftware.of(client.getConnection());
+    ApiKeys api = client.getHeader().apiKey();
+    return (api == ApiKeys.JOIN_GROUP || api == ApiKeys.HEARTBEAT)
+        && software.mayBeLibrdkafka()
+        && software.isOlderThan(2, 1);
   }
 
   /** Forwards {@code body} in the client's version: see the other overload. */

@@ -32,9 +32,6 @@ import org.slf4j.LoggerFactory;
  * Tracks the region through which each member of a shard connects, and keeps a member of an
  * impaired region out of its group while members with a better {@link Rank} can take over.
  *
- * <p>Members of Kafka Streams leave only at their session timeout. An evicted one still writes its
- * changelogs, over those of its successor: see journal/streams-counts-regress.md.
- *
  * <p>A classic group is persisted only when a rebalance ends, so a successor coordinator can load
  * members that have already left, and would wait a session timeout for them. Departures are
  * therefore replicated at once, and {@link #load} repeats them.
@@ -109,6 +106,7 @@ final class MemberRegions {
         createRecord(key, MemberState.MEMBER_STATE_PRESENT)
             .setRegion(region)
             .setClientRegion(clientRegion.equals(region) ? "" : clientRegion)
+            .setMaySkipRecordsInRebalance(call.getRequest().getMaySkipRecordsInRebalance())
             .build();
     if (!Objects.equals(record, members.get(key))) {
       expiringMembers.remove(key);
@@ -148,9 +146,14 @@ final class MemberRegions {
     }
   }
 
-  void removeUnusedId(MemberKey key) {
+  /** Returns false if the id is kept, because its removal would start a harmful rebalance. */
+  boolean removeUnusedId(MemberKey key) {
+    if (maySkipRecordsInRebalance(key.groupId())) {
+      return false;
+    }
     removeFromGroup(key.groupId(), List.of(key.memberId()), "its member id was not used");
     recordDeparture(key.groupId(), key.memberId());
+    return true;
   }
 
   boolean isEvictionPending() {
@@ -226,7 +229,7 @@ final class MemberRegions {
             .filter(key -> key.groupId().equals(groupId))
             .map(MemberKey::memberId)
             .toList();
-    if (!memberIds.isEmpty() && !storedMembers.isStreamsGroup(groupId)) {
+    if (!memberIds.isEmpty() && isEvictionSafe(groupId)) {
       evictFromGroup(groupId, memberIds, "their gateway is silent");
     }
   }
@@ -236,6 +239,22 @@ final class MemberRegions {
     int count = evictedCount;
     evictedCount = 0;
     return count;
+  }
+
+  /**
+   * Returns whether members may be removed before their session timeout. An evicted instance of
+   * Kafka Streams still writes its changelogs, over those of its successor: see
+   * journal/streams-counts-regress.md.
+   */
+  private boolean isEvictionSafe(String groupId) {
+    return !storedMembers.isStreamsGroup(groupId) && !maySkipRecordsInRebalance(groupId);
+  }
+
+  /** The remaining members skip records too: see journal/batch-consume-skips-at-eviction.md. */
+  private boolean maySkipRecordsInRebalance(String groupId) {
+    return listMemberIds(groupId).stream()
+        .map(memberId -> members.get(new MemberKey(groupId, memberId)))
+        .anyMatch(member -> member != null && member.getMaySkipRecordsInRebalance());
   }
 
   private void evictFromGroup(String groupId, List<String> memberIds, String reason) {
@@ -269,7 +288,7 @@ final class MemberRegions {
    */
   private Predicate<Supplier<TopicSubscription>> createTakeoverTest(
       String groupId, Rank rank, Set<String> ignoredIds) {
-    if (storedMembers.isStreamsGroup(groupId)) {
+    if (!isEvictionSafe(groupId)) {
       return _ -> false;
     }
     List<MemberKey> successors =

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Expires the ids that MEMBER_ID_REQUIRED responses have issued and no join has used. The library
@@ -18,13 +18,14 @@ final class UnusedMemberIds {
   private static final int MAX_EXPIRED_COUNT = 1_000;
 
   private final EventLoop loop;
-  private final Consumer<MemberKey> onExpired;
+  private final Predicate<MemberKey> idRemover;
   private final Map<MemberKey, Timer> timers = new HashMap<>();
   private final SequencedSet<MemberKey> expiredKeys = new LinkedHashSet<>();
 
-  UnusedMemberIds(EventLoop loop, Consumer<MemberKey> onExpired) {
+  /** {@code idRemover} returns whether it has removed an expired id from its group. */
+  UnusedMemberIds(EventLoop loop, Predicate<MemberKey> idRemover) {
     this.loop = loop;
-    this.onExpired = onExpired;
+    this.idRemover = idRemover;
   }
 
   void recordIssue(MemberKey key) {
@@ -46,10 +47,11 @@ final class UnusedMemberIds {
 
   private void expireId(MemberKey key) {
     timers.remove(key);
-    expiredKeys.add(key);
+    if (idRemover.test(key)) {
+      expiredKeys.add(key);
+    }
     if (expiredKeys.size() > MAX_EXPIRED_COUNT) {
       expiredKeys.removeFirst();
     }
-    onExpired.accept(key);
   }
 }

@@ -7,10 +7,12 @@ import io.stretchlog.health.RegionStatus;
 import io.stretchlog.transport.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,11 +43,7 @@ class EvictionTest {
   @ParameterizedTest
   @EnumSource(names = {"CLASSIC", "CONSUMER"})
   void silentBrokerDoesNotEvictTheOnlySubscriberOfATopic(Protocol protocol) {
-    GroupCluster.Broker substitute = cluster.getBroker(5);
-    substitute
-        .node()
-        .getLoop()
-        .execute(() -> substitute.groups().getHealth().watchBrokers(List.of(1, 2, 3)));
+    watchBrokersFromRegionC();
     TestMember.start(cluster, protocol, 0, GROUP_ID).topics = List.of("other");
     TestMember member = TestMember.start(cluster, protocol, 2, GROUP_ID);
     cluster.scheduler.runForMillis(10_000);
@@ -170,6 +168,77 @@ class EvictionTest {
             cluster.scheduler.runUntil(
                 () -> members.getFirst().partitions.size() == GroupCluster.PARTITION_COUNT, 50_000))
         .isGreaterThan(42_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "librdkafka, 2.0.2, 0, 0, 42000, 50000",
+    "librdkafka, 2.0.2, 1, 0, 42000, 50000",
+    "confluent-kafka-python, 1.7.0-rdkafka-2.0.2, 1, 2, 42000, 50000",
+    "scan-service, 1.9.2, 1, 2, 42000, 50000",
+    "librdkafka, 2.1.0, 1, 0, 0, 3000",
+    "confluent-kafka-python, 1.7.0-rdkafka-2.13.2, 0, 2, 0, 3000"
+  })
+  void groupWaitsForTheSessionTimeoutOnlyWithLibrdkafkaBeforeVersion21(
+      String name, String version, int memberIndex, int shardIndex, long minMillis, long maxMillis) {
+    String groupId = GroupCluster.createGroupId(shardIndex);
+    TestMember survivor = TestMember.start(cluster, Protocol.CLASSIC, 0, groupId);
+    List<TestMember> members =
+        List.of(survivor, TestMember.start(cluster, Protocol.CLASSIC, 2, groupId));
+    members.get(memberIndex).reconnectAs(name, version);
+    cluster.awaitBalance(members, 15_000);
+    cluster.scheduler.runForMillis(4_000);
+
+    cluster.network.isolateRegion("c");
+
+    assertThat(
+            cluster.scheduler.runUntil(
+                () -> survivor.partitions.size() == GroupCluster.PARTITION_COUNT, maxMillis))
+        .isGreaterThan(minMillis);
+  }
+
+  @Test
+  void evictionResumesWhenTheLastOldLibrdkafkaMemberHasExpired() {
+    List<TestMember> members = startWithOldLibrdkafkaMember();
+    members.getFirst().stop();
+    cluster.awaitBalance(members.subList(1, 3), 50_000);
+
+    cluster.network.isolateRegion("c");
+
+    cluster.awaitBalance(members.subList(1, 2), 4_000);
+  }
+
+  @Test
+  void neitherASilentBrokerNorAnUnusedIdRebalancesAGroupWithOldLibrdkafka() {
+    watchBrokersFromRegionC();
+    List<TestMember> members = startWithOldLibrdkafkaMember();
+    int generation = members.getFirst().epoch;
+
+    cluster.connect(1).call(ClassicTestMember.createJoinRequest(GROUP_ID, "", null), 9);
+    cluster.powerOff(2);
+    cluster.scheduler.runForMillis(30_000);
+
+    cluster.awaitBalance(members, 0);
+    assertThat(members.getFirst().epoch).isEqualTo(generation);
+  }
+
+  /** Starts one member per region, of which the first uses librdkafka 2.0.2. */
+  private List<TestMember> startWithOldLibrdkafkaMember() {
+    List<TestMember> members =
+        IntStream.range(0, 3)
+            .mapToObj(index -> TestMember.start(cluster, Protocol.CLASSIC, index, GROUP_ID))
+            .toList();
+    members.getFirst().reconnectAs("librdkafka", "2.0.2");
+    cluster.awaitBalance(members, 15_000);
+    return members;
+  }
+
+  private void watchBrokersFromRegionC() {
+    GroupCluster.Broker substitute = cluster.getBroker(5);
+    substitute
+        .node()
+        .getLoop()
+        .execute(() -> substitute.groups().getHealth().watchBrokers(List.of(1, 2, 3)));
   }
 
   @Test

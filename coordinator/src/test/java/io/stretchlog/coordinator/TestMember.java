@@ -28,10 +28,12 @@ abstract class TestMember {
   int epoch;
   List<String> topics = List.of(GroupCluster.TOPIC);
   List<Integer> partitions = List.of();
+  private final int brokerIndex;
   private boolean isStopped;
 
   TestMember(GroupCluster cluster, int brokerIndex, String groupId, String instanceId) {
     this.cluster = cluster;
+    this.brokerIndex = brokerIndex;
     this.groupId = groupId;
     this.instanceId = instanceId;
     connection = cluster.connect(brokerIndex).identifyAs("apache-kafka-java");
@@ -69,6 +71,10 @@ abstract class TestMember {
   }
 
   abstract void join();
+
+  void reconnectAs(String softwareName, String softwareVersion) {
+    connection = cluster.connect(brokerIndex).identifyAs(softwareName, softwareVersion);
+  }
 
   /** Stops without leaving the group. */
   void stop() {
