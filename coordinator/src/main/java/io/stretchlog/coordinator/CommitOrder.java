@@ -3,35 +3,38 @@ package io.stretchlog.coordinator;
 import io.stretchlog.coordinator.proto.CommitOrigin;
 import io.stretchlog.coordinator.proto.ShardRequest;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Orders a commit against the last commit of a partition, whose {@link CommitOrigin} is stored with
- * the offset. A commit of an older connection may have been delayed, with the connection's close
- * lost. Refusing it tells the cases apart: only a live client repeats it, on a new connection.
+ * the offset. It is certainly later only if it uses the same connection, or one that was opened
+ * after that commit. Any other may have been delayed, with its connection's close lost. Refusing it
+ * tells the cases apart: only a live client repeats it, on a new connection.
  *
- * @param origin null if the commit's gateway runs a release before 0.2.1
  * @param nowMillis the coordinator's cluster clock
+ * @param loadMillis when the coordinator loaded the shard, by the present value of that clock
  */
-record CommitOrder(@Nullable CommitOrigin origin, long nowMillis) {
-  /** The kernel reports in timer ticks how long a connection has waited to be accepted. */
-  private static final long OPEN_TIME_RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-  /** {@code generation} is the commit's generation or member epoch, and negative for no member. */
-  static CommitOrder of(ShardRequest commit, String memberId, int generation, long nowMillis) {
-    if (!commit.hasGatewayIncarnation()) {
-      return new CommitOrder(null, nowMillis);
-    }
+record CommitOrder(CommitOrigin origin, long nowMillis, long loadMillis) {
+  /** {@code waitNanos} is the time since {@code commit} has reached the coordinator. */
+  static CommitOrder of(
+      ShardRequest commit,
+      OffsetCommitRequestData body,
+      long waitNanos,
+      long nowMillis,
+      long coordinatorAgeMillis) {
+    long ageNanos = commit.getConnectionAgeNanos() + waitNanos;
     return new CommitOrder(
         CommitOrigin.newBuilder()
             .setGatewayIncarnation(commit.getGatewayIncarnation())
             .setConnectionId(commit.getConnectionId())
-            .setOpenMillis(
-                nowMillis - TimeUnit.NANOSECONDS.toMillis(commit.getConnectionAgeNanos()))
-            .setGeneration(generation)
-            .setMemberIdHash(memberId.hashCode())
+            .setOpenMillis(nowMillis - TimeUnit.NANOSECONDS.toMillis(ageNanos))
+            .setConnectionAgeNanos(ageNanos)
+            .setGeneration(body.generationIdOrMemberEpoch())
+            .setMemberIdHash(body.memberId().hashCode())
             .build(),
-        nowMillis);
+        nowMillis,
+        nowMillis - coordinatorAgeMillis);
   }
 
   static boolean isMember(CommitOrigin origin) {
@@ -43,8 +46,7 @@ record CommitOrder(@Nullable CommitOrigin origin, long nowMillis) {
    * then be one that its client abandoned for the other, so only the library's fencing applies.
    */
   boolean isOfAnotherMember(@Nullable CommitOrigin stored) {
-    return origin != null
-        && stored != null
+    return stored != null
         && isMember(origin)
         && isMember(stored)
         && stored.hasMemberIdHash()
@@ -53,15 +55,11 @@ record CommitOrder(@Nullable CommitOrigin origin, long nowMillis) {
 
   /** Returns whether the commit may have been sent before that of {@code stored}. */
   boolean mayPrecede(@Nullable CommitOrigin stored) {
-    if (origin == null
-        || stored == null
-        || isSameConnection(origin, stored)
-        || isOfAnotherMember(stored)) {
+    if (stored == null || isOfSameConnection(stored) || isOfAnotherMember(stored)) {
       return false;
     }
     // The group has changed in between, and the library has validated the commit against it.
-    if (origin.getGeneration() > stored.getGeneration()
-        || (isMember(stored) && !isMember(origin))) {
+    if (origin.getGeneration() > stored.getGeneration()) {
       return false;
     }
     if (stored.hasReplacedConnectionId()
@@ -69,28 +67,31 @@ record CommitOrder(@Nullable CommitOrigin origin, long nowMillis) {
       return true;
     }
     if (origin.getGatewayIncarnation() == stored.getGatewayIncarnation()) {
-      return stored.getConnectionId() - origin.getConnectionId() > OPEN_TIME_RESOLUTION_NANOS;
+      return origin.getConnectionId() - stored.getConnectionId() < stored.getConnectionAgeNanos();
     }
+    long commitMillis =
+        stored.getOpenMillis() + TimeUnit.NANOSECONDS.toMillis(stored.getConnectionAgeNanos());
     // A time in the future would refuse every new connection until the clock reaches it.
-    return origin.getOpenMillis() < stored.getOpenMillis() && stored.getOpenMillis() <= nowMillis;
+    return origin.getOpenMillis() < (commitMillis > nowMillis ? loadMillis : commitMillis);
   }
 
   /** Returns the origin that replaces {@code stored} when the commit is written. */
-  @Nullable CommitOrigin createNextOrigin(@Nullable CommitOrigin stored) {
-    if (origin == null || stored == null) {
+  CommitOrigin createNextOrigin(@Nullable CommitOrigin stored) {
+    if (stored == null) {
       return origin;
     }
-    return isSameConnection(origin, stored)
+    return isOfSameConnection(stored)
         ? stored.toBuilder()
             .setOpenMillis(origin.getOpenMillis())
+            .setConnectionAgeNanos(origin.getConnectionAgeNanos())
             .setGeneration(origin.getGeneration())
             .setMemberIdHash(origin.getMemberIdHash())
             .build()
         : origin.toBuilder().setReplacedConnectionId(stored.getConnectionId()).build();
   }
 
-  private static boolean isSameConnection(CommitOrigin first, CommitOrigin second) {
-    return first.getGatewayIncarnation() == second.getGatewayIncarnation()
-        && first.getConnectionId() == second.getConnectionId();
+  boolean isOfSameConnection(CommitOrigin stored) {
+    return origin.getGatewayIncarnation() == stored.getGatewayIncarnation()
+        && origin.getConnectionId() == stored.getConnectionId();
   }
 }

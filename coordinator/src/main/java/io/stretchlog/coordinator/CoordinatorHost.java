@@ -105,15 +105,13 @@ final class CoordinatorHost implements Leadership.Listener {
       return;
     }
     ShardCall call = runtime.openCall(request, gatewayRegion, responder);
-    try {
+    call.runIfOpen(() -> {
       if (request.hasSilentNodeId()) {
         evictStalledMembers(runtime, call);
       } else {
         dispatch(runtime, call);
       }
-    } catch (RuntimeException e) {
-      call.respondWithError(e);
-    }
+    });
   }
 
   void updateTopics(MetadataImage previous, MetadataImage image, MetadataDelta delta) {

@@ -42,6 +42,19 @@ final class OffsetOperations {
     request
         .topics()
         .forEach(topic -> topic.setTopicId(parseTopicId(topic.name(), topicIds.next(), catalog)));
+    runtime
+        .getSuspendedCommitters()
+        .runWhenResumed(
+            request.groupId(),
+            call.getRequest(),
+            waitNanos ->
+                call.runIfOpen(() ->
+                    executeCommit(
+                        runtime, call, request, runtime.createCommitOrder(call, request, waitNanos))));
+  }
+
+  private static void executeCommit(
+      ShardRuntime runtime, ShardCall call, OffsetCommitRequestData request, CommitOrder order) {
     CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> result;
     try {
       result = runtime.getShard().commitOffset(call.getContext(), request);
@@ -51,10 +64,12 @@ final class OffsetOperations {
     }
 
     int generation = request.generationIdOrMemberEpoch();
-    CommitOrder order =
-        CommitOrder.of(call.getRequest(), request.memberId(), generation, runtime.getTimeMillis());
+    SuspendedCommitters committers = runtime.getSuspendedCommitters();
     List<@Nullable CommitOrigin> storedOrigins = runtime.listStoredOrigins(result.records());
     if (storedOrigins.stream().anyMatch(order::mayPrecede)) {
+      storedOrigins.stream()
+          .filter(order::mayPrecede)
+          .forEach(origin -> committers.suspendCommitter(request.groupId(), origin));
       call.complete(
           ShardResponse.newBuilder().setStatus(ShardStatus.SHARD_STATUS_CONNECTION_SUPERSEDED));
       return;
@@ -81,6 +96,11 @@ final class OffsetOperations {
     }
     runtime.write(result, order::createNextOrigin);
     runtime.respondAfterCommit(call, result.response());
+    for (CommitOrigin replaced : storedOrigins) {
+      if (replaced != null && !order.isOfSameConnection(replaced)) {
+        committers.resumeCommitter(request.groupId(), replaced);
+      }
+    }
   }
 
   static void fetchOffsets(ShardRuntime runtime, ShardCall call, TopicCatalog catalog) {

@@ -53,6 +53,18 @@ final class ShardCall {
     return isComplete;
   }
 
+  /** Runs {@code action} unless the call is complete. Its exception becomes the response. */
+  void runIfOpen(Runnable action) {
+    if (isComplete) {
+      return;
+    }
+    try {
+      action.run();
+    } catch (RuntimeException e) {
+      respondWithError(e);
+    }
+  }
+
   /** Runs {@code listener} when the call completes, which it must not have yet. */
   void addCompletionListener(Consumer<ShardCall> listener) {
     completionListener = completionListener.andThen(listener);

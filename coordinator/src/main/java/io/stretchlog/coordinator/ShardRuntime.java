@@ -14,12 +14,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.GroupMaxSizeReachedException;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
@@ -48,6 +50,8 @@ final class ShardRuntime {
   private static final long NO_PRODUCER_ID = -1;
   private static final short NO_PRODUCER_EPOCH = -1;
 
+  private final EventLoop loop;
+  private final long loadNanos;
   private final Groups groups;
   private final ClusterClock clock;
   private final Leadership leadership;
@@ -57,6 +61,7 @@ final class ShardRuntime {
   private final GroupCoordinatorShard shard;
   private final MemberRegions memberRegions;
   private final UnusedMemberIds unusedMemberIds;
+  private final SuspendedCommitters suspendedCommitters;
   private final JoinSizes joinSizes;
   private final RebalanceWatches rebalanceWatches;
   private final ReplicaQuotas quotas;
@@ -81,6 +86,9 @@ final class ShardRuntime {
       ResponseBudget responseBudget,
       Leadership leadership,
       Consumer<String> failureHandler) {
+    this.loop = loop;
+    loadNanos = loop.nanoTime();
+    suspendedCommitters = new SuspendedCommitters(loop);
     this.quotas = quotas;
     this.responseBudget = responseBudget;
     this.groups = groups;
@@ -134,8 +142,13 @@ final class ShardRuntime {
     return storedMembers;
   }
 
-  long getTimeMillis() {
-    return clock.getTimeMillis();
+  SuspendedCommitters getSuspendedCommitters() {
+    return suspendedCommitters;
+  }
+
+  CommitOrder createCommitOrder(ShardCall call, OffsetCommitRequestData body, long waitNanos) {
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - loadNanos);
+    return CommitOrder.of(call.getRequest(), body, waitNanos, clock.getTimeMillis(), ageMillis);
   }
 
   /** Returns the origin of the offset that each of {@code records} would replace, or null. */

@@ -328,6 +328,74 @@ class CommitOrderTest {
     cluster.connect(1).commit(GROUP_ID, 10);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 100, false", "4, 100, false", "4, 1, false", "1, 1, true", "4, 100, true"})
+  void delayedFirstCommitOfANewerConnectionIsRefused(
+      int brokerIndex, long newOffset, boolean movesCoordinator) {
+    TestConnection current = cluster.connect(brokerIndex);
+    current.commit(GROUP_ID, 5);
+    cluster.scheduler.runForMillis(2_000);
+    TestConnection abandoned = cluster.connect(1);
+    current.commit(GROUP_ID, newOffset);
+    if (movesCoordinator) {
+      cluster.moveCoordinator(0, 0, 2);
+    }
+
+    assertThat(abandoned.await(abandoned.sendCommit(GROUP_ID, 10)))
+        .isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(current.fetchOffset(GROUP_ID)).isEqualTo(newOffset);
+    var next = current.sendCommit(GROUP_ID, 200);
+    cluster.scheduler.runUntil(next::isDone, 1_100);
+    assertThat(next).isCompletedWithValue(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CLASSIC", "CONSUMER"})
+  void delayedCommitWithoutAMemberIdDoesNotReplaceThoseOfLaterMembers(Protocol protocol) {
+    TestConnection abandoned = cluster.connect(1);
+    commitAsFormerMember(protocol, 15);
+
+    assertThat(abandoned.await(abandoned.sendCommit(GROUP_ID, 3)))
+        .isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(cluster.connect(1).fetchOffset(GROUP_ID)).isEqualTo(15);
+  }
+
+  private void commitAsFormerMember(Protocol protocol, long offset) {
+    TestMember member = cluster.startMembers(protocol, GROUP_ID, 1).getFirst();
+    assertThat(member.connection.await(member.connection.sendCommit(member, offset)))
+        .isEqualTo(Errors.NONE);
+    member.stop();
+    cluster.scheduler.runForMillis(60_000);
+  }
+
+  @Test
+  void clientThatCommitsContinuouslyDoesNotStarveAnother() {
+    TestConnection incumbent = cluster.connect(0);
+    commitUntilRefused(incumbent, 100);
+    List<Errors> results = new ArrayList<>();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      TestConnection connection = cluster.connect(1);
+      cluster.scheduler.runForMillis(500);
+      results.add(connection.await(connection.sendCommit(GROUP_ID, 7)));
+    }
+
+    assertThat(results).containsExactly(Errors.NOT_COORDINATOR, Errors.NONE);
+    assertThat(incumbent.isOpen()).isFalse();
+    assertThat(cluster.connect(1).fetchOffset(GROUP_ID)).isEqualTo(7);
+  }
+
+  private static void commitUntilRefused(TestConnection connection, long offset) {
+    var _ =
+        connection
+            .sendCommit(GROUP_ID, offset)
+            .thenAccept(error -> {
+              if (error == Errors.NONE) {
+                commitUntilRefused(connection, offset + 1);
+              }
+            });
+  }
+
   @Test
   void replacedConnectionIsRefusedAlthoughBothOpenedTogether() {
     TestConnection abandoned = cluster.connect(1);
@@ -371,11 +439,7 @@ class CommitOrderTest {
   @ParameterizedTest
   @EnumSource(names = {"CLASSIC", "CONSUMER"})
   void librdkafkaAdminClientResetsTheOffsetOfFormerMembersOnAReconnection(Protocol protocol) {
-    TestMember member = cluster.startMembers(protocol, GROUP_ID, 1).getFirst();
-    assertThat(member.connection.await(member.connection.sendCommit(member, 15)))
-        .isEqualTo(Errors.NONE);
-    member.stop();
-    cluster.scheduler.runForMillis(60_000);
+    commitAsFormerMember(protocol, 15);
     TestConnection admin = cluster.connect(4).identifyAs("librdkafka");
     ClientSoftware.of(admin).recordCorrelationId(40);
 
