@@ -18,6 +18,8 @@ from layout import REGIONS
 from workload import HARNESS_DIRECTORY
 
 WORKLOAD_DIRECTORY = HARNESS_DIRECTORY.parent / "workloads"
+# The bounds on delivery need a librdkafka from 2.1.
+CURRENT_LIBRDKAFKA = HARNESS_DIRECTORY.parent / ".build/clients/tools/lib/librdkafka.so.1"
 FAULT_SECOND = 5
 MAX_HEALTHY_WAIT_MS = 1_000
 MAX_DELIVERY_MS = 5_000
@@ -142,8 +144,11 @@ def run_case(case: tuple[int, str, str, str], options: argparse.Namespace) -> bo
         *(f"--set={key}={value}" for key, value in settings.items()),
         *(f"--set={assignment}" for assignment in options.set),
     ]
+    environment = [f"TMPDIR={directory}"]
+    if library == "librdkafka":
+        environment.append(f"LD_PRELOAD={CURRENT_LIBRDKAFKA.resolve(strict=True)}")
     with (directory / "run.log").open("w") as log:
-        subprocess.run(["env", f"TMPDIR={directory}", *command, *arguments], stdout=log, stderr=log)
+        subprocess.run(["env", *environment, *command, *arguments], stdout=log, stderr=log)
     report_file = directory / "stretchlog-1.json"
     if not report_file.exists():
         print(f"{name} ended without a report: see {directory}/run.log", flush=True)

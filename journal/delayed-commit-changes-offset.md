@@ -51,3 +51,17 @@ Script: `k4-commit-with-lost-close`. An independent model tester of the fixes fo
 ## A delayed commit of another member
 
 A model code review suspected that [exempting other members](platformatic-commits-fail-after-rebalance.md) from the order lets a former owner's delayed commit replace its successor's. It does not: a partition changes its owner only with the former owner's generation or epoch, so the coordinator library refuses that commit. `CommitOrderTest.delayedCommitOfAFormerOwnerDoesNotReplaceThatOfAnotherMember` shows it for both protocols, with dynamic and static members. A member that commits another's partition with the current generation is accepted, delayed or not, as with Kafka.
+
+## Only a connection that follows the last commit
+
+Script: `delayed-commit-of-newer-connection`. The failed attempt above was safe, and failed only by starvation, so it is now the rule, also for a commit without a member id after members. `CommitOrigin` gains the connection's age at the commit. An origin of 0.2.1 has none, which gives the earlier rule.
+
+**Starvation.** A refusal suspends the last committer's commits to that group until another connection has committed, or for 1 s (`SuspendedCommitters`). The waiting commit is validated afterwards, with the wait added to its connection's age; otherwise the wait would make its connection look new.
+
+**Clocks.** A commit time in the future used to refuse nothing. It is now replaced by the time of the coordinator's load, which a successor with a slow clock needs.
+
+**Test.** `CommitOrderTest.delayedFirstCommitOfANewerConnectionIsRefused` and the two after it.
+
+**Wrong guess.** The first version of that test abandoned its connection in the instant of opening it, and failed across two gateways and a move of the coordinator: the second forwarding delay was 10 ms longer. The comparison is exact on one gateway. Across gateways it needs the client to wait longer than that delay and the coordinators' clock difference before it gives up. An exact comparison would need a round trip at each change of gateway, and was not built.
+
+**Cost.** Up to 10 more bytes per offset. A client that shares one connection per broker, such as KafkaJS, reconnects once whenever its coordinator's gateway changes; before, only when it moved to the older connection. A long-lived admin client reconnects once for a reset.

@@ -2,6 +2,7 @@
 """Runs one region's probes and clients, waits for recovery, and reads the final log back."""
 
 import argparse
+import json
 import os
 import subprocess
 import sys
@@ -14,6 +15,7 @@ from record import Clients
 from topology import REGIONS, STRETCHLOG, Topology
 
 SOURCE_DIRECTORY = Path(__file__).parent
+CURRENT_LIBRDKAFKA = STRETCHLOG.parents[1] / ".build/clients/tools/lib/librdkafka.so.1"
 JVM_OPTIONS = ["-Xmx1g", "-XX:+UseSerialGC", "-XX:-UsePerfData"]
 RECOVERY_TIMEOUT_S = 300
 # Near the limit of an idempotent producer, which has five one-partition requests in flight.
@@ -116,6 +118,19 @@ def create_topics_and_user(topology: Topology, region: str) -> None:
         subprocess.run(topology.create_command("topic", "create", name, *options), check=True)
 
 
+def start_group_member(
+    config: dict[str, object], directory: Path, region: str
+) -> subprocess.Popen[str]:
+    member = subprocess.Popen(
+        [sys.executable, SOURCE_DIRECTORY / "group_member.py", directory, region],
+        stdin=subprocess.PIPE,
+        env=os.environ | {"LD_PRELOAD": str(CURRENT_LIBRDKAFKA)},
+        text=True,
+    )
+    print(json.dumps(config, default=str), file=member.stdin, flush=True)
+    return member
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("topology", type=Topology, metavar="config_directory")
@@ -126,6 +141,8 @@ def main() -> None:
         "--end", type=int, help="Unix time at which the faults end; default: from check_promises.py"
     )
     arguments = parser.parse_args()
+    if not CURRENT_LIBRDKAFKA.exists():
+        parser.error(f"{CURRENT_LIBRDKAFKA} is missing: run system-tests/clients/install")
     topology, region, directory = arguments.topology, arguments.region, arguments.output_directory
     directory.mkdir(parents=True, exist_ok=True)
     if region == REGIONS[0]:
@@ -146,7 +163,8 @@ def main() -> None:
     config = create_librdkafka_config(topology, region, servers)
     history = HistoryWriter(directory, region, "librdkafka")
     stop_file = directory / "stop"
-    producers = Clients(config, history).start_clients(LIBRDKAFKA_RATE, stop_file)
+    producers = Clients(config, history).start_producers(LIBRDKAFKA_RATE, stop_file)
+    member = start_group_member(config, directory, region)
 
     end_s = arguments.end or topology.wait_for_schedule_times()[1]
     time.sleep(max(0, end_s - time.time()))
@@ -159,6 +177,9 @@ def main() -> None:
         history.write_event("fatal", get_time_ms(), f"Recorder_exit_code_{recorder.returncode}")
     probe.terminate()
     Clients(config, HistoryWriter(directory, region, "log")).read_log()
+    if member.poll() is not None:
+        history.write_event("fatal", get_time_ms(), f"group_member_exit_code_{member.returncode}")
+    member.terminate()
 
 
 if __name__ == "__main__":

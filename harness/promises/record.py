@@ -66,15 +66,17 @@ class Clients:
         self._config = config | {"error_cb": self._record_error}
         self._history = history
 
-    def start_clients(self, rate: float, stop_file: Path) -> list[threading.Thread]:
+    def start_producers(self, rate: float, stop_file: Path) -> list[threading.Thread]:
         """Returns the producers' threads, which end once `stop_file` exists."""
-        start_thread(self._history, self._consume_in_group)
         rate /= len(PRODUCER_MODES)
         tasks = (
             functools.partial(self._produce_records, mode, rate, stop_file)
             for mode in PRODUCER_MODES
         )
         return [start_thread(self._history, task) for task in tasks]
+
+    def start_group_member(self) -> threading.Thread:
+        return start_thread(self._history, self._consume_in_group)
 
     def _record_error(self, error: KafkaError) -> None:
         if error.fatal():

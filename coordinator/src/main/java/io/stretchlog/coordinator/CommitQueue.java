@@ -120,7 +120,10 @@ final class CommitQueue {
       return;
     }
     router.send(
-        request.toBuilder().setConnectionAgeNanos(loop.nanoTime() - request.getConnectionId()).addAllReplacedOffsets(refusal.getReplacedOffsetsList()).build(),
+        request.toBuilder()
+            .setConnectionAgeNanos(loop.nanoTime() - request.getConnectionId())
+            .addAllReplacedOffsets(refusal.getReplacedOffsetsList())
+            .build(),
         () -> batch.isCertainlyAwaited(routing),
         response -> complete(member, batch, response));
   }

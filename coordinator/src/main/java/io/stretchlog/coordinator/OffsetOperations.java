@@ -50,7 +50,10 @@ final class OffsetOperations {
             waitNanos ->
                 call.runIfOpen(() ->
                     executeCommit(
-                        runtime, call, request, runtime.createCommitOrder(call, request, waitNanos))));
+                        runtime,
+                        call,
+                        request,
+                        runtime.createCommitOrder(call, request, waitNanos))));
   }
 
   private static void executeCommit(

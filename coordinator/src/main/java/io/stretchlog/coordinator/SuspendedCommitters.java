@@ -1,7 +1,7 @@
-package io.stretchlog.kafka.group;
+package io.stretchlog.coordinator;
 
-import io.stretchlog.kafka.group.proto.CommitOrigin;
-import io.stretchlog.kafka.group.proto.ShardRequest;
+import io.stretchlog.coordinator.proto.CommitOrigin;
+import io.stretchlog.coordinator.proto.ShardRequest;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.Timer;
 import java.util.ArrayList;
@@ -53,7 +53,9 @@ final class SuspendedCommitters {
 
   /** Runs {@code commit} now or when the suspension ends, with the nanoseconds it has waited. */
   void runWhenResumed(String groupId, ShardRequest request, LongConsumer commit) {
-    Suspension suspension = suspensions.get(new Committer(groupId, request.getGatewayIncarnation(), request.getConnectionId()));
+    Suspension suspension =
+        suspensions.get(
+            new Committer(groupId, request.getGatewayIncarnation(), request.getConnectionId()));
     if (suspension == null) {
       commit.accept(0);
     } else {

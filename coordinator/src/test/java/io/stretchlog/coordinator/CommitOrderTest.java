@@ -336,6 +336,7 @@ class CommitOrderTest {
     current.commit(GROUP_ID, 5);
     cluster.scheduler.runForMillis(2_000);
     TestConnection abandoned = cluster.connect(1);
+    cluster.scheduler.runForMillis(100);
     current.commit(GROUP_ID, newOffset);
     if (movesCoordinator) {
       cluster.moveCoordinator(0, 0, 2);
@@ -353,6 +354,7 @@ class CommitOrderTest {
   @EnumSource(names = {"CLASSIC", "CONSUMER"})
   void delayedCommitWithoutAMemberIdDoesNotReplaceThoseOfLaterMembers(Protocol protocol) {
     TestConnection abandoned = cluster.connect(1);
+    cluster.scheduler.runForMillis(100);
     commitAsFormerMember(protocol, 15);
 
     assertThat(abandoned.await(abandoned.sendCommit(GROUP_ID, 3)))
@@ -400,8 +402,10 @@ class CommitOrderTest {
   void replacedConnectionIsRefusedAlthoughBothOpenedTogether() {
     TestConnection abandoned = cluster.connect(1);
     cluster.scheduler.runForMillis(1);
-    TestConnection current = cluster.connect(1);
+    TestConnection sibling = cluster.connect(1);
     abandoned.commit(GROUP_ID, 5);
+    assertThat(sibling.await(sibling.sendCommit(GROUP_ID, 99))).isEqualTo(Errors.NOT_COORDINATOR);
+    TestConnection current = cluster.connect(1);
     current.commit(GROUP_ID, 99);
     current.commit(GROUP_ID, 100);
 

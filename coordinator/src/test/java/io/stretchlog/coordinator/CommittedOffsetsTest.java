@@ -64,7 +64,9 @@ class CommittedOffsetsTest {
     cluster.connect(4).commit(GROUP_ID, 1);
     cluster.powerOff(0);
     var throughReplica = cluster.connect(1).sendCommit(GROUP_ID, 2);
-    var throughOther = cluster.connect(4).sendCommit(GROUP_ID, 2);
+    TestConnection other = cluster.connect(4);
+    other.partitionIndex = 1;
+    var throughOther = other.sendCommit(GROUP_ID, 2);
     cluster.scheduler.runUntil(() -> throughReplica.isDone() && throughOther.isDone(), 1_500);
     assertThat(List.of(throughReplica.join(), throughOther.join())).containsOnly(Errors.NONE);
   }

@@ -180,7 +180,12 @@ class EvictionTest {
     "confluent-kafka-python, 1.7.0-rdkafka-2.13.2, 0, 2, 0, 3000"
   })
   void groupWaitsForTheSessionTimeoutOnlyWithLibrdkafkaBeforeVersion21(
-      String name, String version, int memberIndex, int shardIndex, long minMillis, long maxMillis) {
+      String name,
+      String version,
+      int memberIndex,
+      int shardIndex,
+      long minMillis,
+      long maxMillis) {
     String groupId = GroupCluster.createGroupId(shardIndex);
     TestMember survivor = TestMember.start(cluster, Protocol.CLASSIC, 0, groupId);
     List<TestMember> members =
