@@ -3,70 +3,15 @@
 Three workers, one per region, run three file sinks. --control sets scheduled.rebalance.max.delay.ms=0.
 """
 
-import json
-import socket
 import subprocess
 import time
-import urllib.request
 from pathlib import Path
-from typing import Any
 
-from lib.acceptance import Cluster, find_java, require, wait_until
+from lib.acceptance import Cluster, require, wait_until
+from lib.connect import NO_REBALANCE_DELAY, call_worker, find_free_port, start_worker
 from lib.scenario import IS_CONTROL, run_scenario
 
 SINK_NAMES = ["sink-0", "sink-1", "sink-2"]
-
-
-def call_worker(port: int, method: str, path: str, body: dict[str, str] | None = None) -> Any:
-    """Returns the parsed response, or None after an error."""
-    request = urllib.request.Request(
-        f"http://127.0.0.1:{port}{path}",
-        body and json.dumps(body).encode(),
-        {"Content-Type": "application/json"},
-        method=method,
-    )
-    try:
-        return json.load(
-            urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=20)
-        )
-    except OSError:
-        return None
-
-
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
-
-
-def start_worker(cluster: Cluster, region: str, port: int) -> subprocess.Popen[bytes]:
-    settings = {
-        "bootstrap.servers": cluster.get_region(region)["bootstrap"],
-        "group.id": "connect",
-        "listeners": f"http://127.0.0.1:{port}",
-        "plugin.discovery": "service_load",
-        **{f"{name}.storage.topic": f"connect-{name}" for name in ("config", "offset", "status")},
-        **{
-            f"{name}.converter": "org.apache.kafka.connect.storage.StringConverter"
-            for name in ("key", "value")
-        },
-        **({"scheduled.rebalance.max.delay.ms": "0"} if IS_CONTROL else {}),
-    }
-    path = cluster.directory / f"worker-{region}.properties"
-    path.write_text("".join(f"{key}={value}\n" for key, value in settings.items()))
-    return subprocess.Popen(
-        [
-            find_java(),
-            "-Xmx384m",
-            "-XX:TieredStopAtLevel=1",
-            "-XX:+UseSerialGC",
-            "-cp",
-            ".build/clients/kafka/*",
-            "org.apache.kafka.connect.cli.ConnectDistributed",
-            path,
-        ],
-        stdout=subprocess.DEVNULL,
-        stderr=subprocess.DEVNULL,
-    )
 
 
 def find_task_ports(port: int) -> set[int]:
@@ -93,7 +38,7 @@ def find_violation(cluster: Cluster) -> str | None:
     try:
         # The first worker becomes the leader.
         for region, port in ports.items():
-            workers.append(start_worker(cluster, region, port))
+            workers.append(start_worker(cluster, region, port, NO_REBALANCE_DELAY if IS_CONTROL else {}))
             wait_until(
                 lambda: call_worker(port, "GET", "/health"),
                 120,

@@ -1,7 +1,9 @@
 package io.stretchlog.coordinator;
 
+import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -17,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 /** Names a broker of the client's region as a group's coordinator; that broker forwards. */
 final class FindCoordinatorHandler implements RequestHandler {
   private final GroupGateway gateway;
+  private final BooleanSupplier isIsolated;
 
-  FindCoordinatorHandler(GroupGateway gateway) {
+  /** {@code isIsolated} tells whether this broker is cut off from both other regions. */
+  FindCoordinatorHandler(GroupGateway gateway, BooleanSupplier isIsolated) {
+    this.isIsolated = isIsolated;
     this.gateway = gateway;
   }
 
@@ -63,7 +68,7 @@ final class FindCoordinatorHandler implements RequestHandler {
       return createError(key, Errors.GROUP_AUTHORIZATION_FAILED, null);
     }
     Node node =
-        gateway.listShards().isEmpty()
+        gateway.listShards().isEmpty() || mustWithholdCoordinator(client)
             ? null
             : gateway.findGateway(client.getClientRegion(), gateway.getShard(key));
     if (node == null) {
@@ -75,6 +80,16 @@ final class FindCoordinatorHandler implements RequestHandler {
         .setNodeId(node.id())
         .setHost(node.host())
         .setPort(node.port());
+  }
+
+  /**
+   * A Connect worker stops its tasks only if it finds no coordinator for a heartbeat interval.
+   * Other libraries still get one, because a KafkaJS consumer would stop permanently.
+   */
+  private boolean mustWithholdCoordinator(KafkaRequest client) {
+    return ClientSoftware.isJavaClient(client.getConnection())
+        && isIsolated.getAsBoolean()
+        && !gateway.shouldRedirect(client);
   }
 
   private static Coordinator createError(String key, Errors error, @Nullable String message) {

@@ -1,6 +1,7 @@
 package io.stretchlog.coordinator;
 
 import io.stretchlog.agent.ReplicaHost;
+import io.stretchlog.health.NodeStatus;
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.RoutingView;
 import io.stretchlog.metadata.MetadataSource;
@@ -44,6 +45,8 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
 
   private final EventLoop loop;
   private final Groups groups;
+  private final MetadataSource metadata;
+  private final int nodeId;
 
   private final CoordinatorLibrary library;
   private final ImpairedRegions regions;
@@ -78,7 +81,8 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     this.loop = loop;
     this.groups = groups;
     quotas = StateQuota.Pair.readFrom(tuning);
-    int nodeId = transport.getLocalNode().nodeId();
+    this.metadata = metadata;
+    nodeId = transport.getLocalNode().nodeId();
     library =
         new CoordinatorLibrary(
             loop, worker, new ClusterClock(loop, transport), tuning, regexAuthorizer);
@@ -104,7 +108,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     registry.register(
         ApiKeys.FIND_COORDINATOR,
         ApiRegistry.Ordering.DEFERRED,
-        new FindCoordinatorHandler(gateway));
+        new FindCoordinatorHandler(gateway, this::isIsolated));
     MembershipHandlers membership =
         new MembershipHandlers(
             loop, () -> new HeartbeatLongPoll(loop, router, regions), gateway, library);
@@ -162,6 +166,12 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
   public void close() {
     pollTimer.cancel();
     host.close();
+  }
+
+  /** Its health shows an isolation seconds before the lease expires. */
+  private boolean isIsolated() {
+    return groups.getHealth().getStatus(nodeId).reason() == NodeStatus.Reason.ISOLATED
+        || !metadata.holdsLease();
   }
 
   private void pollPeers() {

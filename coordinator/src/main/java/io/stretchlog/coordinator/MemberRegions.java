@@ -244,10 +244,11 @@ final class MemberRegions {
   /**
    * Returns whether members may be removed before their session timeout. An evicted instance of
    * Kafka Streams still writes its changelogs, over those of its successor: see
-   * journal/streams-counts-regress.md.
+   * journal/streams-counts-regress.md. An evicted Connect worker keeps running its tasks: see
+   * journal/isolated-connect-worker-keeps-task.md.
    */
   private boolean isEvictionSafe(String groupId) {
-    return !storedMembers.isStreamsGroup(groupId) && !maySkipRecordsInRebalance(groupId);
+    return !storedMembers.isStreamsGroup(groupId) && !storedMembers.isConnectGroup(groupId) && !maySkipRecordsInRebalance(groupId);
   }
 
   /** The remaining members skip records too: see journal/batch-consume-skips-at-eviction.md. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The members that a shard's records describe, which the library has no accessors for. */
 final class StoredMembers {
   private static final String STREAMS_PROTOCOL_NAME = "stream";
+  private static final String CONNECT_PROTOCOL_TYPE = "connect";
 
   private static final class GroupEntry {
     @Nullable String classicProtocolType;
@@ -84,6 +85,11 @@ final class StoredMembers {
   boolean isStreamsGroup(String groupId) {
     GroupEntry group = groups.get(groupId);
     return group != null && STREAMS_PROTOCOL_NAME.equals(group.classicProtocolName);
+  }
+
+  boolean isConnectGroup(String groupId) {
+    GroupEntry group = groups.get(groupId);
+    return group != null && CONNECT_PROTOCOL_TYPE.equals(group.classicProtocolType);
   }
 
   /** Returns the stored member id of a classic group's static member, or null. */

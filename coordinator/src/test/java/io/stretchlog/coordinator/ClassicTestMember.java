@@ -31,6 +31,7 @@ final class ClassicTestMember extends TestMember {
   private final int version;
 
   boolean withholdsSync;
+  String protocolType = "consumer";
   String protocolName = "range";
 
   ClassicTestMember(
@@ -43,7 +44,7 @@ final class ClassicTestMember extends TestMember {
   void join() {
     partitions = List.of();
     send(
-        createJoinRequest(groupId, memberId, instanceId, topics, protocolName),
+        createJoinRequest(groupId, memberId, instanceId, topics, protocolName).setProtocolType(protocolType),
         getVersion(ApiKeys.JOIN_GROUP),
         this::handleJoinResponse);
   }
@@ -98,7 +99,7 @@ final class ClassicTestMember extends TestMember {
             .setMemberId(memberId)
             .setGroupInstanceId(instanceId)
             .setGenerationId(epoch)
-            .setProtocolType("consumer")
+            .setProtocolType(protocolType)
             .setProtocolName(protocolName);
     List<JoinGroupResponseMember> members = response.members();
     for (int index = 0; index < members.size(); index++) {

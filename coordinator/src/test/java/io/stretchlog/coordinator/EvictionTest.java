@@ -8,6 +8,8 @@ import io.stretchlog.transport.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -153,13 +155,17 @@ class EvictionTest {
     cluster.awaitBalance(List.of(survivor, added, restarted), 15_000);
   }
 
-  @Test
-  void streamsMemberKeepsItsTasksUntilItsSessionTimeout() {
+  @ParameterizedTest
+  @CsvSource({"consumer, stream", "connect, sessioned"})
+  void streamsOrConnectMemberKeepsItsTasksUntilItsSessionTimeout(String protocolType, String protocolName) {
     List<TestMember> members =
         List.of(
             TestMember.start(cluster, Protocol.CLASSIC, 0, GROUP_ID),
             TestMember.start(cluster, Protocol.CLASSIC, 2, GROUP_ID));
-    members.forEach(member -> ((ClassicTestMember) member).protocolName = "stream");
+    for (TestMember member : members) {
+      ((ClassicTestMember) member).protocolType = protocolType;
+      ((ClassicTestMember) member).protocolName = protocolName;
+    }
     cluster.awaitBalance(members, 15_000);
 
     cluster.network.isolateRegion("c");
@@ -200,6 +206,27 @@ class EvictionTest {
             cluster.scheduler.runUntil(
                 () -> survivor.partitions.size() == GroupCluster.PARTITION_COUNT, maxMillis))
         .isGreaterThan(minMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"apache-kafka-java, COORDINATOR_NOT_AVAILABLE", "'', NONE"})
+  void isolatedRegionNamesNoCoordinatorToJavaClients(String softwareName, Errors expectedError) {
+    TestConnection connection = cluster.connect(2).identifyAs(softwareName);
+    cluster.network.isolateRegion("c");
+    cluster.scheduler.runForMillis(1_000);
+    assertThat(findCoordinator(connection)).isEqualTo(expectedError);
+    assertThat(findCoordinator(cluster.connect(0).identifyAs(softwareName))).isEqualTo(Errors.NONE);
+
+    cluster.network.heal();
+    cluster.scheduler.runForMillis(3_000);
+
+    assertThat(findCoordinator(connection)).isEqualTo(Errors.NONE);
+  }
+
+  private static Errors findCoordinator(TestConnection connection) {
+    FindCoordinatorResponseData response =
+        connection.call(new FindCoordinatorRequestData().setKey(GROUP_ID), 3);
+    return Errors.forCode(response.errorCode());
   }
 
   @Test
