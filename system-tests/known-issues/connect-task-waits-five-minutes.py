@@ -38,7 +38,9 @@ def find_violation(cluster: Cluster) -> str | None:
     try:
         # The first worker becomes the leader.
         for region, port in ports.items():
-            workers.append(start_worker(cluster, region, port, NO_REBALANCE_DELAY if IS_CONTROL else {}))
+            workers.append(
+                start_worker(cluster, region, port, NO_REBALANCE_DELAY if IS_CONTROL else {})
+            )
             wait_until(
                 lambda: call_worker(port, "GET", "/health"),
                 120,

@@ -47,12 +47,18 @@ def find_violation(cluster: Cluster) -> str | None:
         return f"{stored_count} of {LINE_COUNT} lines were stored"
     start_s, stop_s = (
         min(
-            (at_s - cut_time_s for at_s in list_event_times_s(cluster, *event) if at_s > cut_time_s),
+            (
+                at_s - cut_time_s
+                for at_s in list_event_times_s(cluster, *event)
+                if at_s > cut_time_s
+            ),
             default=float("inf"),
         )
         for event in (("a", "Creating"), ("c", "Stopping"))
     )
-    timing = f"region c stopped the task after {stop_s:.1f} s, and a started it after {start_s:.1f} s"
+    timing = (
+        f"region c stopped the task after {stop_s:.1f} s, and a started it after {start_s:.1f} s"
+    )
     print(timing)
     return timing if start_s < stop_s else None
 

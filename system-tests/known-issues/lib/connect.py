@@ -45,7 +45,9 @@ def find_free_port() -> int:
         return server.getsockname()[1]
 
 
-def start_worker(cluster: Cluster, region: str, port: int, overrides: dict[str, str]) -> subprocess.Popen[bytes]:
+def start_worker(
+    cluster: Cluster, region: str, port: int, overrides: dict[str, str]
+) -> subprocess.Popen[bytes]:
     settings = {
         "bootstrap.servers": cluster.get_region(region)["bootstrap"],
         "group.id": "connect",

@@ -1,16 +1,27 @@
 """A cluster's consumer groups, as single brokers list them."""
 
+import functools
+
 from lib.acceptance import Cluster, require, wait_until
 from lib.kafka_wire import Connection
 
+GROUP_COUNT = 8
 
-def create_group(cluster: Cluster) -> list[str]:
-    """Creates the only group, and returns the addresses of the brokers of region a by node id."""
+
+def create_groups(cluster: Cluster) -> list[str]:
+    """Creates GROUP_COUNT groups, and returns the addresses of the brokers of region a by node id."""
     bootstrap: str = cluster.get_region("a")["bootstrap"]
     cluster.run_command("topic", "create", "orders", "--partitions", 1)
-    connection = Connection(bootstrap)
-    wait_until(lambda: connection.commit_offset("billing", "orders", 0) == 0, 30, "a commit")
-    return bootstrap.split(",")
+    addresses = bootstrap.split(",")
+
+    def commit_offset(group: str) -> bool:
+        return any(
+            Connection(address).commit_offset(group, "orders", 0) == 0 for address in addresses
+        )
+
+    for index in range(GROUP_COUNT):
+        wait_until(functools.partial(commit_offset, f"group-{index}"), 30, "a commit")
+    return addresses
 
 
 def count_groups(address: str) -> int:

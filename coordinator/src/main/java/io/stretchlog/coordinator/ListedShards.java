@@ -13,21 +13,21 @@ import io.stretchlog.transport.NodeInfo;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Selects the shards whose groups this broker lists. A client asks the brokers that it knows, which
- * can be any subset, so a broker lists all shards unless it has been notified that another lists
- * them for the same client. That keeps clients that concatenate the answers from getting
- * duplicates. The notices come from the broker that has served longest, which most clients know.
+ * can be any subset, and may concatenate the answers. So a broker lists all shards only once it has
+ * notified the others and none may have listed them for that client. It lists none if the broker
+ * that has served longest, which most clients know, has just notified it. Any other request fails.
  */
 final class ListedShards {
   private static final long INELIGIBLE_RANK = Long.MAX_VALUE;
@@ -75,8 +75,14 @@ final class ListedShards {
   }
 
   ShardResponse handleRankRequest(ShardRequest request) {
+    ListingNotice notice = request.getListingNotice();
+    if (request.hasGatewayIncarnation()
+        && notices.hasUnreportedListing(
+            notice.getClientDigest(), request.getGatewayIncarnation())) {
+      return ShardResponse.newBuilder().setHasUnreportedListing(true).build();
+    }
     if (request.hasListingNotice()) {
-      notices.addNotice(request.getListingNotice());
+      notices.addNotice(notice);
     }
     return createRankReport();
   }
@@ -86,6 +92,7 @@ final class ListedShards {
     return ShardResponse.newBuilder()
         .setListingRank(
             routing.shouldRedirect(localNode.region()) ? INELIGIBLE_RANK : servingSinceMillis)
+        .setIncarnation(localNode.incarnation())
         .build();
   }
 
@@ -99,34 +106,15 @@ final class ListedShards {
             .filter(broker -> localNode.region().equals(broker.rack()))
             .map(Node::id)
             .toList();
-    List<CompletableFuture<List<Candidate>>> peers =
+    List<Integer> peerIds =
         Stream.concat(
                 routing.getAdvertisedBrokers(localNode.region()).stream().map(Node::id),
                 drainingIds.stream())
             .distinct()
             .filter(nodeId -> nodeId != localNode.nodeId())
-            .map(nodeId ->
-                drainingIds.contains(nodeId) ? requestOptionalRank(nodeId) : requestRank(nodeId))
             .toList();
-    boolean isDraining = drainingIds.contains(localNode.nodeId());
-    return GroupGateway.concatenate(peers)
-        .thenCompose(reports -> selectByRank(client, reports, isDraining));
-  }
-
-  private CompletableFuture<List<Candidate>> requestRank(int nodeId) {
-    return router
-        .callNode(nodeId, RANK_REQUEST)
-        .thenApply(report -> List.of(new Candidate(nodeId, report)));
-  }
-
-  /** The result is empty if the broker has stopped, or runs a release before 0.2.1. */
-  private CompletableFuture<List<Candidate>> requestOptionalRank(int nodeId) {
-    return requestRank(nodeId)
-        .handle((peers, error) -> error == null && haveRanks(peers) ? peers : List.of());
-  }
-
-  private static boolean haveRanks(List<Candidate> peers) {
-    return peers.stream().allMatch(peer -> peer.report().hasListingRank());
+    Listing listing = new Listing(client, drainingIds);
+    return listing.callPeers(peerIds, RANK_REQUEST).thenCompose(listing::selectByRank);
   }
 
   /** Most versions of sarama and kafka-python name themselves only in their default client ids. */
@@ -137,58 +125,105 @@ final class ListedShards {
         || clientId.startsWith("kafka-python-");
   }
 
-  /**
-   * If {@code isDraining}, Metadata lists this broker to the client although it may redirect. It
-   * then answers a notified request with no groups, and fails any other.
-   */
-  private CompletableFuture<List<Long>> selectByRank(
-      KafkaRequest client, List<Candidate> peers, boolean isDraining) {
-    if (!isDraining || !haveRanks(peers)) {
-      requireServing(client);
+  /** One ListGroups request of a client that may concatenate the answers. */
+  private final class Listing {
+    private final KafkaRequest client;
+    private final ByteString clientDigest;
+
+    /** The brokers that Metadata lists to this client although they may redirect or stop. */
+    private final List<Integer> drainingIds;
+
+    /** KafkaJS asks one broker after another by node id, so only the lowest can notify in time. */
+    private final boolean mayBeSequential;
+
+    Listing(KafkaRequest client, List<Integer> drainingIds) {
+      this.client = client;
+      this.drainingIds = drainingIds;
+      clientDigest = computeClientDigest(client);
+      mayBeSequential =
+          client.getVersion() == KAFKAJS_VERSION
+              && ClientSoftware.of(client.getConnection()).getLibrary() == Library.OTHER;
     }
-    if (!haveRanks(peers)) {
-      return CompletableFuture.completedFuture(selectGatewayShards(client));
+
+    /** The result omits a draining broker that does not respond, and fails for any other. */
+    CompletableFuture<List<Candidate>> callPeers(List<Integer> nodeIds, ShardRequest request) {
+      List<CompletableFuture<List<Candidate>>> calls = new ArrayList<>();
+      for (int nodeId : nodeIds) {
+        var call =
+            router
+                .callNode(nodeId, request)
+                .thenApply(report -> List.of(new Candidate(nodeId, report)));
+        calls.add(drainingIds.contains(nodeId) ? call.exceptionally(_ -> List.of()) : call);
+      }
+      return GroupGateway.concatenate(calls);
     }
-    List<Candidate> candidates = new ArrayList<>(peers);
-    candidates.add(new Candidate(localNode.nodeId(), createRankReport()));
-    Candidate first = Collections.min(candidates, createCandidateOrder(client));
-    ListingNotice notice =
-        ListingNotice.newBuilder()
-            .setNodeId(first.nodeId())
-            .setListingRank(first.report().getListingRank())
-            .setClientDigest(computeClientDigest(client))
-            .build();
-    if (first.nodeId() != localNode.nodeId()) {
+
+    CompletableFuture<List<Long>> selectByRank(List<Candidate> peers) {
+      if (!drainingIds.contains(localNode.nodeId())) {
+        failRequestIf(gateway.shouldRedirect(client));
+      }
+      Candidate self = new Candidate(localNode.nodeId(), createRankReport());
+      Candidate first =
+          Stream.concat(peers.stream(), Stream.of(self))
+              .min(
+                  Comparator.<Candidate>comparingLong(
+                          candidate -> mayBeSequential ? 0 : candidate.report().getListingRank())
+                      .thenComparingInt(Candidate::nodeId))
+              .orElseThrow();
+      if (first.equals(self)) {
+        return claimListing(self, peers, !mayBeSequential);
+      }
       return notices
-          .takeNotice(notice)
-          .thenApply(hasNotice -> hasNotice ? List.of() : selectAllShards(client));
+          .takeNotice(createNotice(first))
+          .thenCompose(hasNotice -> {
+            if (hasNotice) {
+              return CompletableFuture.completedFuture(List.of());
+            }
+            failRequestIf(notices.takeAnyNotice(clientDigest));
+            return claimListing(self, peers, true);
+          });
     }
-    List<Long> shards = selectAllShards(client);
-    ShardRequest request = RANK_REQUEST.toBuilder().setListingNotice(notice).build();
-    peers.forEach(peer -> router.sendToNode(peer.nodeId(), request, _ -> {}));
-    return CompletableFuture.completedFuture(shards);
-  }
 
-  private List<Long> selectAllShards(KafkaRequest client) {
-    requireServing(client);
-    return gateway.listShards();
-  }
-
-  private void requireServing(KafkaRequest client) {
-    if (gateway.shouldRedirect(client)) {
-      throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
+    /**
+     * Notifies {@code peers} before it checks its own notices, so that of two brokers that claim
+     * one listing at least one fails.
+     *
+     * @param mayHaveWaited whether the request may have waited at its client for this broker's
+     *     return, while a peer answered
+     */
+    private CompletableFuture<List<Long>> claimListing(
+        Candidate self, List<Candidate> peers, boolean mayHaveWaited) {
+      failRequestIf(gateway.shouldRedirect(client));
+      notices.recordOwnListing(
+          clientDigest,
+          peers.stream().map(peer -> peer.report().getIncarnation()).collect(Collectors.toSet()));
+      ShardRequest.Builder request = RANK_REQUEST.toBuilder().setListingNotice(createNotice(self));
+      if (mayHaveWaited) {
+        request.setGatewayIncarnation(localNode.incarnation());
+      }
+      return callPeers(peers.stream().map(Candidate::nodeId).toList(), request.build())
+          .thenApply(responses -> {
+            failRequestIf(
+                notices.takeAnyNotice(clientDigest)
+                    || responses.stream()
+                        .anyMatch(peer -> peer.report().getHasUnreportedListing()));
+            return gateway.listShards();
+          });
     }
-  }
 
-  /** KafkaJS asks one broker after another by node id, so only the lowest can notify in time. */
-  private static Comparator<Candidate> createCandidateOrder(KafkaRequest client) {
-    boolean mayBeSequential =
-        client.getVersion() == KAFKAJS_VERSION
-            && ClientSoftware.of(client.getConnection()).getLibrary() == Library.OTHER;
-    return mayBeSequential
-        ? Comparator.comparingInt(Candidate::nodeId)
-        : Comparator.<Candidate>comparingLong(candidate -> candidate.report().getListingRank())
-            .thenComparingInt(Candidate::nodeId);
+    private ListingNotice createNotice(Candidate sender) {
+      return ListingNotice.newBuilder()
+          .setNodeId(sender.nodeId())
+          .setListingRank(sender.report().getListingRank())
+          .setClientDigest(clientDigest)
+          .build();
+    }
+
+    private static void failRequestIf(boolean isUnavailable) {
+      if (isUnavailable) {
+        throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
+      }
+    }
   }
 
   /** Omits the address, which differs between the connections of a client behind two proxies. */
@@ -203,15 +238,5 @@ final class ListedShards {
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("the JDK lacks SHA-256", e);
     }
-  }
-
-  /** Divides the shards as releases before 0.2.1 do. */
-  private List<Long> selectGatewayShards(KafkaRequest client) {
-    return gateway.listShards().stream()
-        .filter(shard -> {
-          Node node = gateway.findGateway(client.getClientRegion(), shard);
-          return node == null || node.id() == localNode.nodeId();
-        })
-        .toList();
   }
 }

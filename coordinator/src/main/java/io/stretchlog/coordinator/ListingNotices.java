@@ -1,15 +1,21 @@
 package io.stretchlog.coordinator;
 
+import com.google.protobuf.ByteString;
 import io.stretchlog.coordinator.proto.ListingNotice;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Pairs each ListGroups request at this broker with at most one notice that another broker lists
- * the groups for the same client. Either may arrive first. Confined to the event loop.
+ * the groups for the same client. Either may arrive first. Also records whom this broker has
+ * notified of its own listings. Confined to the event loop.
  */
 final class ListingNotices {
   /** Covers a client's connection set-up and login at the other broker. */
@@ -18,6 +24,9 @@ final class ListingNotices {
   /** Covers a client that asks one broker after another. */
   private static final long NOTICE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** The default timeout of librdkafka's admin requests, which is the longest of the clients. */
+  private static final long MAX_LISTING_NANOS = TimeUnit.SECONDS.toNanos(60);
+
   /** Bounds each queue. An entry that does not fit causes duplicates, never an omission. */
   private static final int MAX_ENTRY_COUNT = 1_024;
 
@@ -25,7 +34,10 @@ final class ListingNotices {
 
   private record WaitingRequest(ListingNotice notice, CompletableFuture<Boolean> result) {}
 
+  private record OwnListing(ByteString clientDigest, Set<Long> notifiedIncarnations) {}
+
   private final EventLoop loop;
+  private final SequencedMap<OwnListing, Long> nanosByOwnListing = new LinkedHashMap<>();
   private final Deque<ReceivedNotice> notices = new ArrayDeque<>();
   private final Deque<WaitingRequest> requests = new ArrayDeque<>();
 
@@ -48,12 +60,8 @@ final class ListingNotices {
 
   /** Consumes one notice that equals {@code expected}. The result is false if none arrives. */
   CompletableFuture<Boolean> takeNotice(ListingNotice expected) {
-    long nowNanos = loop.nanoTime();
-    notices.removeIf(received -> nowNanos - received.receivedNanos() > NOTICE_LIFETIME_NANOS);
-    for (ReceivedNotice received : notices) {
-      if (received.notice().equals(expected)) {
-        return CompletableFuture.completedFuture(notices.remove(received));
-      }
+    if (removeNotice(expected::equals, NOTICE_LIFETIME_NANOS)) {
+      return CompletableFuture.completedFuture(true);
     }
     if (requests.size() == MAX_ENTRY_COUNT) {
       return CompletableFuture.completedFuture(false);
@@ -62,6 +70,37 @@ final class ListingNotices {
     requests.add(request);
     loop.scheduleMillis(REQUEST_TIMEOUT_MILLIS, () -> completeRequest(request, false));
     return request.result();
+  }
+
+  /** Consumes a notice from any broker whose listing may still be open, and returns if one was. */
+  boolean takeAnyNotice(ByteString clientDigest) {
+    return removeNotice(notice -> notice.getClientDigest().equals(clientDigest), MAX_LISTING_NANOS);
+  }
+
+  void recordOwnListing(ByteString clientDigest, Set<Long> notifiedIncarnations) {
+    nanosByOwnListing.putLast(new OwnListing(clientDigest, notifiedIncarnations), loop.nanoTime());
+    if (nanosByOwnListing.size() > MAX_ENTRY_COUNT) {
+      nanosByOwnListing.pollFirstEntry();
+    }
+  }
+
+  /** Returns whether process {@code incarnation} has no notice of a listing that may be open. */
+  boolean hasUnreportedListing(ByteString clientDigest, long incarnation) {
+    nanosByOwnListing.values().removeIf(nanos -> loop.nanoTime() - nanos > MAX_LISTING_NANOS);
+    return nanosByOwnListing.keySet().stream()
+        .anyMatch(listing ->
+            listing.clientDigest().equals(clientDigest)
+                && !listing.notifiedIncarnations().contains(incarnation));
+  }
+
+  private boolean removeNotice(Predicate<ListingNotice> filter, long maxAgeNanos) {
+    long nowNanos = loop.nanoTime();
+    for (ReceivedNotice received : notices) {
+      if (nowNanos - received.receivedNanos() <= maxAgeNanos && filter.test(received.notice())) {
+        return notices.remove(received);
+      }
+    }
+    return false;
   }
 
   private void completeRequest(WaitingRequest request, boolean hasNotice) {

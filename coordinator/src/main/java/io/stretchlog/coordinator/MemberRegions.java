@@ -248,7 +248,9 @@ final class MemberRegions {
    * journal/isolated-connect-worker-keeps-task.md.
    */
   private boolean isEvictionSafe(String groupId) {
-    return !storedMembers.isStreamsGroup(groupId) && !storedMembers.isConnectGroup(groupId) && !maySkipRecordsInRebalance(groupId);
+    return !storedMembers.isStreamsGroup(groupId)
+        && !storedMembers.isConnectGroup(groupId)
+        && !maySkipRecordsInRebalance(groupId);
   }
 
   /** The remaining members skip records too: see journal/batch-consume-skips-at-eviction.md. */

@@ -44,7 +44,8 @@ final class ClassicTestMember extends TestMember {
   void join() {
     partitions = List.of();
     send(
-        createJoinRequest(groupId, memberId, instanceId, topics, protocolName).setProtocolType(protocolType),
+        createJoinRequest(groupId, memberId, instanceId, topics, protocolName)
+            .setProtocolType(protocolType),
         getVersion(ApiKeys.JOIN_GROUP),
         this::handleJoinResponse);
   }

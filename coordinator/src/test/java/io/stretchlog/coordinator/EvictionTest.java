@@ -157,7 +157,8 @@ class EvictionTest {
 
   @ParameterizedTest
   @CsvSource({"consumer, stream", "connect, sessioned"})
-  void streamsOrConnectMemberKeepsItsTasksUntilItsSessionTimeout(String protocolType, String protocolName) {
+  void streamsOrConnectMemberKeepsItsTasksUntilItsSessionTimeout(
+      String protocolType, String protocolName) {
     List<TestMember> members =
         List.of(
             TestMember.start(cluster, Protocol.CLASSIC, 0, GROUP_ID),
@@ -213,7 +214,7 @@ class EvictionTest {
   void isolatedRegionNamesNoCoordinatorToJavaClients(String softwareName, Errors expectedError) {
     TestConnection connection = cluster.connect(2).identifyAs(softwareName);
     cluster.network.isolateRegion("c");
-    cluster.scheduler.runForMillis(1_000);
+    cluster.scheduler.runForMillis(ShardRouter.HOLD_MILLIS);
     assertThat(findCoordinator(connection)).isEqualTo(expectedError);
     assertThat(findCoordinator(cluster.connect(0).identifyAs(softwareName))).isEqualTo(Errors.NONE);
 

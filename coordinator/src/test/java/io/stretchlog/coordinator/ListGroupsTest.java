@@ -63,8 +63,7 @@ class ListGroupsTest {
     cluster.kill(1);
     cluster.scheduler.runForMillis(15_000);
 
-    ListGroupsResponseData response = cluster.connect(4).call(new ListGroupsRequestData(), 4);
-    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    assertListingFails(cluster.connect(4), 4);
   }
 
   @ParameterizedTest
@@ -79,8 +78,7 @@ class ListGroupsTest {
     cluster.network.isolateRegion("b");
     TestConnection connection = cluster.connect(1).identifyAs(softwareName);
 
-    ListGroupsResponseData response = connection.call(new ListGroupsRequestData(), version);
-    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    assertListingFails(connection, version);
     assertThat(connection.isOpen()).isEqualTo(staysOpen);
   }
 
@@ -121,11 +119,14 @@ class ListGroupsTest {
   }
 
   @Test
-  void noticeOfAnEarlierListingExpires() {
+  void noticeOfAnEarlierListingCausesAnErrorUntilItExpires() {
     cluster.connect(0).commit(GROUP_ID, 1);
     cluster.openRegionSessions();
     listGroups(cluster.connect(1));
+    listGroups(cluster.connect(1));
     cluster.scheduler.runForMillis(11_000);
+    assertListingFails(cluster.connect(4), 4);
+    cluster.scheduler.runForMillis(50_000);
 
     assertThat(listGroups(cluster.connect(4))).containsExactly(GROUP_ID);
   }
@@ -168,17 +169,15 @@ class ListGroupsTest {
   void clientThatAsksOnlyARedirectingBrokerGetsAnError() {
     startDrain(1, true);
 
-    ListGroupsResponseData response =
-        connectLibrdkafka(1, "2.13.2").call(new ListGroupsRequestData(), 4);
-    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    assertListingFails(connectLibrdkafka(1, "2.13.2"), 4);
   }
 
   @Test
-  void drainingBrokerIsNotNotifiedForAClientWhoseMetadataOmitsIt() {
+  void drainingBrokerDoesNotRepeatAListingOfWhichItWasNotNotified() {
     startDrain(4, false);
 
     assertThat(listGroups(connectLibrdkafka(1, "2.0.2"))).containsExactly(GROUP_ID);
-    assertThat(listGroups(connectLibrdkafka(4, "2.0.2"))).containsExactly(GROUP_ID);
+    assertListingFails(connectLibrdkafka(4, "2.0.2"), 4);
   }
 
   @Test
@@ -187,6 +186,52 @@ class ListGroupsTest {
     cluster.kill(4);
 
     assertThat(listGroups(connectLibrdkafka(1, "2.13.2"))).containsExactly(GROUP_ID);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "4, false", "4, true"})
+  void listingThatSpansTheListersCrashFailsAndTheNextSucceeds(int version, boolean restarts) {
+    cluster.connect(0).commit(GROUP_ID, 1);
+    cluster.openRegionSessions();
+    assertThat(listGroups(cluster.connect(1), version)).containsExactly(GROUP_ID);
+    cluster.powerOff(1);
+    if (restarts) {
+      cluster.startBroker(1);
+      cluster.openRegionSessions();
+    }
+
+    assertListingFails(cluster.connect(4), version);
+    assertThat(listGroups(cluster.connect(4), version)).containsExactly(GROUP_ID);
+  }
+
+  @Test
+  void requestThatWaitedForABrokersReturnFailsAndTheNextListingSucceeds() {
+    cluster.connect(0).commit(GROUP_ID, 1);
+    cluster.kill(1);
+    cluster.scheduler.runForMillis(3_000);
+    assertThat(listGroups(cluster.connect(4))).containsExactly(GROUP_ID);
+    cluster.startBroker(1);
+    cluster.openRegionSessions();
+
+    assertListingFails(cluster.connect(1), 4);
+    assertThat(listGroups(cluster.connect(4))).containsExactly(GROUP_ID);
+    assertThat(listGroups(cluster.connect(1))).isEmpty();
+  }
+
+  @Test
+  void lateRequestToTheLongestServingBrokerFailsAndTheNextListingSucceeds() {
+    cluster.connect(0).commit(GROUP_ID, 1);
+    cluster.openRegionSessions();
+    assertThat(listGroups(cluster.connect(4))).containsExactly(GROUP_ID);
+
+    assertListingFails(cluster.connect(1), 4);
+    assertThat(listGroups(cluster.connect(1))).containsExactly(GROUP_ID);
+    assertThat(listGroups(cluster.connect(4))).isEmpty();
+  }
+
+  private static void assertListingFails(TestConnection connection, int version) {
+    ListGroupsResponseData response = connection.call(new ListGroupsRequestData(), version);
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
   }
 
   private void startDrain(int brokerIndex, boolean isRedirecting) {

@@ -46,6 +46,8 @@ import org.apache.kafka.common.quota.ClientQuotaFilterComponent;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The admin APIs, through the stock admin client. */
 class AdminTest {
@@ -216,7 +218,7 @@ class AdminTest {
   }
 
   @Test
-  void answersForARemoteBrokerExceptAboutItsDisk() throws Exception {
+  void answersForTheConfigurationOfARemoteBroker() throws Exception {
     var remote = new ConfigResource(ConfigResource.Type.BROKER, "11");
     assertThat(
             admin
@@ -232,22 +234,24 @@ class AdminTest {
     assertThatThrownBy(
             () -> admin.incrementalAlterConfigs(Map.of(remote, List.of(change))).all().get())
         .hasMessageContaining("configuration file");
-    assertThatThrownBy(() -> admin.describeLogDirs(List.of(11)).allDescriptions().get())
-        .hasCauseInstanceOf(BrokerNotAvailableException.class);
   }
 
-  /** {@code kafka-configs} takes a broker that DescribeCluster omits for nonexistent. */
-  @Test
-  void describesTheServingBrokersOfAllRegionsExceptToClientsThatCannotAddressThem()
-      throws Exception {
+  /** Kafka's tools take a broker that DescribeCluster omits for nonexistent. */
+  @ParameterizedTest
+  @ValueSource(strings = {"adminclient-0", "log-dirs-tool", "inventory"})
+  void describesTheBrokersOfAllRegionsAndOnlyTheLocalDisks(String clientId) throws Exception {
+    broker.createTopic("t", 1);
     broker.runOnLoop(() -> broker.health.setServing(11));
-    assertThat(admin.describeCluster().nodes().get())
-        .extracting(node -> node.id() + node.rack())
-        .containsExactlyInAnyOrder("1a", "11b");
-    try (Admin logDirsTool = broker.createAdmin(Map.of("client.id", "log-dirs-tool"))) {
-      assertThat(logDirsTool.describeCluster().nodes().get())
+    try (Admin tool = broker.createAdmin(Map.of("client.id", clientId))) {
+      assertThat(tool.describeCluster().nodes().get())
+          .extracting(node -> node.id() + node.rack())
+          .containsExactlyInAnyOrder("1a", "11b");
+      var directories = tool.describeLogDirs(List.of(1, 11)).allDescriptions().get();
+      assertThat(directories.get(1).get("1").replicaInfos()).containsOnlyKeys(PARTITION);
+      assertThat(directories.get(11).values())
           .singleElement()
-          .matches(node -> node.id() == 1);
+          .matches(directory -> directory.replicaInfos().isEmpty())
+          .matches(directory -> directory.error() instanceof BrokerNotAvailableException);
     }
   }
 

@@ -1,11 +1,11 @@
 package io.stretchlog.kafka.routing;
 
 import io.stretchlog.kafka.api.ApiRegistry;
+import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
 import io.stretchlog.transport.EventLoop;
-import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +18,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeClusterRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,16 +28,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BrokerAliases {
   private static final String REASSIGNMENT_TOOL_CLIENT_ID = "reassign-partitions-tool";
-  private static final String ADMIN_CLIENT_ID_PREFIX = "adminclient-";
+  private static final String UNKNOWN_DIRECTORY =
+      "(use the bootstrap address of this broker's region)";
 
   /** A waiting client polls every 100 ms, and an idle one every five minutes. */
   private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int MIN_POLL_COUNT = 4;
 
-  private record Client(InetAddress address, String clientId) {
+  /** Omits the address, which differs between the connections of a client behind two proxies. */
+  private record Client(KafkaPrincipal principal, String clientId) {
     Client(KafkaRequest request) {
-      this(request.getClientAddress(), request.getHeader().clientId());
+      this(request.getPrincipal(), request.getHeader().clientId());
     }
   }
 
@@ -82,14 +85,14 @@ public final class BrokerAliases {
     return REASSIGNMENT_TOOL_CLIENT_ID.equals(request.getHeader().clientId());
   }
 
-  private static boolean isDefaultAdminClient(KafkaRequest request) {
-    return request.getHeader().clientId().startsWith(ADMIN_CLIENT_ID_PREFIX);
+  private static boolean waitsForBrokerIds(KafkaRequest request) {
+    return ClientSoftware.isJavaClient(request.getConnection()) && !isReassignmentTool(request);
   }
 
   /** Returns the brokers for the response to a Metadata or DescribeCluster request. */
   List<Node> listBrokers(KafkaRequest request) {
     List<Node> gateways = view.getAdvertisedBrokers(request.getClientRegion());
-    if (request.getBody() instanceof DescribeClusterRequest && isDefaultAdminClient(request)) {
+    if (request.getBody() instanceof DescribeClusterRequest && waitsForBrokerIds(request)) {
       // It connects only to the addresses in Metadata, so these need no alias.
       Stream<Node> servingBrokers =
           view.getImage().getBrokers().stream()
@@ -116,7 +119,7 @@ public final class BrokerAliases {
 
   /** Returns whether the request comes from an admin client that waits for a broker id. */
   private boolean recordPoll(KafkaRequest request) {
-    if (!isDefaultAdminClient(request)
+    if (!waitsForBrokerIds(request)
         || !(request.getBody() instanceof MetadataRequest body)
         || body.isAllTopics()
         || !body.data().topics().isEmpty()) {
@@ -156,8 +159,12 @@ public final class BrokerAliases {
       // It would write the directories into its plans, and then request moves between directories.
       request.respond(new DescribeLogDirsResponseData());
     } else if (getState(request).mayAddressAlias) {
-      request.respond(
-          new DescribeLogDirsResponseData().setErrorCode(Errors.BROKER_NOT_AVAILABLE.code()));
+      // After an error of the whole response, kafka-log-dirs would print no broker at all.
+      var directory =
+          new DescribeLogDirsResponseData.DescribeLogDirsResult()
+              .setLogDir(UNKNOWN_DIRECTORY)
+              .setErrorCode(Errors.BROKER_NOT_AVAILABLE.code());
+      request.respond(new DescribeLogDirsResponseData().setResults(List.of(directory)));
     } else {
       handler.handle(request);
     }
