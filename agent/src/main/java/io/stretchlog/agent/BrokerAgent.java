@@ -1,5 +1,7 @@
 package io.stretchlog.agent;
 
+import io.stretchlog.agent.lease.BrokerLeases;
+import io.stretchlog.agent.lease.LeaseGrantor;
 import io.stretchlog.metadata.ControllerClient;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.MetadataSource;
@@ -17,6 +19,7 @@ import io.stretchlog.replication.api.Groups;
 import io.stretchlog.storage.SmallFileStore;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.PeerAddress;
 import io.stretchlog.transport.Transport;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -70,6 +73,8 @@ public final class BrokerAgent {
   private final MetadataSubscription metadata;
   private final ReplicaManager replicas;
   private final NodeAgent nodeAgent;
+  private final BrokerLeases leases;
+  private final PeerMetadataFetcher peerMetadata;
   private final ClientRamp clientRamp;
   private final ControllerClient controllerClient;
   private final List<Consumer<Map<String, Long>>> counterSources = new ArrayList<>();
@@ -90,7 +95,8 @@ public final class BrokerAgent {
     this.groups = groups;
     ControllerChannel controllers = NodeAgent.createChannel(loop, transport, config);
     metadata =
-        new MetadataSubscription(loop, environment.worker(), environment.files(), controllers);
+        new MetadataSubscription(
+            loop, environment.worker(), environment.files(), controllers, this::holdsReadLease);
     replicas = new ReplicaManager(loop, transport, groups, metadata, environment);
     clientRamp =
         new ClientRamp(
@@ -123,6 +129,10 @@ public final class BrokerAgent {
               }
             });
     nodeAgent.addReportSource(this::addLinksAndCounters);
+    peerMetadata = new PeerMetadataFetcher(loop, nodeAgent.getAgentRpc());
+    List<Integer> controllerIds = config.controllers().stream().map(PeerAddress::nodeId).toList();
+    leases = new BrokerLeases(loop, transport, metadata, controllerIds, new LeaseHolder());
+    nodeAgent.setLeaseGrantor(new LeaseGrantor(loop, transport, metadata, leases));
   }
 
   /** Sets the host of {@link Topic#CONSUMER_OFFSETS}. Call it before {@link #start}. */
@@ -143,7 +153,8 @@ public final class BrokerAgent {
   public void start() {
     replicas.start();
     nodeAgent.start();
-    metadata.start();
+    metadata.start(peerMetadata);
+    leases.start();
     awaitStartup(loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(REGISTRATION_TIMEOUT_MILLIS));
   }
 
@@ -154,6 +165,7 @@ public final class BrokerAgent {
     clientRamp.close();
     replicas.close();
     metadata.close();
+    leases.close();
   }
 
   public MetadataSource getMetadata() {
@@ -231,6 +243,15 @@ public final class BrokerAgent {
   /** See {@link GroupLocator#isCurrent}. */
   public boolean hasCurrentPlacements() {
     return replicas.hasAppliedCurrentImage();
+  }
+
+  /** See {@link GroupLocator#holdsWriteLease}. */
+  public boolean holdsWriteLease() {
+    return leases.holdsWriteLease();
+  }
+
+  private boolean holdsReadLease() {
+    return leases.holdsReadLease();
   }
 
   /** Implements {@link GroupLocator}. */
@@ -324,5 +345,30 @@ public final class BrokerAgent {
     Map<String, Long> counters = new TreeMap<>();
     counterSources.forEach(source -> source.accept(counters));
     report.putAllCounters(counters);
+  }
+
+  private final class LeaseHolder implements BrokerLeases.Holder {
+    @Override
+    public boolean hasAppliedImage() {
+      return replicas.isIdle();
+    }
+
+    @Override
+    public boolean isUnverifiedCopy() {
+      return groups.isUnverifiedCopy();
+    }
+
+    @Override
+    public void onReadLeaseChanged() {
+      metadata.notifyLeaseListeners();
+    }
+
+    @Override
+    public void onPeerMetadata(NodeInfo peer, long version) {
+      // In a restored cluster, a node that was not restored has changes that the controllers lack.
+      if (!isUnverifiedCopy()) {
+        peerMetadata.recordVersion(peer, version, metadata.getImage().getVersion());
+      }
+    }
   }
 }

@@ -8,12 +8,15 @@ import io.stretchlog.metadata.MetadataListener;
 import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.wire.Wire;
+import io.stretchlog.replication.api.Groups;
 import io.stretchlog.storage.SmallFileStore;
 import io.stretchlog.transport.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +24,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A broker's copy of the metadata. It long-polls a controller and makes each change durable before
  * anything can act on it, so that a restart with all controllers down resumes from the same image.
+ *
+ * <p>While it reaches no controller that has a leader, it copies the image of a peer that has a
+ * newer one.
  *
  * <p>Two files hold the copy: a snapshot, and the deltas since. Decoding and encoding run on a
  * worker.
@@ -44,22 +50,30 @@ final class MetadataSubscription implements MetadataSource {
   private final SmallFileStore files;
   private final ControllerChannel controllers;
   private final List<MetadataListener> listeners = new ArrayList<>();
+  private final List<Runnable> leaseListeners = new ArrayList<>();
+  private final BooleanSupplier holdsLease;
   private MetadataImage image = MetadataImage.EMPTY;
 
   /** The deltas from the stored snapshot to {@link #image}. */
   private Wire.DeltaList storedDeltas = Wire.DeltaList.getDefaultInstance();
 
   private @Nullable ReplicaSyncState syncState;
+  private @Nullable PeerMetadataFetcher peers;
   private boolean reachesController;
   private boolean isClosed;
 
   /** Loads the stored copy; blocks. */
   MetadataSubscription(
-      EventLoop loop, Executor worker, SmallFileStore files, ControllerChannel controllers)
+      EventLoop loop,
+      Executor worker,
+      SmallFileStore files,
+      ControllerChannel controllers,
+      BooleanSupplier holdsLease)
       throws IOException {
     this.loop = loop;
     this.worker = worker;
     this.files = files;
+    this.holdsLease = holdsLease;
     this.controllers = controllers;
     byte[] snapshot = files.read(SNAPSHOT_FILE);
     if (snapshot != null) {
@@ -97,7 +111,22 @@ final class MetadataSubscription implements MetadataSource {
     return reachesController;
   }
 
-  void start() {
+  @Override
+  public boolean holdsLease() {
+    return holdsLease.getAsBoolean();
+  }
+
+  @Override
+  public void addLeaseListener(Runnable listener) {
+    leaseListeners.add(listener);
+  }
+
+  void notifyLeaseListeners() {
+    leaseListeners.forEach(Runnable::run);
+  }
+
+  void start(PeerMetadataFetcher peerFetcher) {
+    peers = peerFetcher;
     fetchDeltas();
   }
 
@@ -118,18 +147,31 @@ final class MetadataSubscription implements MetadataSource {
                   ? ReplicaSyncState.decodeState(response.getReplicaSyncState())
                   : null;
           reachesController = MetadataCodec.decodeResult(response).isSuccess();
-          if (reachesController) {
-            handleDeltas(response.getDeltas());
-          } else {
+          if (!reachesController) {
             LOGGER.error("This broker keeps its stored metadata: {}", response.getMessage());
-            loop.scheduleMillis(REFUSAL_DELAY_MILLIS, this::fetchDeltas);
+            fetchFromPeer(REFUSAL_DELAY_MILLIS);
+          } else if (response.getDeltas().getDeltasCount() == 0
+              && response.getLeaderNodeId() == Groups.NO_NODE) {
+            fetchFromPeer(0);
+          } else {
+            handleDeltas(response.getDeltas());
           }
         },
         failure -> {
           syncState = null;
           reachesController = false;
-          loop.scheduleMillis(RETRY_DELAY_MILLIS, this::fetchDeltas);
+          fetchFromPeer(RETRY_DELAY_MILLIS);
         });
+  }
+
+  /** Asks a controller again after {@code retryDelayMillis} if no peer has a newer image. */
+  private void fetchFromPeer(long retryDelayMillis) {
+    Runnable retry = () -> loop.scheduleMillis(retryDelayMillis, this::fetchDeltas);
+    Objects.requireNonNull(peers)
+        .fetchSnapshot(
+            image,
+            snapshot -> handleDeltas(Wire.DeltaList.newBuilder().addDeltas(snapshot).build()),
+            retry);
   }
 
   private void handleDeltas(Wire.DeltaList deltas) {

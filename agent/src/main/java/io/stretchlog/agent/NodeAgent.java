@@ -1,5 +1,6 @@
 package io.stretchlog.agent;
 
+import io.stretchlog.agent.lease.LeaseGrantor;
 import io.stretchlog.health.NodeHealth;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +63,7 @@ public final class NodeAgent {
   private final LoopbackRpc<Wire.AgentRequest, Wire.AgentResponse> agentRpc;
   private final List<Consumer<Wire.NodeReport.Builder>> reportSources = new ArrayList<>();
   private long reportCount;
+  private @Nullable LeaseGrantor leaseGrantor;
   private boolean isRegistering;
   private boolean isClosed;
 
@@ -124,6 +127,11 @@ public final class NodeAgent {
   /** Has {@code source} add its fields to every report. */
   public void addReportSource(Consumer<Wire.NodeReport.Builder> source) {
     reportSources.add(source);
+  }
+
+  /** Has {@code grantor} answer the controller leader's queries for leases. */
+  public void setLeaseGrantor(LeaseGrantor grantor) {
+    leaseGrantor = grantor;
   }
 
   public void start() {
@@ -262,6 +270,9 @@ public final class NodeAgent {
     }
     if (request.getNeedsMetadata()) {
       response.setMetadata(MetadataCodec.encodeSnapshot(metadata.getImage()));
+    }
+    if (request.hasLeaseVersionLimit() && leaseGrantor != null) {
+      response.setLeaseState(leaseGrantor.describeState(request.getLeaseVersionLimit()));
     }
     if (request.getNeedsMetadataPosition()) {
       response.setMetadataPosition(metadata.getImage().encodePosition());

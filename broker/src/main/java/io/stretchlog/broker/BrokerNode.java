@@ -170,6 +170,11 @@ public final class BrokerNode {
     }
 
     @Override
+    public boolean holdsWriteLease() {
+      return agent.holdsWriteLease();
+    }
+
+    @Override
     public boolean isAssigned(long groupId) {
       return agent.isAssigned(groupId);
     }

@@ -3,6 +3,7 @@ package io.stretchlog.cli;
 import io.stretchlog.admin.RecoveryInfo;
 import io.stretchlog.local.ClusterAdmin;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -16,6 +17,8 @@ import picocli.CommandLine.Option;
       "Without --accept-data-loss it only prints the plan."
     })
 final class RecoverCommand extends AdminCommand {
+  private static final long LEASE_POLL_MILLIS = 10_000;
+
   @Option(
       names = "--survivor",
       paramLabel = "ID",
@@ -34,12 +37,22 @@ final class RecoverCommand extends AdminCommand {
               + " lost.")
   private @Nullable String planId;
 
+  @Option(
+      names = "--ended-node",
+      paramLabel = "ID",
+      description =
+          "State that the process of this unreachable node, which the plan names, has ended and"
+              + " stays stopped while an abandoned broker may run. Repeatable.")
+  private List<Integer> endedNodeIds = new ArrayList<>();
+
   @Override
   void execute() throws IOException, InterruptedException {
-    RecoveryInfo.Request request = new RecoveryInfo.Request(survivorBrokerId, topic, planId);
     RecoveryInfo recovery;
     try (ClusterAdmin admin = cluster.connect()) {
-      recovery = admin.callWrite(client -> client.recoverFromSingleCopy(request));
+      if (planId != null) {
+        awaitLeaseExpiry(admin, planId);
+      }
+      recovery = sendRequest(admin, planId);
     }
     output.print(
         recovery,
@@ -63,8 +76,36 @@ final class RecoverCommand extends AdminCommand {
                           .map(range -> range.fromOffset() + "-" + (range.toOffset() - 1))
                           .toList()));
           output.printLine(recovery.warning());
+          for (int nodeId : recovery.unfencedNodeIds()) {
+            output.printLine(
+                "Node %1$d does not answer, and could let the abandoned copies acknowledge writes. Start it, or make sure that its process has ended and add --ended-node %1$d."
+                    .formatted(nodeId));
+          }
           output.printLine(describeOutcome(recovery.isExecuted(), recovery.planId()));
         });
+  }
+
+  /** Returns early if the execution will be refused for another reason. */
+  private void awaitLeaseExpiry(ClusterAdmin admin, String acceptedPlanId)
+      throws IOException, InterruptedException {
+    RecoveryInfo plan = sendRequest(admin, null);
+    while (plan.leaseWaitMillis() > 0
+        && plan.unfencedNodeIds().isEmpty()
+        && acceptedPlanId.equals(plan.planId())) {
+      output.printNotice(
+          "Waiting %d s for the write leases of the abandoned brokers to expire."
+              .formatted(Math.ceilDiv(plan.leaseWaitMillis(), 1_000)));
+      Thread.sleep(Math.min(plan.leaseWaitMillis(), LEASE_POLL_MILLIS));
+      plan = sendRequest(admin, null);
+    }
+  }
+
+  private RecoveryInfo sendRequest(ClusterAdmin admin, @Nullable String acceptedPlanId)
+      throws IOException, InterruptedException {
+    RecoveryInfo.Request request =
+        new RecoveryInfo.Request(
+            survivorBrokerId, topic, acceptedPlanId != null, acceptedPlanId, endedNodeIds);
+    return admin.callWrite(client -> client.recoverFromSingleCopy(request));
   }
 
   static String describeOutcome(boolean isExecuted, String planId) {

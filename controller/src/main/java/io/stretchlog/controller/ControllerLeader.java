@@ -7,6 +7,9 @@ import io.stretchlog.controller.admin.UpgradeFinalizer;
 import io.stretchlog.controller.gate.PermitChanges;
 import io.stretchlog.controller.gate.PermitCoordinator;
 import io.stretchlog.controller.gate.Prober;
+import io.stretchlog.controller.lease.ChangeConfirmer;
+import io.stretchlog.controller.lease.LeaseSurveyor;
+import io.stretchlog.controller.lease.RecoveryFence;
 import io.stretchlog.controller.move.LeaderElection;
 import io.stretchlog.controller.move.MoveChanges;
 import io.stretchlog.controller.move.MoveCoordinator;
@@ -55,6 +58,7 @@ final class ControllerLeader {
   private final MoveCoordinator moves;
   private final Rebalancer rebalancer;
   private final LeaderElection elections;
+  private final ChangeConfirmer changes;
   private final AdminRouter admin;
   private final ClusterFormation formation;
   private final ControllerRecovery recovery;
@@ -67,6 +71,7 @@ final class ControllerLeader {
       MetadataWriter writer,
       NodeReports reports,
       Prober prober,
+      LeaseSurveyor surveyor,
       StatusBuilder status,
       ClusterFormation formation,
       ControllerRecovery recovery) {
@@ -84,6 +89,7 @@ final class ControllerLeader {
     moves = new MoveCoordinator(loop, writer, reports, prober);
     rebalancer = new Rebalancer(loop, writer, reports, tuning);
     elections = new LeaderElection(writer, prober);
+    changes = new ChangeConfirmer(surveyor, writer::getCommittedImage);
     admin =
         new AdminRouter(
             loop,
@@ -91,9 +97,10 @@ final class ControllerLeader {
             reports,
             topics,
             deletedTopics,
+            changes,
             permits,
             moves,
-            new SingleCopyRecovery(writer, reports, prober),
+            new SingleCopyRecovery(writer, reports, prober, new RecoveryFence(loop, surveyor)),
             new UpgradeFinalizer(loop, writer, reports),
             status);
   }
@@ -125,6 +132,9 @@ final class ControllerLeader {
     if (request.hasCreateTopic()) {
       deletedTopics.awaitRelease(
           request.getCreateTopic().getName(), () -> executeRequest(peer, request, callback));
+    } else if ((request.hasUpdateSettings() || request.hasAlterTopicConfig())
+        && !request.getValidateOnly()) {
+      executeRequest(peer, request, changes.delaySuccess(callback));
     } else {
       executeRequest(peer, request, callback);
     }

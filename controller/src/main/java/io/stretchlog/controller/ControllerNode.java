@@ -9,6 +9,7 @@ import io.stretchlog.agent.FeatureLevelTracker;
 import io.stretchlog.agent.LocalReplicas;
 import io.stretchlog.agent.NodeAgent;
 import io.stretchlog.agent.StopControl;
+import io.stretchlog.agent.lease.LeaseGrantor;
 import io.stretchlog.controller.admin.AdminCall;
 import io.stretchlog.controller.admin.AdminRouter;
 import io.stretchlog.controller.admin.ClusterStop;
@@ -18,6 +19,8 @@ import io.stretchlog.controller.admin.NewPartitions;
 import io.stretchlog.controller.admin.StatusBuilder;
 import io.stretchlog.controller.admin.UpgradeFinalizer;
 import io.stretchlog.controller.gate.Prober;
+import io.stretchlog.controller.lease.LeaseSurveyor;
+import io.stretchlog.controller.lease.StoredLeaseVersion;
 import io.stretchlog.controller.state.MetadataPublisher;
 import io.stretchlog.controller.state.MetadataStateMachine;
 import io.stretchlog.controller.state.MetadataWriter;
@@ -119,6 +122,8 @@ public final class ControllerNode {
         new NodeAgent(
             loop, transport, groups, callbacks, state, controllers, options.agent(), callbacks);
     agent.addReportSource(featureLevel::extendReport);
+    agent.setLeaseGrantor(
+        new LeaseGrantor(loop, transport, state, new StoredLeaseVersion(local, state, storage)));
     formation =
         new ClusterFormation(
             groups, reports, storage.getSmallFiles(), controllerIds, local.nodeId());
@@ -341,6 +346,7 @@ public final class ControllerNode {
               new MetadataWriter(loop, groups, state, term),
               reports,
               new Prober(loop, agent.getAgentRpc()),
+              new LeaseSurveyor(loop, agent.getAgentRpc()),
               status,
               formation,
               recovery);

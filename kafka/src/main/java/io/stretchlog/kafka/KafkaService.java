@@ -21,6 +21,7 @@ import io.stretchlog.kafka.network.OtherGateways;
 import io.stretchlog.kafka.produce.ProduceHandler;
 import io.stretchlog.kafka.routing.BrokerAliases;
 import io.stretchlog.kafka.routing.ClusterView;
+import io.stretchlog.kafka.routing.LeaseBarrier;
 import io.stretchlog.kafka.routing.MetadataHandlers;
 import io.stretchlog.kafka.routing.TopicAutoCreator;
 import io.stretchlog.kafka.security.ClientSecurity;
@@ -124,8 +125,14 @@ public final class KafkaService {
     ControllerClient controller = backend.controller();
     autoCreator = new TopicAutoCreator(loop, controller, tuning);
     BrokerAliases aliases = new BrokerAliases(loop, view);
+    LeaseBarrier leaseBarrier = new LeaseBarrier(loop, view, security.isEnforcing());
     new MetadataHandlers(
-            view, aliases, config.getClusterId(), autoCreator, failover::rewriteMetadata)
+            view,
+            aliases,
+            config.getClusterId(),
+            autoCreator,
+            leaseBarrier,
+            failover::rewriteMetadata)
         .registerHandlers(registry);
     new OffsetHandlers(view, backend.partitions()).registerHandlers(registry);
     new TopicHandlers(view, controller).registerHandlers(registry);
@@ -139,6 +146,7 @@ public final class KafkaService {
     aliases.decorateHandlers(registry);
     MetadataBarrier.decorateHandlers(registry, controller);
     failover.decorateHandlers(registry);
+    leaseBarrier.decorateHandlers(registry);
   }
 
   private void checkGateways() {

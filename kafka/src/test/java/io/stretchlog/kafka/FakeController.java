@@ -52,6 +52,9 @@ final class FakeController implements MetadataSource, ControllerClient {
 
   ReplicaSyncState syncState;
 
+  private final List<Runnable> leaseListeners = new ArrayList<>();
+  private boolean holdsLease = true;
+
   FakeController() {
     Map.of(1, "a", 2, "a", 3, "a", 11, "b", 21, "c")
         .forEach(
@@ -135,6 +138,21 @@ final class FakeController implements MetadataSource, ControllerClient {
   @Override
   public ReplicaSyncState getReplicaSyncState() {
     return syncState;
+  }
+
+  @Override
+  public boolean holdsLease() {
+    return holdsLease;
+  }
+
+  void setHoldsLease(boolean isHeld) {
+    holdsLease = isHeld;
+    leaseListeners.forEach(Runnable::run);
+  }
+
+  @Override
+  public void addLeaseListener(Runnable listener) {
+    leaseListeners.add(listener);
   }
 
   @Override

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.transport.FeatureLevel;
+import io.stretchlog.transport.Release;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -12,13 +14,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The two copies that a single-copy recovery left out return while no controller runs. */
+/**
+ * The two copies that a single-copy recovery left out return while no controller runs. At feature
+ * level 1 they have no leases, and cannot copy the metadata of a peer.
+ */
 class AbandonedCopiesTest extends GateFixture {
   private static final List<Integer> CONTROLLER_IDS = List.of(1001, 1002, 1003);
 
   enum Removal {
     MOVE_AFTER_RECOVERY,
     TOPIC_DELETION
+  }
+
+  @Override
+  void startCluster(int brokersPerRegion) {
+    SimulatedCluster newCluster = new SimulatedCluster(2, brokersPerRegion);
+    newCluster.network.setRelease(new Release("0.2.1", FeatureLevel.LEVEL_1));
+    startCluster(newCluster, brokersPerRegion);
   }
 
   @ParameterizedTest

@@ -77,11 +77,11 @@ class ControllerRecoveryTest {
   void executionRefusesACopyThatIsOlderThanThePlans() {
     createTopicThatBroker6Misses();
     replaceControllerDisks();
+    assertThat(recoverControllers(false).unreachableBrokerIds()).containsExactly(6);
+    IntStream.rangeClosed(1, 5).forEach(cluster::kill);
+    // Beside the other brokers, it would copy their metadata.
     cluster.start(6);
     cluster.scheduler.runForMillis(3_000);
-    assertThat(recoverControllers(false).unreachableBrokerIds()).isEmpty();
-    IntStream.rangeClosed(1, 5).forEach(cluster::kill);
-    cluster.scheduler.runForMillis(1_000);
 
     assertThat(requestRecovery(cluster.getAdmin("c"), true).error())
         .isEqualTo(ControllerError.BLOCKED);

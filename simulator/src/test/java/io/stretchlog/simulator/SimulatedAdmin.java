@@ -127,10 +127,14 @@ public record SimulatedAdmin(SimulatedCluster cluster, String region, String sch
   }
 
   /**
-   * Asks for the plan of a recovery from a single copy, and executes it if the loss is accepted.
+   * Asks for the plan of a recovery from a single copy, and if the loss is accepted, executes it
+   * after the wait that the plan names.
    */
   RecoveryInfo recoverFromSingleCopy(int survivorId, boolean acceptDataLoss) {
     RecoveryInfo plan = sendRecovery(survivorId, null).parse(RecoveryInfo.class);
+    if (acceptDataLoss) {
+      cluster.scheduler.runForMillis(plan.leaseWaitMillis());
+    }
     return acceptDataLoss
         ? sendRecovery(survivorId, plan.planId()).parse(RecoveryInfo.class)
         : plan;

@@ -10,6 +10,7 @@ import io.stretchlog.admin.UpgradeStatus;
 import io.stretchlog.agent.StopControl;
 import io.stretchlog.controller.gate.PermitChanges;
 import io.stretchlog.controller.gate.PermitCoordinator;
+import io.stretchlog.controller.lease.ChangeConfirmer;
 import io.stretchlog.controller.move.MoveChanges;
 import io.stretchlog.controller.move.MoveCoordinator;
 import io.stretchlog.controller.move.Rebalancer;
@@ -56,6 +57,7 @@ public final class AdminRouter {
   private final NodeReports reports;
   private final TopicChanges topics;
   private final DeletedTopics deletedTopics;
+  private final ChangeConfirmer changes;
   private final PermitCoordinator permits;
   private final MoveCoordinator moves;
   private final SingleCopyRecovery recovery;
@@ -68,6 +70,7 @@ public final class AdminRouter {
       NodeReports reports,
       TopicChanges topics,
       DeletedTopics deletedTopics,
+      ChangeConfirmer changes,
       PermitCoordinator permits,
       MoveCoordinator moves,
       SingleCopyRecovery recovery,
@@ -78,6 +81,7 @@ public final class AdminRouter {
     this.reports = reports;
     this.topics = topics;
     this.deletedTopics = deletedTopics;
+    this.changes = changes;
     this.permits = permits;
     this.moves = moves;
     this.recovery = recovery;
@@ -342,6 +346,7 @@ public final class AdminRouter {
             .putAllUpdates(request.setConfigs())
             .addAllRemovals(request.resetConfigs())
             .build();
+    Consumer<ControllerResult> callback = call.respondAfterCommit(() -> summarizeTopic(name));
     writer.update(
         (image, delta) -> {
           topics.alterConfig(image, delta, configChange);
@@ -356,7 +361,9 @@ public final class AdminRouter {
                     .build());
           }
         },
-        call.respondAfterCommit(() -> summarizeTopic(name)));
+        request.setConfigs().isEmpty() && request.resetConfigs().isEmpty()
+            ? callback
+            : changes.delaySuccess(callback));
   }
 
   private void requestPermit(AdminCall call) {

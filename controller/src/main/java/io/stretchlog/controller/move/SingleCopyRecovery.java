@@ -5,6 +5,7 @@ import io.stretchlog.agent.OffsetRangeCodec;
 import io.stretchlog.controller.gate.BlockerList;
 import io.stretchlog.controller.gate.Evidence;
 import io.stretchlog.controller.gate.Prober;
+import io.stretchlog.controller.lease.RecoveryFence;
 import io.stretchlog.controller.placement.Assignments;
 import io.stretchlog.controller.state.MetadataWriter;
 import io.stretchlog.controller.state.NodeReports;
@@ -19,15 +20,18 @@ import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
  * The operator's last resort for partitions that have lost their majority for good. The surviving
  * voter becomes the whole history, and the two other replicas start again empty. Gaps that no
- * remaining replica can fill are abandoned. If it is interrupted, a new plan completes it.
+ * remaining replica can fill are abandoned. The survivor leads only once a {@link RecoveryFence}
+ * holds. If it is interrupted, a new plan completes it.
  */
 public final class SingleCopyRecovery {
   private static final String WARNING =
@@ -42,8 +46,11 @@ public final class SingleCopyRecovery {
   private final MetadataWriter writer;
   private final NodeReports reports;
   private final Prober prober;
+  private final RecoveryFence fence;
 
-  public SingleCopyRecovery(MetadataWriter writer, NodeReports reports, Prober prober) {
+  public SingleCopyRecovery(
+      MetadataWriter writer, NodeReports reports, Prober prober, RecoveryFence fence) {
+    this.fence = fence;
     this.writer = writer;
     this.reports = reports;
     this.prober = prober;
@@ -101,31 +108,81 @@ public final class SingleCopyRecovery {
                         + " has gaps, which its release cannot recover; upgrade it first"));
             return;
           }
-          String planId = computePlanId(candidates);
-          if (request.acceptDataLoss() && !planId.equals(request.planId())) {
-            onFailure.accept(
-                new ControllerResult(
-                    ControllerError.CONFLICT,
-                    "plan "
-                        + request.planId()
-                        + " is not the current plan, so it was not executed; print the plan"
-                        + " again"));
-            return;
-          }
+          processPlan(request, image, candidates, onSuccess, onFailure);
+        });
+  }
+
+  private void processPlan(
+      RecoveryInfo.Request request,
+      MetadataImage image,
+      List<RecoveryCandidate> candidates,
+      Consumer<RecoveryInfo> onSuccess,
+      Consumer<ControllerResult> onFailure) {
+    Node broker = image.getNode(request.survivorBrokerId());
+    String planId = computePlanId(candidates);
+    if (request.acceptDataLoss() && !planId.equals(request.planId())) {
+      onFailure.accept(
+          new ControllerResult(
+              ControllerError.CONFLICT,
+              "plan "
+                  + request.planId()
+                  + " is not the current plan, so it was not executed; print the plan"
+                  + " again"));
+      return;
+    }
+    List<RecoveryInfo.PartitionRecovery> descriptions =
+        candidates.stream().map(candidate -> describeCandidate(image, candidate)).toList();
+    RecoveryFence.Scope scope =
+        new RecoveryFence.Scope(
+            broker.region(), findAbandonedBrokerIds(candidates), request.endedNodeIds());
+    fence.checkPlan(
+        image,
+        scope,
+        status -> {
           RecoveryInfo info =
               new RecoveryInfo(
                   request.acceptDataLoss(),
                   WARNING,
-                  candidates.stream()
-                      .map(candidate -> describeCandidate(image, candidate))
-                      .toList(),
-                  planId);
+                  descriptions,
+                  planId,
+                  status.unfencedNodeIds(),
+                  status.waitMillis());
           if (request.acceptDataLoss()) {
-            executeRecovery(broker, candidates, () -> onSuccess.accept(info), onFailure);
+            continueIfFenced(
+                status,
+                () ->
+                    executeRecovery(
+                        broker, candidates, scope, () -> onSuccess.accept(info), onFailure),
+                onFailure);
           } else {
             onSuccess.accept(info);
           }
         });
+  }
+
+  private static void continueIfFenced(
+      RecoveryFence.Status status, Runnable nextStep, Consumer<ControllerResult> onFailure) {
+    ControllerResult result = status.toResult();
+    if (result.isSuccess()) {
+      nextStep.run();
+    } else {
+      onFailure.accept(result);
+    }
+  }
+
+  /** After an interrupted recovery, only the survivor's configuration names the former voters. */
+  private static Set<Integer> findAbandonedBrokerIds(List<RecoveryCandidate> candidates) {
+    Set<Integer> brokerIds = new HashSet<>();
+    for (RecoveryCandidate candidate : candidates) {
+      if (candidate.isSingleCopy()) {
+        Wire.GroupEvidence group = candidate.survivor().group();
+        group.getVotersList().forEach(voter -> brokerIds.add(voter.getNodeId()));
+        group.getOutgoingVotersList().forEach(voter -> brokerIds.add(voter.getNodeId()));
+        candidate.listAbandonedMembers().forEach(member -> brokerIds.add(member.nodeId()));
+        brokerIds.remove(candidate.survivor().replica().nodeId());
+      }
+    }
+    return brokerIds;
   }
 
   /** Covers which copy each partition keeps, and everything that it discards. */
@@ -157,6 +214,7 @@ public final class SingleCopyRecovery {
   private void executeRecovery(
       Node broker,
       List<RecoveryCandidate> candidates,
+      RecoveryFence.Scope scope,
       Runnable onSuccess,
       Consumer<ControllerResult> onFailure) {
     List<Wire.GroupCommand> commands = new ArrayList<>();
@@ -194,11 +252,17 @@ public final class SingleCopyRecovery {
             return;
           }
           // In this order, an interrupted recovery still qualifies when it is repeated.
-          sendCommands(
-              broker,
-              createAbandonCommands(candidates),
-              () -> sendCommands(broker, commands, onSuccess, onFailure),
-              onFailure);
+          Runnable recovery =
+              () ->
+                  sendCommands(
+                      broker,
+                      createAbandonCommands(candidates),
+                      () -> sendCommands(broker, commands, onSuccess, onFailure),
+                      onFailure);
+          fence.confirmFence(
+              writer.getCommittedImage(),
+              scope,
+              status -> continueIfFenced(status, recovery, onFailure));
         });
   }
 

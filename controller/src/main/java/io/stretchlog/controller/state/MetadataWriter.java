@@ -2,6 +2,7 @@ package io.stretchlog.controller.state;
 
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
+import io.stretchlog.metadata.LeaseVersion;
 import io.stretchlog.metadata.MetadataCodec;
 import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
@@ -115,7 +116,7 @@ public final class MetadataWriter {
       if (image.getHistory().getBranchId() != branchId) {
         builder.startBranch(branchId);
       }
-      propose(image, builder.build(), callback);
+      propose(image, LeaseVersion.buildDelta(image, builder), callback);
     } else if (pendingWrites.isEmpty()) {
       loop.execute(() -> callback.accept(ControllerResult.SUCCESS));
     } else {

@@ -92,6 +92,7 @@ public final class ClusterView implements RoutingView {
     watchBrokers();
     metadata.addListener((_, _, delta) -> onImageChanged(delta));
     health.addListener(this::onHealthChanged);
+    metadata.addLeaseListener(this::invalidate);
   }
 
   private void onHealthChanged() {
@@ -124,7 +125,7 @@ public final class ClusterView implements RoutingView {
     listeners.forEach(Runnable::run);
   }
 
-  /** Runs {@code listener} after every change of the metadata, health or draining state. */
+  /** Runs {@code listener} after every change of the metadata, lease, health or draining state. */
   public void addListener(Runnable listener) {
     listeners.add(listener);
   }
@@ -154,6 +155,11 @@ public final class ClusterView implements RoutingView {
 
   @Nullable ReplicaSyncState getReplicaSyncState() {
     return metadata.getReplicaSyncState();
+  }
+
+  /** See {@link MetadataSource#holdsLease}. */
+  public boolean holdsLease() {
+    return metadata.holdsLease();
   }
 
   public Node getSelf() {
@@ -361,6 +367,12 @@ public final class ClusterView implements RoutingView {
       @Nullable TopicRoute route,
       @Nullable String name,
       int partitionIndex) {
+    if (!holdsLease()) {
+      // A write that gets NOT_LEADER_OR_FOLLOWER may still be forwarded.
+      return operation == AclOperation.WRITE
+          ? getWriteRefusal(request)
+          : Errors.NOT_LEADER_OR_FOLLOWER;
+    }
     String topicName = route == null ? name : route.getName();
     if (topicName == null) {
       return Errors.UNKNOWN_TOPIC_ID;
@@ -382,6 +394,13 @@ public final class ClusterView implements RoutingView {
     return hasBetterGateway || shouldRedirect(request.getClientRegion())
         ? Errors.NOT_LEADER_OR_FOLLOWER
         : Errors.NONE;
+  }
+
+  /** Only LEADER_NOT_AVAILABLE makes a client look for another broker. */
+  private Errors getWriteRefusal(KafkaRequest request) {
+    return shouldRedirect(request.getClientRegion())
+        ? Errors.LEADER_NOT_AVAILABLE
+        : Errors.NOT_ENOUGH_REPLICAS;
   }
 
   /**

@@ -2,6 +2,7 @@ package io.stretchlog.kafka.routing;
 
 import io.stretchlog.health.HealthView;
 import io.stretchlog.health.proto.BrokerReport;
+import io.stretchlog.metadata.LeaseVersion;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.Topic;
@@ -18,9 +19,6 @@ import org.apache.kafka.common.Node;
  * journal/stale-broker-denies-topic.md.
  */
 final class MetadataFreshness {
-  /** The settings that decide a client's requests. Missing any other must not displace a broker. */
-  private static final List<String> CLIENT_SETTING_PREFIXES = List.of("acl/", "quota/", "scram/");
-
   private final MetadataSource metadata;
   private final HealthView health;
   private final int nodeId;
@@ -51,7 +49,7 @@ final class MetadataFreshness {
           .setDeletedGroupCount(image.getNextGroupId() - image.getPartitions().size())
           .setTopicsDigest(
               image.getTopics().stream().mapToLong(MetadataFreshness::hashTopic).sum()
-                  + CLIENT_SETTING_PREFIXES.stream()
+                  + LeaseVersion.CLIENT_SETTING_PREFIXES.stream()
                       .mapToLong(prefix -> hashSettings(image.getSettings(prefix)))
                       .sum());
     }

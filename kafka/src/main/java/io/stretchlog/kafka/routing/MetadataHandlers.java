@@ -47,6 +47,7 @@ public final class MetadataHandlers {
   private final ClusterView view;
   private final String clusterId;
   private final TopicAutoCreator autoCreator;
+  private final LeaseBarrier leaseBarrier;
   private final BrokerAliases aliases;
   private final PartitionDescriptions descriptions;
   private final BiConsumer<KafkaRequest, MetadataResponseData> rewriter;
@@ -61,12 +62,14 @@ public final class MetadataHandlers {
       BrokerAliases aliases,
       String clusterId,
       TopicAutoCreator autoCreator,
+      LeaseBarrier leaseBarrier,
       BiConsumer<KafkaRequest, MetadataResponseData> rewriter) {
     this.rewriter = rewriter;
     this.view = view;
     this.aliases = aliases;
     this.clusterId = clusterId;
     this.autoCreator = autoCreator;
+    this.leaseBarrier = leaseBarrier;
     this.descriptions = new PartitionDescriptions(view);
   }
 
@@ -132,6 +135,13 @@ public final class MetadataHandlers {
 
   private MetadataResponseTopic describeRequestedTopic(
       KafkaRequest request, MetadataRequestTopic topic) {
+    if (leaseBarrier.mayHaveOutdatedAcls()) {
+      return new MetadataResponseTopic()
+          .setName(
+              usesTopicId(request, topic) ? null : Objects.requireNonNullElse(topic.name(), ""))
+          .setTopicId(topic.topicId())
+          .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
+    }
     if (usesTopicId(request, topic)) {
       TopicRoute route = view.findTopic(topic.topicId());
       if (route != null && canDescribe(request, route.getName())) {

@@ -35,4 +35,9 @@ public interface GroupLocator {
   default boolean isAbandoned(long groupId, int nodeId, int generation) {
     return false;
   }
+
+  /** Returns whether no recovery can have abandoned an open replica of this node. */
+  default boolean holdsWriteLease() {
+    return true;
+  }
 }

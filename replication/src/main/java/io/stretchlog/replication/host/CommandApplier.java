@@ -83,6 +83,15 @@ public final class CommandApplier {
     }
   }
 
+  /** Completes the local proposals whose entries an installed snapshot has skipped. */
+  void reportSkippedResults() {
+    if (context.locator().holdsWriteLease()) {
+      forwarder.onSnapshotInstalled(groupId);
+    } else {
+      forwarder.reroute(groupId);
+    }
+  }
+
   void beginLeadership(long term) {
     endLeadershipBefore(term);
     leadingTerm = term;
@@ -116,13 +125,21 @@ public final class CommandApplier {
     if (leaderProposals != null && !leaderProposals.isEmpty()) {
       LeaderProposal first = leaderProposals.getFirst();
       if (first.index() == entry.index() && first.term() == entry.term()) {
-        leaderProposals.remove().callback().onApplied(result);
+        leaderProposals.remove();
+        if (context.locator().holdsWriteLease()) {
+          first.callback().onApplied(result);
+        } else {
+          first.callback().onFailed(ProposalFailure.OUTCOME_UNKNOWN);
+        }
       }
     }
   }
 
   private void reportResult(ProposalId id, long result) {
-    if (OriginTable.getNodeId(id.origin()) == context.nodeId()) {
+    if (!context.locator().holdsWriteLease()) {
+      // The proposer sends the command again, and gets this result from the origin table.
+      reportSkipped(id);
+    } else if (OriginTable.getNodeId(id.origin()) == context.nodeId()) {
       forwarder.onResult(groupId, id.origin(), id.sequence(), result);
     } else if (raft.isLeader()) {
       messenger.sendResultIfNeeded(id, result);

@@ -1,6 +1,7 @@
 package io.stretchlog.replication.host;
 
 import io.stretchlog.health.NodeHealth;
+import io.stretchlog.replication.api.GroupLocator;
 import io.stretchlog.replication.api.ReplicationOptions;
 import io.stretchlog.replication.api.ReplicationStats;
 import io.stretchlog.replication.link.PeerLinks;
@@ -23,6 +24,7 @@ public record HostContext(
     StoppedReplicas stoppedReplicas,
     SessionChanges sessionChanges,
     NodeHealth health,
+    GroupLocator locator,
     ReplicationOptions options,
     ReplicationStats stats) {
 

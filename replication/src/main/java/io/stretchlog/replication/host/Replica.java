@@ -236,6 +236,7 @@ public final class Replica implements RaftHost {
   /** Appends a proposal of any gateway; returns false if this replica cannot take it now. */
   public boolean acceptProposal(ProposalId id, byte[] command) {
     return raft.canPropose()
+        && context.locator().holdsWriteLease()
         && context.uncommittedLimit().hasCapacity(raft)
         && messenger.hasDiskSpaceFor(command)
         && modifyRaft().propose(id, command) != RaftNode.REFUSED;
@@ -243,7 +244,7 @@ public final class Replica implements RaftHost {
 
   public void proposeAsLeader(long term, byte[] command, ProposalCallback callback) {
     applySessionChanges();
-    if (raft.getTerm() != term || !raft.canPropose()) {
+    if (raft.getTerm() != term || !raft.canPropose() || !context.locator().holdsWriteLease()) {
       callback.onFailed(ProposalFailure.NO_LEADER);
     } else {
       applier.awaitApply(modifyRaft().propose(null, command), term, callback);
@@ -543,7 +544,7 @@ public final class Replica implements RaftHost {
     context.stats().installedSnapshotCount++;
     applier.endLeadership();
     applier.getState().install(appliedIndex, metadata.index(), state);
-    context.loop().executeAfterBatch(() -> forwarder.onSnapshotInstalled(groupId));
+    context.loop().executeAfterBatch(applier::reportSkippedResults);
   }
 
   @Override

@@ -129,6 +129,7 @@ public final class ReplicationHost implements Groups {
             new StoppedReplicas(wal, storage.getRecovery()),
             new SessionChanges(loop, replicas),
             health,
+            locator,
             options,
             new ReplicationStats());
     forwarder = new Forwarder(context, replicas, locator);

@@ -3,6 +3,7 @@ package io.stretchlog.simulator.faults;
 import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
 
 import io.stretchlog.admin.RecoveryInfo;
+import io.stretchlog.agent.lease.LeaseKind;
 import io.stretchlog.partition.ReadResult;
 import io.stretchlog.simulator.faults.FaultInjector.Kind;
 import io.stretchlog.storage.api.PartitionLog;
@@ -78,6 +79,8 @@ final class SingleCopyPhase {
   }
 
   private void recoverPartitions() {
+    // For all that the controller knows, the processes on the former disks still hold their leases.
+    cluster.scheduler.runForMillis(LeaseKind.WRITE.getDurationMillis());
     cluster.waitUntilResolved(
         Invariant.SINGLE_COPY_RECOVERY,
         60_000,

@@ -1,0 +1,184 @@
+package io.stretchlog.kafka.routing;
+
+import io.stretchlog.kafka.api.ApiRegistry;
+import io.stretchlog.kafka.api.Connection;
+import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.kafka.api.RequestHandler;
+import io.stretchlog.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.resource.ResourceType;
+
+/**
+ * Holds the requests that depend on ACLs or settings while the broker lacks its read lease, and
+ * then refuses them with a retriable error. The hold hides a short lapse, and paces the retries in
+ * a long one. Held requests stay charged to the listener's buffers. See docs/leases.md.
+ */
+public final class LeaseBarrier {
+  private static final long HOLD_MILLIS = 1_000;
+
+  /** A refused write can be overtaken by its successor, so it waits for most of its timeout. */
+  private static final int PRODUCE_HOLD_PERCENT = 90;
+
+  /** Without ACLs, no other API depends on what the lease covers. */
+  private static final Set<ApiKeys> SETTINGS_APIS =
+      EnumSet.of(
+          ApiKeys.PRODUCE,
+          ApiKeys.FETCH,
+          ApiKeys.LIST_OFFSETS,
+          ApiKeys.DESCRIBE_CONFIGS,
+          ApiKeys.DESCRIBE_CLIENT_QUOTAS);
+
+  private record HeldRequest(KafkaRequest request, RequestHandler handler) {}
+
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final boolean hasAcls;
+  private final Map<Connection, HeldQueue> queues = new LinkedHashMap<>();
+
+  public LeaseBarrier(EventLoop loop, ClusterView view, boolean hasAcls) {
+    this.loop = loop;
+    this.view = view;
+    this.hasAcls = hasAcls;
+  }
+
+  /** Call it after all other decorators have been added. */
+  public void decorateHandlers(ApiRegistry registry) {
+    registry.decorateAllHandlers(handler -> request -> handleRequest(request, handler));
+    view.addListener(() -> {
+      if (!queues.isEmpty() && view.holdsLease()) {
+        // A later task, so that the other listeners have seen the lease.
+        queues.values().forEach(queue -> loop.execute(queue::releaseRequests));
+      }
+    });
+  }
+
+  boolean mayHaveOutdatedAcls() {
+    return hasAcls && !view.holdsLease();
+  }
+
+  private void handleRequest(KafkaRequest request, RequestHandler handler) {
+    HeldQueue queue = queues.isEmpty() ? null : queues.get(request.getConnection());
+    if (queue == null) {
+      if (view.holdsLease() || !needsLease(request)) {
+        handler.handle(request);
+        return;
+      }
+      queue = new HeldQueue(request);
+      queues.put(request.getConnection(), queue);
+      loop.scheduleMillis(HOLD_MILLIS, queue::checkTimeout);
+    }
+    queue.requests.add(new HeldRequest(request, handler));
+  }
+
+  private boolean needsLease(KafkaRequest request) {
+    ApiKeys api = request.getHeader().apiKey();
+    return hasAcls ? api != ApiKeys.API_VERSIONS : SETTINGS_APIS.contains(api);
+  }
+
+  private void finishHold(KafkaRequest request, RequestHandler handler) {
+    if (!request.isConnected()
+        && !(request.getBody() instanceof ProduceRequest produce && produce.acks() == 0)) {
+      // Its client may have repeated it at another broker.
+      request.completeWithoutResponse();
+    } else if (view.holdsLease() || !needsLease(request)) {
+      handler.handle(request);
+    } else {
+      refuseRequest(request, handler);
+    }
+  }
+
+  private static void refuseRequest(KafkaRequest request, RequestHandler handler) {
+    switch (request.getHeader().apiKey()) {
+      // These refuse each topic or partition themselves.
+      case PRODUCE, FETCH, LIST_OFFSETS -> handler.handle(request);
+      case METADATA -> {
+        if (((MetadataRequest) request.getBody()).isAllTopics()) {
+          closeConnection(request);
+        } else {
+          handler.handle(request);
+        }
+      }
+      case FIND_COORDINATOR -> {
+        // The answer only names a local broker, and a refusal stops a KafkaJS consumer for good.
+        if (mayDescribeGroups(request)) {
+          handler.handle(request);
+        } else {
+          closeConnection(request);
+        }
+      }
+      case JOIN_GROUP,
+          SYNC_GROUP,
+          HEARTBEAT,
+          LEAVE_GROUP,
+          CONSUMER_GROUP_HEARTBEAT,
+          OFFSET_COMMIT,
+          INIT_PRODUCER_ID ->
+          request.respondWithError(Errors.COORDINATOR_NOT_AVAILABLE);
+      default -> closeConnection(request);
+    }
+  }
+
+  private static boolean mayDescribeGroups(KafkaRequest request) {
+    FindCoordinatorRequestData body = ((FindCoordinatorRequest) request.getBody()).data();
+    return (body.coordinatorKeys().isEmpty() ? List.of(body.key()) : body.coordinatorKeys())
+        .stream()
+            .allMatch(key -> request.isAuthorized(AclOperation.DESCRIBE, ResourceType.GROUP, key));
+  }
+
+  /** Every client retries after a disconnection, while many APIs have no error that all retry. */
+  private static void closeConnection(KafkaRequest request) {
+    // No later response may take the position of the omitted one.
+    request.runWhenSent(request.getConnection()::closeQuietly);
+    request.getConnection().closeWhenIdle();
+    request.completeWithoutResponse();
+  }
+
+  /** The held requests of one connection, which are released together and in order. */
+  private final class HeldQueue {
+    final ArrayDeque<HeldRequest> requests = new ArrayDeque<>();
+    private final KafkaRequest firstRequest;
+    private long remainingMillis;
+
+    HeldQueue(KafkaRequest firstRequest) {
+      this.firstRequest = firstRequest;
+      remainingMillis =
+          firstRequest.getBody() instanceof ProduceRequest produce
+              ? (long) produce.timeout() * PRODUCE_HOLD_PERCENT / 100
+              : HOLD_MILLIS;
+    }
+
+    void checkTimeout() {
+      remainingMillis -= HOLD_MILLIS;
+      if (remainingMillis < HOLD_MILLIS
+          || !firstRequest.isConnected()
+          || view.shouldRedirect(firstRequest.getClientRegion())) {
+        releaseRequests();
+      } else if (!requests.isEmpty()) {
+        loop.scheduleMillis(HOLD_MILLIS, this::checkTimeout);
+      }
+    }
+
+    /** The queue stays registered meanwhile, because a response can admit a later request. */
+    void releaseRequests() {
+      while (!requests.isEmpty()) {
+        HeldRequest held = requests.remove();
+        // The duration of the hold says nothing about the links' capacity.
+        held.request().releaseProduceWindow();
+        held.request().continueWith(request -> finishHold(request, held.handler()));
+      }
+      queues.remove(firstRequest.getConnection(), this);
+    }
+  }
+}

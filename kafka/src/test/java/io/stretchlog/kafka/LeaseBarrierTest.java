@@ -1,0 +1,135 @@
+package io.stretchlog.kafka;
+
+import static io.stretchlog.kafka.RawClient.createBatch;
+import static io.stretchlog.kafka.RawClient.createProduce;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.metadata.config.ClientSecurityConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.security.scram.internals.ScramFormatter;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.apache.kafka.common.security.scram.internals.ScramMessages;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a broker without its read lease tells clients. */
+class LeaseBarrierTest {
+  private static final String PASSWORD = "root-secret";
+  private static final SaslHandshakeRequestData HANDSHAKE =
+      new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-256");
+
+  @TempDir private Path directory;
+  @AutoClose private TestBroker broker;
+  @AutoClose private RawClient client;
+
+  @Test
+  void servesNoRecordsUntilTheLeaseReturns() {
+    connectTo(new TestBroker());
+    client.produceBatch("t", 0, createBatch(1));
+    setHoldsLease(false);
+
+    FetchResponseData.PartitionData refused = fetchPartition();
+    assertThat(refused.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(FetchResponse.recordsSize(refused)).isZero();
+    assertThat(requestMetadata().topics().find("t").partitions()).hasSize(1);
+
+    setHoldsLease(true);
+    assertThat(FetchResponse.recordsSize(fetchPartition())).isPositive();
+  }
+
+  @Test
+  void holdsWritesInOrderUntilTheLeaseReturns() throws Exception {
+    connectTo(new TestBroker());
+    setHoldsLease(false);
+    for (int index = 0; index < 3; index++) {
+      client.sendRequest(createProduce("t", 0, createBatch(1)).setTimeoutMs(60_000), 9);
+    }
+    try (RawClient other = broker.connect()) {
+      other.identifyAsJavaClient();
+      assertThat(other.produceBatch("t", 0, createBatch(1)).errorCode())
+          .isEqualTo(Errors.NOT_ENOUGH_REPLICAS.code());
+    }
+    assertThat(client.hasResponse()).isFalse();
+
+    setHoldsLease(true);
+    for (int index = 0; index < 3; index++) {
+      assertThat(client.receiveProduceResult().baseOffset()).isEqualTo(index);
+    }
+  }
+
+  @Test
+  void appliesNoAclAndChecksNoPassword() throws Exception {
+    Path passwordFile = Files.writeString(directory.resolve("password"), PASSWORD);
+    var user = new ClientSecurityConfig.BootstrapUser("root", passwordFile);
+    connectTo(
+        new TestBroker(config ->
+            config.withClientSecurity(new ClientSecurityConfig(null, true, user, List.of()))));
+    authenticateClient();
+    setHoldsLease(false);
+
+    MetadataResponseData metadata = requestMetadata();
+    assertThat(metadata.brokers()).isNotEmpty();
+    assertThat(metadata.topics().find("t").errorCode())
+        .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+    try (RawClient other = broker.connect()) {
+      other.sendRequest(HANDSHAKE, 1);
+      client.sendRequest(new MetadataRequestData().setTopics(null), 12);
+      client.sendBatch("t", 0, createBatch(1));
+      assertThat(other.isClosedByBroker()).isTrue();
+      assertThat(client.isClosedByBroker()).isTrue();
+    }
+  }
+
+  private void connectTo(TestBroker newBroker) {
+    broker = newBroker;
+    broker.createTopic("t", 1);
+    client = broker.connect();
+  }
+
+  private void setHoldsLease(boolean isHeld) {
+    broker.runOnLoop(() -> broker.controller.setHoldsLease(isHeld));
+  }
+
+  private void authenticateClient() throws IOException, GeneralSecurityException {
+    client.exchange(HANDSHAKE, 0);
+    var first = new ScramMessages.ClientFirstMessage("root", "nonce", Map.of());
+    client.sendFrame(first.toBytes());
+    var challenge = new ScramMessages.ServerFirstMessage(client.receiveFrame());
+    var formatter = new ScramFormatter(ScramMechanism.SCRAM_SHA_256);
+    var answer =
+        new ScramMessages.ClientFinalMessage(ScramFormatter.toBytes("n,,"), challenge.nonce());
+    byte[] salted = formatter.saltedPassword(PASSWORD, challenge.salt(), challenge.iterations());
+    answer.proof(formatter.clientProof(salted, first, challenge, answer));
+    client.sendFrame(answer.toBytes());
+    client.receiveFrame();
+  }
+
+  private MetadataResponseData requestMetadata() {
+    return client.exchange(
+        new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName("t"))), 12);
+  }
+
+  private FetchResponseData.PartitionData fetchPartition() {
+    var partition = new FetchRequestData.FetchPartition().setPartitionMaxBytes(1 << 20);
+    var topic = new FetchRequestData.FetchTopic().setTopic("t").setPartitions(List.of(partition));
+    FetchResponseData response =
+        client.exchange(
+            new FetchRequestData().setMaxWaitMs(10_000).setMinBytes(1).setTopics(List.of(topic)),
+            12);
+    return response.responses().getFirst().partitions().getFirst();
+  }
+}
