@@ -1,6 +1,6 @@
 # Without controllers, a returning broker revokes the partitions of other regions' consumers
 
-Id: `stale-coordinator-revokes-partitions`. Open. An independent model tester found this variant of [stale-broker-denies-topic](stale-broker-denies-topic.md).
+Id: `stale-coordinator-revokes-partitions`. An independent model tester found this variant of [stale-broker-denies-topic](stale-broker-denies-topic.md).
 
 **Showed as.** A topic is created while broker 1 is down, all controllers stop, and broker 1 starts. About 14 s later, 3 of 9 groups with `group.protocol=consumer` in another region got an empty assignment, without an error.
 
@@ -13,3 +13,5 @@ Id: `stale-coordinator-revokes-partitions`. Open. An independent model tester fo
 - It refuses only the heartbeats of affected groups. Their sessions then expire.
 
 **Left to try.** `LeaderBalancer` ranks a stale broker below the others for offsets shards. Both the old and the new leader must apply that, so the comparison of `MetadataFreshness` has to move into the replication module.
+
+This was fixed later, from feature level 2, by [leases and copies of a peer's metadata](broker-leases.md).
