@@ -64,3 +64,23 @@ An error from broker 2 is no wrong answer, but without a restart it would fail e
 **Test.** `ListGroupsTest.failedListingEndsTheConnectionOfAClientThatMayIgnoreItsErrorCode`. During its region's isolation, sarama 1.22 with its own client id got `EOF`, and never an empty list without an error.
 
 **Cost.** That `ClusterAdmin` still returned `EOF` after the isolation, because it does not reopen a broken connection; a new one listed the group. Other libraries see a disconnection instead of `COORDINATOR_NOT_AVAILABLE`, which was not run with them.
+
+## An error in place of a duplicate
+
+Script: `restart-lists-groups-twice`, which now accepts a failure of the listing that spans the restart if its repetition is right.
+
+**Fix.** Both objections to an error had answers. A crash cannot lose a notice that is acknowledged before the answer is sent. And a listing's duration is bounded by the client's timeout, 60 s for librdkafka. So every broker that lists first notifies the others. It fails if it then holds a notice for that client from the last 60 s, or if another has listed in that time without notifying its process. One notice causes one error. The longest-serving broker notifies even when it fails; otherwise the others would list and notify it again, and every listing would fail.
+
+**Alternatives**, by reasoning. Each would delete the notices.
+
+| Design | Counterexample |
+| --- | --- |
+| Each broker lists the shards of its replicas, as Kafka does | Every old list of brokers omits groups, and no listing is complete while a broker is down. |
+| The longest-serving broker lists, and the others never do | The kafka-python client above gets no group again. |
+| Metadata always has all brokers, and the lowest id lists | Producers would connect to silent brokers. |
+
+**Test.** `ListGroupsTest.listingThatSpansTheListersCrashFailsAndTheNextSucceeds` and the two after it. Two tests that required a second full answer now require an error.
+
+**Cost.** A second round trip within the region. A client that has asked only one broker gets one error for each such listing of the last 60 s when that broker stops.
+
+**What remains.** `listing-mistaken-for-other-client` needs a client that does not ask every broker. Kafka omits groups for such a client even without a second one, so it is listed as a client defect. The records are in memory, so a listing during which every broker of the region restarts is not covered.
