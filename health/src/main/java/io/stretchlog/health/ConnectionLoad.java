@@ -32,6 +32,7 @@ final class ConnectionLoad {
 
   private long acknowledgedBytes;
   private long deliveredBytes;
+  private double recentBytesPerSecond;
 
   /** The throughput while probes were last prompt. */
   private double usualBytesPerSecond;
@@ -69,16 +70,18 @@ final class ConnectionLoad {
    *
    * @param receivedBytes the total of the session
    * @param lagNanos the lag of the most recent probe
+   * @param isOverloaded see {@link LinkLoad#isOverloaded}
    */
-  void recordTick(long receivedBytes, long lagNanos, long elapsedNanos) {
+  void recordTick(long receivedBytes, long lagNanos, boolean isOverloaded, long elapsedNanos) {
     long newBytes = acknowledgedBytes + receivedBytes - deliveredBytes;
     deliveredBytes += newBytes;
+    double bytesPerSecond = 1e9 * (double) newBytes / (double) Math.max(1, elapsedNanos);
+    recentBytesPerSecond += (bytesPerSecond - recentBytesPerSecond) / SMOOTHING_TICK_COUNT;
     if (lagNanos < timeouts.lateResponseNanos()) {
-      double bytesPerSecond = 1e9 * (double) newBytes / (double) Math.max(1, elapsedNanos);
       usualBytesPerSecond += (bytesPerSecond - usualBytesPerSecond) / SMOOTHING_TICK_COUNT;
       deficitNanos = lagNanos;
     } else {
-      double tolerance = isOverloaded() ? OVERLOADED_TOLERANCE : THROUGHPUT_TOLERANCE;
+      double tolerance = isOverloaded ? OVERLOADED_TOLERANCE : THROUGHPUT_TOLERANCE;
       double expectedBytesPerSecond =
           Math.max(MIN_BYTES_PER_SECOND, (1 - tolerance) * usualBytesPerSecond);
       long marginNanos = MAX_SURPLUS_TICK_COUNT * timeouts.activeTickNanos();
@@ -103,6 +106,12 @@ final class ConnectionLoad {
   /** Returns whether load has built a long queue in the last seconds. */
   boolean isOverloaded() {
     return peakQueueingNanos > timeouts.interruptionNanos();
+  }
+
+  /** Returns whether this connection is overloaded with more traffic than {@code other} has. */
+  boolean isBusierThan(ConnectionLoad other) {
+    return isOverloaded()
+        && (1 - THROUGHPUT_TOLERANCE) * recentBytesPerSecond > other.recentBytesPerSecond;
   }
 
   /** Returns the part of the last tick's lag that load explains. */

@@ -67,6 +67,7 @@ public final class NodeHealth implements HealthView {
   /** The loop's time at the start, plus all lateness of the tick since: see {@link #readClock}. */
   private long clockOffsetNanos;
 
+  private LinkLoad linkLoad = LinkLoad.NONE;
   private long lastRingProbeNanos;
   private long lastAbsenceNanos;
   private boolean hasImpairedDisk;
@@ -213,28 +214,17 @@ public final class NodeHealth implements HealthView {
     return peer != null && peer.hasLinkFault(readClock());
   }
 
-  /** Returns whether a probe to {@code nodeId} has queued for long in the last seconds. */
+  /** Returns whether a probe to {@code nodeId} has recently queued for longer than writes do. */
   public boolean isCongested(int nodeId) {
     PeerMonitor peer = peers.find(nodeId);
-    return peer != null && peer.getPeakLagNanos(readClock()) > timeouts.impairmentNanos() / 2;
+    long limitNanos =
+        linkLoad.isOverloaded() ? timeouts.maxQueueingNanos() : timeouts.impairmentNanos() / 2;
+    return peer != null && peer.getPeakLagNanos(readClock()) > limitNanos;
   }
 
   /** Returns the queues that load has built on this node's connections. */
   public LinkLoad getLinkLoad() {
-    long queueingNanos = 0;
-    boolean isOverloaded = false;
-    for (PeerMonitor peer : peers.getAll()) {
-      NodeStatus status = getStatus(peer.nodeId);
-      if (status.isImpaired() || hasLinkFault(peer.nodeId)) {
-        continue;
-      }
-      isOverloaded |= peer.load.isOverloaded();
-      // Live writes neither wait for a peer that has just returned, nor yield to its catch-up.
-      if (RoutingPolicy.shouldCampaign(status)) {
-        queueingNanos = Math.max(queueingNanos, peer.load.getQueueingNanos());
-      }
-    }
-    return new LinkLoad(isOverloaded, queueingNanos);
+    return linkLoad;
   }
 
   /** Returns whether {@link #hasLinkFault} holds for any peer. */
@@ -246,6 +236,15 @@ public final class NodeHealth implements HealthView {
   public boolean hasImpairedNode() {
     return statuses.values().stream()
         .anyMatch(status -> status.isImpaired() && status.isReachable());
+  }
+
+  /**
+   * Returns false if this node should win an election only if no other voter can. While it
+   * backfills, it replaces a leader that is gone, but not one that is only impaired.
+   */
+  public boolean shouldCampaign() {
+    return RoutingPolicy.shouldCampaign(getStatus(self.nodeId()))
+        && !(isBackfilling() && hasImpairedNode());
   }
 
   /** Returns whether a peer suspects a node, or the link to it. */
@@ -346,7 +345,8 @@ public final class NodeHealth implements HealthView {
     clockOffsetNanos += latenessNanos;
     scheduleTick();
     long nowNanos = readClock();
-    peers.judgePeers(nowNanos);
+    peers.judgePeers(linkLoad.isOverloaded(), nowNanos);
+    linkLoad = peers.measureLinkLoad(this::getStatus, nowNanos);
     local.sampleLoop(latenessNanos, this::getUsualLoopLevel, elapsedNanos, nowNanos);
     local.sampleDisk(
         disk.get(),

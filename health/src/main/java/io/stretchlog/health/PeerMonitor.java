@@ -56,6 +56,7 @@ final class PeerMonitor {
 
   private boolean isConnected;
   private boolean isRelayed;
+  private boolean isBusierThanReference;
   private long incarnation;
   private long connectionNanos;
   private long disconnectionNanos = NEVER;
@@ -116,7 +117,7 @@ final class PeerMonitor {
   }
 
   /** Reads the session's counters. Call it once per tick. */
-  void sampleSession(Transport transport, long nowNanos) {
+  void sampleSession(Transport transport, boolean isOverloaded, long nowNanos) {
     RoundTripTime previous = roundTripTime;
     roundTripTime = transport.getRoundTripTime(nodeId);
     isRelayed = transport.isRelayed(nodeId);
@@ -135,15 +136,20 @@ final class PeerMonitor {
     if (hasSlowRoundTrips(1)) {
       slowRoundTripNanos = nowNanos;
     }
-    sampleLoad(transport.getLiveTraffic(nodeId).receivedBytes(), nowNanos);
+    sampleLoad(transport.getLiveTraffic(nodeId).receivedBytes(), isOverloaded, nowNanos);
     lastSampleNanos = nowNanos;
   }
 
-  /** Load does not excuse a suspected peer, or a queue that admission fails to keep short. */
-  private void sampleLoad(long receivedBytes, long nowNanos) {
-    long lagNanos = probes.getRecentLagNanos(getPathNanos(), nowNanos);
-    load.recordTick(receivedBytes, lagNanos, nowNanos - lastSampleNanos);
-    boolean isExcused = !suspicion.isActive(nowNanos) && lagNanos < timeouts.maxQueueingNanos();
+  /**
+   * Load excuses a suspected peer or a very long queue only if the reference carries less, and so
+   * has not shown that it would do better.
+   */
+  private void sampleLoad(long receivedBytes, boolean isOverloaded, long nowNanos) {
+    long lagNanos = getRecentLagNanos(nowNanos);
+    load.recordTick(receivedBytes, lagNanos, isOverloaded, nowNanos - lastSampleNanos);
+    boolean isExcused =
+        isBusierThanReference
+            || (!suspicion.isActive(nowNanos) && lagNanos < timeouts.maxQueueingNanos());
     probes.setQueueingNanos(isExcused ? load.getQueueingNanos() : 0);
   }
 
@@ -169,9 +175,10 @@ final class PeerMonitor {
   /**
    * Updates the suspicion of a peer in another region, and of the link to it.
    *
-   * @param queueingNanos see {@link PeerMonitors#getPeakQueueingNanos}
+   * @param queueingNanos the longest recent delay that load has caused on any connection
    */
   void compareWith(PeerMonitor reference, long queueingNanos, long nowNanos) {
+    isBusierThanReference = load.isBusierThan(reference.load);
     // A slow path delays probes and heartbeats alike. On a full link, only the probes also wait in
     // the sender's queue. A path that is faster than the reference's queue is no worse than it.
     boolean isPathSlow =
@@ -324,6 +331,10 @@ final class PeerMonitor {
 
   boolean hasFlag(int flag) {
     return (flags & flag) != 0;
+  }
+
+  long getRecentLagNanos(long nowNanos) {
+    return probes.getRecentLagNanos(getPathNanos(), nowNanos);
   }
 
   long getPeakLagNanos(long nowNanos) {

@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +41,6 @@ final class PeerMonitors {
 
   /** By suspect, and then by the region of the nodes that suspect it. */
   private final Map<Integer, Map<String, Reason>> suspicions = new HashMap<>();
-
-  private long peakQueueingNanos;
 
   PeerMonitors(Transport transport, HealthTimeouts timeouts) {
     this.transport = transport;
@@ -81,10 +80,10 @@ final class PeerMonitors {
   }
 
   /** Samples every session, and updates this node's suspicions. */
-  void judgePeers(long nowNanos) {
-    peakQueueingNanos = 0;
+  void judgePeers(boolean isOverloaded, long nowNanos) {
+    long peakQueueingNanos = 0;
     for (PeerMonitor peer : peers.values()) {
-      peer.sampleSession(transport, nowNanos);
+      peer.sampleSession(transport, isOverloaded, nowNanos);
       peakQueueingNanos = Math.max(peakQueueingNanos, peer.load.getPeakQueueingNanos());
     }
     List<PeerMonitor> references = new ArrayList<>();
@@ -104,9 +103,29 @@ final class PeerMonitors {
     }
   }
 
-  /** Returns the longest recent delay that load has caused on the connection to any peer. */
-  long getPeakQueueingNanos() {
-    return peakQueueingNanos;
+  /** Summarizes the connections to the peers that have no fault. */
+  LinkLoad measureLinkLoad(IntFunction<NodeStatus> statuses, long nowNanos) {
+    boolean isAnyOverloaded = false;
+    boolean isLeaderOverloaded = false;
+    long maxLagNanos = 0;
+    long maxLeaderLagNanos = 0;
+    for (PeerMonitor peer : peers.values()) {
+      NodeStatus status = statuses.apply(peer.nodeId);
+      if (status.isImpaired() || peer.hasLinkFault(nowNanos)) {
+        continue;
+      }
+      long lagNanos = peer.getRecentLagNanos(nowNanos);
+      isAnyOverloaded |= peer.load.isOverloaded();
+      maxLagNanos = Math.max(maxLagNanos, lagNanos);
+      if (RoutingPolicy.shouldCampaign(status)) {
+        isLeaderOverloaded |= peer.load.isOverloaded();
+        maxLeaderLagNanos = Math.max(maxLeaderLagNanos, lagNanos);
+      }
+    }
+    // Writes yield to a peer that has just returned only if they queue anyway.
+    return isAnyOverloaded
+        ? new LinkLoad(true, isLeaderOverloaded ? maxLagNanos : maxLeaderLagNanos)
+        : LinkLoad.NONE;
   }
 
   /** Returns the typical level, in the bits of {@code mask}, of the slower other region. */

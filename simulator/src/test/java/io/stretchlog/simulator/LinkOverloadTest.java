@@ -61,14 +61,14 @@ class LinkOverloadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, SLOW_REGION", "2, PAUSE"})
+  @CsvSource({"1, SLOW_REGION", "1, ISOLATION", "2, PAUSE"})
   void theGoodputRecoversFromAFaultWhileTheOverloadLasts(int brokersPerRegion, Fault fault) {
     startCluster(brokersPerRegion);
     offerLoad(1.5);
     measureGoodput(3);
     long electionCount = countElections();
     injectFault(fault);
-    measureGoodput(25);
+    measureGoodput(35);
     assertThat(countElections()).isGreaterThan(electionCount);
     // With two regions as leaders it is 0.67. A backlog yields, so its region uses less than a
     // share.

@@ -139,7 +139,7 @@ final class ClientRequest implements KafkaRequest {
             };
   }
 
-  /** Takes this request out of the Produce window, because it waits for a leader. */
+  @Override
   public void releaseProduceWindow() {
     if (admission != null && reply == null) {
       window.excludeHeldRequest(admission);

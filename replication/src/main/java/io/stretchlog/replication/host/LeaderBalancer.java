@@ -101,11 +101,15 @@ public final class LeaderBalancer {
             && context.transport().getFeatureLevel() >= FeatureLevel.LEVEL_1
             && raft.getConfiguration().voters().stream()
                 .anyMatch(voter -> health.hasLinkFault(voter.nodeId()));
+    boolean isCatchingUp =
+        health.isBackfilling()
+            && replica.getPreferredLeaderNodeId() != nodeId
+            && !health.shouldCampaign();
     List<Voter> followers = listFollowers(raft, preferredNodeId);
     int targetNodeId =
         RoutingPolicy.selectLeader(
             replica.getGroupId(),
-            new Voter(nodeId, health.getStatus(nodeId), hasLinkFault, false),
+            new Voter(nodeId, health.getStatus(nodeId), hasLinkFault, isCatchingUp),
             followers,
             preferredNodeId);
     return targetNodeId == nodeId ? NO_NODE : targetNodeId;

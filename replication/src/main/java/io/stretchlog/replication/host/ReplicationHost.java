@@ -2,8 +2,6 @@ package io.stretchlog.replication.host;
 
 import io.stretchlog.health.DiskSample;
 import io.stretchlog.health.NodeHealth;
-import io.stretchlog.health.NodeStatus;
-import io.stretchlog.health.RoutingPolicy;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.raft.Configuration;
 import io.stretchlog.raft.MemberStatus;
@@ -444,8 +442,7 @@ public final class ReplicationHost implements Groups {
       return;
     }
     NodeHealth health = context.health();
-    NodeStatus status = health.getStatus(context.nodeId());
-    if (isCampaignAllowed != RoutingPolicy.shouldCampaign(status)) {
+    if (isCampaignAllowed != health.shouldCampaign()) {
       isCampaignAllowed = !isCampaignAllowed;
       replicas.values().forEach(replica -> replica.setCampaignAllowed(isCampaignAllowed));
     }

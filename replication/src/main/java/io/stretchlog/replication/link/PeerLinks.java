@@ -84,7 +84,6 @@ public final class PeerLinks implements SessionListener {
     boolean isReadySent;
     boolean isPeerReady;
     boolean isRefusalDue;
-    boolean acceptsFragments;
 
     Link(NodeInfo peer) {
       this.peer = peer;
@@ -294,7 +293,7 @@ public final class PeerLinks implements SessionListener {
         long remainingBytes = link.outboxBytes - MAX_BATCH_BYTES;
         while (!link.outbox.isEmpty() && link.outboxBytes > remainingBytes) {
           PeerMessage message = link.outbox.remove();
-          if (!link.acceptsFragments || !link.fragments.offerMessage(message)) {
+          if (!link.fragments.offerMessage(message)) {
             countQueuedBytes(link, message, -1);
             messages.add(message);
           }
@@ -421,7 +420,6 @@ public final class PeerLinks implements SessionListener {
     PeerBatchCodec.Batch decoded = codec.decodeBatch(payload);
     PeerBatch batch = decoded.header();
     if (batch.hasHello()) {
-      link.acceptsFragments = batch.getAcceptsFragments();
       checkHello(link, batch);
     } else if (batch.getIsRefused()) {
       addIfRemote(refusingRegions, peer);
