@@ -91,7 +91,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
             groups.getHealth(), transport, tuning.get(Settings.GROUPS_REGION_EVICTION_TIMEOUT_MS));
     replicaQuotas = new ReplicaQuotas(nodeId, metadata, quotas, statesByGroupId);
     host = new CoordinatorHost(loop, groups, metadata, library, regions, replicaQuotas, refresher);
-    router = new ShardRouter(loop, transport, groups, metadata, host);
+    router = new ShardRouter(loop, transport, groups, metadata, routing, host);
     commits = new CommitQueue(loop, router, routing, transport.getLocalNode().incarnation());
     gateway = new GroupGateway(metadata, routing, router);
     listedShards = new ListedShards(gateway, routing, router, transport.getLocalNode(), loop);

@@ -3,6 +3,7 @@ package io.stretchlog.coordinator;
 import io.stretchlog.coordinator.proto.ShardRequest;
 import io.stretchlog.coordinator.proto.ShardResponse;
 import io.stretchlog.coordinator.proto.ShardStatus;
+import io.stretchlog.kafka.api.RoutingView;
 import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.replication.api.Groups;
@@ -34,6 +35,13 @@ import org.apache.kafka.common.protocol.ApiKeys;
  */
 final class ShardRouter {
   static final long HOLD_MILLIS = 2_000;
+
+  /**
+   * OffsetCommit has no timeout field, so this is the clients' default less a margin. After an
+   * error, some clients resend the commit behind newer ones, which lowers the offset.
+   */
+  private static final long COMMIT_HOLD_MILLIS = 29_000;
+
   private static final long RETRY_DELAY_MILLIS = 50;
   private static final long LEADER_CHECK_INTERVAL_MILLIS = 100;
   private static final long CALL_TIMEOUT_MILLIS = 5_000;
@@ -48,6 +56,7 @@ final class ShardRouter {
   private final Transport transport;
   private final Groups groups;
   private final MetadataSource metadata;
+  private final RoutingView routing;
   private final CoordinatorHost host;
   private final Rpc<ShardRequest, ShardResponse> rpc;
   private final NodeInfo localNode;
@@ -67,11 +76,13 @@ final class ShardRouter {
       Transport transport,
       Groups groups,
       MetadataSource metadata,
+      RoutingView routing,
       CoordinatorHost host) {
     this.loop = loop;
     this.transport = transport;
     this.groups = groups;
     this.metadata = metadata;
+    this.routing = routing;
     this.host = host;
     localNode = transport.getLocalNode();
     sessions =
@@ -264,10 +275,11 @@ final class ShardRouter {
 
   /** One request through all its attempts, of which at most one is in flight. */
   private final class Delivery {
-    private final ShardRequest request;
     private final ApiKeys api;
     private final BooleanSupplier isAwaited;
     private final Consumer<ShardResponse> callback;
+    private final long startNanos = loop.nanoTime();
+    private ShardRequest request;
     private int attemptCount;
     private int targetNodeId;
     private long holdDeadlineNanos;
@@ -343,11 +355,24 @@ final class ShardRouter {
       }
     }
 
+    private boolean mayHold() {
+      long nowNanos = loop.nanoTime();
+      return nowNanos - holdDeadlineNanos < 0
+          || (api == ApiKeys.OFFSET_COMMIT
+              && nowNanos - startNanos < TimeUnit.MILLISECONDS.toNanos(COMMIT_HOLD_MILLIS)
+              && !routing.shouldRedirect(request.getClientRegion()));
+    }
+
     private void retry() {
-      if (loop.nanoTime() - holdDeadlineNanos >= 0 || !isAwaited.getAsBoolean()) {
+      if (!mayHold() || !isAwaited.getAsBoolean()) {
         abandon();
       } else {
         resentRequestCount++;
+        if (request.hasConnectionId()) {
+          // With its original age, the connection would seem newer than commits during the hold.
+          long ageNanos = loop.nanoTime() - request.getConnectionId();
+          request = request.toBuilder().setConnectionAgeNanos(ageNanos).build();
+        }
         sendAttempt();
       }
     }
