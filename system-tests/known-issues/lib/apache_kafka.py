@@ -20,7 +20,7 @@ from confluent_kafka.admin import AdminClient, NewTopic
 
 from lib.acceptance import Cluster, find_java, require, wait_until
 from lib.fault_proxy import FaultProxy
-from lib.kafka_wire import Connection, encode_string, pack_fields
+from lib.kafka_wire import Connection, pack_fields
 
 CLUSTER_ID = "c3RyZXRjaGxvZy10ZXN0cw"
 CONTROLLER_ID = 0
@@ -32,7 +32,7 @@ RESPONSE_DELAY_S = 0.03
 # A node's port is the listener's base port plus its id.
 BASE_PORTS = {"a": 29100, "b": 29110, "c": 29120, "internal": 29130, "controller": 29140}
 PROXY_PORT_OFFSET = 100
-FIND_COORDINATOR, ELECT_LEADERS = 10, 43
+ELECT_LEADERS = 43
 
 
 class KafkaCluster(Cluster):
@@ -43,6 +43,7 @@ class KafkaCluster(Cluster):
         self.java_command = [find_java(), *JVM_OPTIONS, "-cp", ".build/clients/kafka/*"]
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.proxies = {region: FaultProxy(RESPONSE_DELAY_S) for region in REGIONS}
+        self.replication_proxy = FaultProxy(0)
         self.direct_bootstrap = ",".join(
             self._format_address("internal", node_id) for node_id in BROKER_IDS
         )
@@ -114,14 +115,22 @@ class KafkaCluster(Cluster):
             arguments = ["kafka.tools.StorageTool", "format", "-t", CLUSTER_ID, "-c", str(path)]
             subprocess.run(self.java_command + arguments, check=True, capture_output=True)
             self._start_node(node_id)
-        for region, proxy in self.proxies.items():
+        for listener, proxy in {**self.proxies, "internal": self.replication_proxy}.items():
             for node_id in BROKER_IDS:
-                port = BASE_PORTS[region] + node_id
+                port = BASE_PORTS[listener] + node_id
                 proxy.add_route((self.host, port + PROXY_PORT_OFFSET), (self.host, port))
         wait_until(self._has_all_brokers, 120, "the Kafka brokers have registered")
         # The first lookup of a coordinator creates the offsets topic.
-        Connection(self.direct_bootstrap).send_request(FIND_COORDINATOR, 0, encode_string("any"))
+        Connection(self.direct_bootstrap).find_coordinator("any")
         wait_until(lambda: self.get_status()["partitionCount"], 60, "the offsets topic exists")
+
+    def move_delay_to_replication(self) -> None:
+        """As in Stretchlog, a write then waits for a remote replica, not for the client's link."""
+        self.replication_proxy.response_delay_s = RESPONSE_DELAY_S
+        self.replication_proxy.close_connections()
+        for proxy in self.proxies.values():
+            proxy.response_delay_s = 0
+        wait_until(self._has_all_brokers, 30, "the admin client has reconnected")
 
     def kill_nodes(self) -> None:
         for process in self.processes.values():
@@ -154,7 +163,7 @@ class KafkaCluster(Cluster):
         return f"{self.host}:{BASE_PORTS[listener] + node_id}"
 
     def _format_advertised_address(self, listener: str, node_id: int) -> str:
-        port_offset = PROXY_PORT_OFFSET if listener in REGIONS else 0
+        port_offset = 0 if listener == "controller" else PROXY_PORT_OFFSET
         return self._format_address(listener, node_id + port_offset)
 
     def _write_properties(self, node_id: int) -> Path:

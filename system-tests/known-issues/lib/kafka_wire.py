@@ -262,6 +262,12 @@ class Connection:
         response.read_partition_count()
         return response.read_fields("4xqh")
 
+    def find_coordinator(self, group: str) -> str | None:
+        """Returns the coordinator's address, or None after an error."""
+        response = self.send_request(10, 0, encode_string(group))
+        error_code, _ = response.read_fields("hi")
+        return None if error_code else f"{response.read_string()}:{response.read_fields('i')}"
+
     def commit_offset(
         self,
         group: str,

@@ -1,0 +1,29 @@
+# Holding writes and commits until the client's timeout
+
+## Problem
+
+A gateway without a leader reported an unknown outcome after 2 s. Apache Kafka's clients get none before their timeout of 30 s, so in short outages only Stretchlog triggered their retry defects: KafkaJS retries a keyless record at another partition and resends a commit behind newer ones, and librdkafka renumbers unanswered batches after an invalid one.
+
+## Options
+
+| Option | Finding |
+| --- | --- |
+| Raise the forwarder's two timeouts to 28 s | A prototype had no duplicate. It ignores `timeout_ms`, sends batches of clients that have left, and cannot release the clients of an unhealthy broker. |
+| A deadline per proposal in the forwarder | Not built. A proposal fails with all its successors, so the shortest timeout of any client would apply to all. |
+| Append an idempotent batch again, and rely on its sequence | Not built. It resends payloads under overload, and depends on the producer's state. |
+| **`GatewayRetries` for every acknowledged batch** | Chosen. The forwarder's no-op finds out the outcome, and only a batch that was not stored is appended again. |
+
+- A successor of a batch that was given up is not appended again. Its resumable flag predates that failure.
+- After a reported failure, definite refusals are not held for 35 s. Otherwise one unavailable partition would limit its connection to one request per timeout.
+- Held requests leave the Produce window, and get half of `kafka.request_buffer_bytes`.
+- An outcome query that expired after 5 min reported "not stored". With a longer request timeout the gateway would have appended a second copy. It now reports nothing.
+- OffsetCommit has no timeout field, and is held for 29 s. Each attempt carries the connection's current age, by which the coordinator orders commits.
+
+**Cost:** one object per batch, and one more round trip after an outage of over 2 s. A leaderless partition blocks its connection for one request timeout.
+
+**Remains:** for KafkaJS, a gateway reads a stored idempotent batch back. If that read fails, as on a cut-off gateway without a replica, the unknown outcome is reported at once. So is one of the appends of `SequenceConflicts`.
+
+## Counts
+
+One run each, on four overloaded cores; Kafka 4.4 with `--kafka`. Single runs give the order of magnitude, not a rate.
+

@@ -1,0 +1,28 @@
+"""Faults that affect the clients of region a in the same way on Stretchlog and Apache Kafka."""
+
+import time
+from collections.abc import Callable
+
+from lib.acceptance import Cluster
+
+Fault = Callable[[Cluster], None]
+
+
+def kill_brokers(cluster: Cluster) -> None:
+    """Kills each of the region's two brokers twice. Each is restarted at once."""
+    for node_id in 1, 2, 1, 2:
+        cluster.run_command("local", "kill-node", node_id)
+        time.sleep(15)
+        cluster.wait_until_in_sync(120)
+
+
+def isolate_briefly(cluster: Cluster) -> None:
+    """Isolates the region three times for 4 s, which is within any default request timeout."""
+    for command in [["isolate", "a"], ["heal"]] * 3:
+        cluster.run_command("local", *command)
+        time.sleep(4)
+    time.sleep(11)
+
+
+def wait_without_fault(_: Cluster) -> None:
+    time.sleep(30)
