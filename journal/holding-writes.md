@@ -27,3 +27,18 @@ A gateway without a leader reported an unknown outcome after 2 s. Apache Kafka's
 
 One run each, on four overloaded cores; Kafka 4.4 with `--kafka`. Single runs give the order of magnitude, not a rate.
 
+| Client and fault | Kafka | 0.2.1 | With the hold |
+| --- | --- | --- | --- |
+| Keyless KafkaJS, three isolations of 4 s: duplicates | Not run | 6 | 0 |
+| librdkafka with invalid records, the same | Not run | 32 | 0 |
+| KafkaJS commits, the same: decreases | 0 | 30 | Inconclusive |
+| librdkafka commits, the same | Not run | 0 | Not run |
+| Keyless KafkaJS, four kills: duplicates | 1 | Not run | Not finished |
+| librdkafka with invalid records, four kills | 0 | Not run | Not run |
+| KafkaJS commits, four kills: decreases | 392 | Not run | Not finished |
+| librdkafka commits, four kills | 46 | Not run | Not finished |
+| Java splits a batch: inversions | 44 | Not run | Not finished |
+| Streams is cut off past its session timeout: low counts | 20 of 40 | Not run | Not run |
+
+- **Wrong guess:** that delayed responses expose a killed Kafka leader's writes. The proxy still delivers them, and there was no duplicate. The two duplicate workloads now delay Kafka's replication instead.
+- **Inconclusive:** that run counted 297 decreases, and the three printed ones were to -1. The workload commits past the end of an empty topic, and KafkaJS commits -1 after OFFSET_OUT_OF_RANGE (`setDefaultOffset`), so a member that joins again probably causes them. The topic needs records before any KafkaJS count of decreases can be compared.
