@@ -1,4 +1,7 @@
-"""A member's commit must not fail after a cut of its region that is shorter than its session timeout. --control cuts nothing."""
+"""A member's commit must not fail after a cut of its region that is shorter than its session timeout.
+
+The members report a librdkafka version whose groups are evicted early. --control cuts nothing.
+"""
 
 from confluent_kafka import Consumer, KafkaException, TopicPartition
 
@@ -13,6 +16,7 @@ def find_violation(cluster: Cluster) -> str | None:
             {
                 "bootstrap.servers": cluster.get_region(region)["bootstrap"],
                 "group.id": "readers",
+                "client.software.version": "2.13.2",
                 "session.timeout.ms": 45_000,
                 "enable.auto.commit": False,
                 "log_level": 0,
