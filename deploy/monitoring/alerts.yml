@@ -70,12 +70,12 @@ groups:
 
       - alert: StretchlogNodeImpaired
         # The range bridges the times at which a flapping node has no session.
-        expr: max by (target_node_id, reason) (max_over_time(stretchlog_cluster_node_impaired[1m])) == 1
+        expr: max by (target_node_id) (max_over_time(stretchlog_cluster_node_impaired[1m])) == 1
         for: 3m
         labels:
           severity: warning
         annotations:
-          summary: 'Node {{ $labels.target_node_id }} is impaired: {{ $labels.reason }}'
+          summary: 'Node {{ $labels.target_node_id }} is impaired; "stretchlog status" gives the reason'
           description: 'Other nodes have taken over its work. If another region fails, writes wait for it. See docs/health.md.'
 
       - alert: StretchlogLinkRelayed
@@ -180,6 +180,15 @@ groups:
 
   - name: stretchlog-clients
     rules:
+      - alert: StretchlogGroupLagging
+        expr: max by (group) (stretchlog_cluster_group_lag_seconds) > 900
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: 'Group {{ $labels.group }} is more than 15 minutes behind'
+          description: 'Run "stretchlog group describe". Delete the group if it is no longer used.'
+
       - alert: StretchlogProduceFailing
         expr: >-
           sum by (region) (rate(stretchlog_produced_batches_total{result="failed"}[2m]))

@@ -115,16 +115,33 @@ tests:
     interval: 10s
     input_series:
       - series: stretchlog_cluster_node_impaired{role="controller",region="a",node_id="1001",target_region="c",target_node_id="7",state="slow",reason="slow_disk"}
-        values: _x30 1x300
+        values: _x30 1x20
+      - series: stretchlog_cluster_node_impaired{role="controller",region="a",node_id="1001",target_region="c",target_node_id="7",state="slow",reason="slow_link"}
+        values: _x50 1x300
     alert_rule_test:
       - { alertname: StretchlogNodeImpaired, eval_time: 450s, exp_alerts: [] }
       - alertname: StretchlogNodeImpaired
         eval_time: 630s
         exp_alerts:
-          - exp_labels: { severity: "warning", target_node_id: "7", reason: "slow_disk" }
+          - exp_labels: { severity: "warning", target_node_id: "7" }
             exp_annotations:
-              summary: 'Node 7 is impaired: slow_disk'
+              summary: 'Node 7 is impaired; "stretchlog status" gives the reason'
               description: 'Other nodes have taken over its work. If another region fails, writes wait for it. See docs/health.md.'
+
+  - name: StretchlogGroupLagging
+    interval: 10s
+    input_series:
+      - series: stretchlog_cluster_group_lag_seconds{role="controller",region="a",node_id="1001",group="billing"}
+        values: 0+10x300
+    alert_rule_test:
+      - { alertname: StretchlogGroupLagging, eval_time: 1400s, exp_alerts: [] }
+      - alertname: StretchlogGroupLagging
+        eval_time: 1700s
+        exp_alerts:
+          - exp_labels: { severity: "warning", group: "billing" }
+            exp_annotations:
+              summary: 'Group billing is more than 15 minutes behind'
+              description: 'Run "stretchlog group describe". Delete the group if it is no longer used.'
 
   - name: StretchlogLinkRelayed
     interval: 10s

@@ -135,6 +135,22 @@ public final class AdminClient implements AutoCloseable {
     return send("GET", "/v1/topics/" + encode(name), null, TopicInfo.class);
   }
 
+  public TopicUsage getTopicUsage(String name) throws IOException {
+    return send("GET", "/v1/topics/" + encode(name) + "/usage", null, TopicUsage.class);
+  }
+
+  public GroupList listGroups() throws IOException {
+    return send("GET", GroupList.PATH, null, GroupList.class);
+  }
+
+  public GroupInfo getGroup(String name) throws IOException {
+    return send("GET", GroupList.PATH + "/" + encode(name), null, GroupInfo.class);
+  }
+
+  public TrafficInfo getTraffic() throws IOException {
+    return send("GET", TrafficInfo.PATH, null, TrafficInfo.class);
+  }
+
   /** Returns once the topic is recorded. Its partitions elect their leaders shortly afterwards. */
   public TopicInfo createTopic(String name, int partitionCount, Map<String, String> configs)
       throws IOException {
@@ -296,7 +312,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private static String encode(String segment) {
-    return URLEncoder.encode(segment, StandardCharsets.UTF_8);
+    return URLEncoder.encode(segment, StandardCharsets.UTF_8).replace("+", "%20");
   }
 
   private <T> T send(String method, String path, @Nullable Object body, Class<T> responseType)

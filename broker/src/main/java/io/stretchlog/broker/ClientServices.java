@@ -70,6 +70,8 @@ public final class ClientServices {
             tuning,
             security.isEnforcing() ? new AuthorizerAdapter(security) : null);
     groups.registerHandlers(kafka.getRegistry());
+    new InspectionHandler(loop, node.getPartitions(), groups, kafka.getTrafficSampler())
+        .registerService(transport);
     node.setOffsetsHost(groups);
     agent.addDrainListener(() -> updateRedirection(agent));
     agent.setClientDrainCondition(kafka::isDrained);

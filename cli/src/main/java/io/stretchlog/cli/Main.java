@@ -38,6 +38,8 @@ public final class Main {
           StatusCommand.class,
           StatusPageCommand.class,
           TopicCommand.class,
+          GroupCommand.class,
+          TopCommand.class,
           BrokerCommand.class,
           RollingRestartCommand.class,
           StopClusterCommand.class,

@@ -36,6 +36,10 @@ final class Output {
     }
   }
 
+  boolean isJson() {
+    return isJson;
+  }
+
   /** Prints the outcome of a command that returns no data. */
   void printMessage(String message) throws IOException {
     print(Map.of("message", message), () -> printLine(message));

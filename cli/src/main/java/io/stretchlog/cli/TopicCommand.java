@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       TopicCommand.Create.class,
       TopicCommand.ListAll.class,
-      TopicCommand.Describe.class,
+      TopicDescribeCommand.class,
       TopicCommand.Alter.class,
       TopicCommand.Delete.class
     })
@@ -83,33 +83,6 @@ final class TopicCommand {
                   topics,
                   topic ->
                       List.of(topic.name(), topic.partitionCount(), topic.configs().entrySet())));
-    }
-  }
-
-  @Command(name = "describe", description = "Show a topic's settings, leaders and replicas.")
-  static final class Describe extends AdminCommand {
-    @Parameters(paramLabel = "NAME", description = "The topic's name.")
-    private String name;
-
-    @Override
-    void execute() throws IOException, InterruptedException {
-      TopicInfo topic = cluster.call(client -> client.getTopic(name));
-      output.print(
-          topic,
-          () -> {
-            output.printLine(
-                "Topic " + topic.name() + ", id " + topic.id() + ", settings " + topic.configs());
-            output.printTable(
-                "PARTITION LEADER PREFERRED REPLICAS IN-SYNC",
-                topic.partitions(),
-                partition ->
-                    List.of(
-                        partition.partition(),
-                        partition.leaderId(),
-                        partition.preferredLeaderId(),
-                        partition.replicaIds(),
-                        partition.inSyncReplicaIds()));
-          });
     }
   }
 

@@ -2,6 +2,7 @@ package io.stretchlog.controller;
 
 import io.stretchlog.controller.admin.AdminRouter;
 import io.stretchlog.controller.admin.ControllerRecovery;
+import io.stretchlog.controller.admin.InspectionRoutes;
 import io.stretchlog.controller.admin.StatusBuilder;
 import io.stretchlog.controller.admin.UpgradeFinalizer;
 import io.stretchlog.controller.gate.PermitChanges;
@@ -72,6 +73,7 @@ final class ControllerLeader {
       NodeReports reports,
       Prober prober,
       LeaseSurveyor surveyor,
+      InspectionRoutes inspection,
       StatusBuilder status,
       ClusterFormation formation,
       ControllerRecovery recovery) {
@@ -102,6 +104,7 @@ final class ControllerLeader {
             moves,
             new SingleCopyRecovery(writer, reports, prober, new RecoveryFence(loop, surveyor)),
             new UpgradeFinalizer(loop, writer, reports),
+            inspection,
             status);
   }
 

@@ -23,10 +23,12 @@ final class ControllerMonitor implements MonitoringEndpoints.Source {
   private final NodeRuntime runtime;
   private final ControllerNode node;
   private final NodeMetrics nodeMetrics;
+  private final LoadMetrics loadMetrics;
 
   ControllerMonitor(NodeRuntime runtime, ControllerNode node) {
     this.runtime = runtime;
     this.node = node;
+    loadMetrics = new LoadMetrics(runtime.getLoop(), node);
     nodeMetrics = new NodeMetrics(runtime.getStorage(), runtime.getTransport(), node.getGroups());
   }
 
@@ -51,6 +53,7 @@ final class ControllerMonitor implements MonitoringEndpoints.Source {
       status.brokers().forEach(broker -> writeImpairment(writer, broker));
       status.controllers().forEach(controller -> writeImpairment(writer, controller));
       writePermits(writer, status.permits());
+      loadMetrics.writeMetrics(writer);
     }
   }
 

@@ -15,6 +15,7 @@ import io.stretchlog.controller.admin.AdminRouter;
 import io.stretchlog.controller.admin.ClusterStop;
 import io.stretchlog.controller.admin.CoalescedRead;
 import io.stretchlog.controller.admin.ControllerRecovery;
+import io.stretchlog.controller.admin.InspectionRoutes;
 import io.stretchlog.controller.admin.NewPartitions;
 import io.stretchlog.controller.admin.StatusBuilder;
 import io.stretchlog.controller.admin.UpgradeFinalizer;
@@ -69,6 +70,7 @@ public final class ControllerNode {
   private final MetadataPublisher publisher;
   private final NodeReports reports;
   private final StatusBuilder status;
+  private final InspectionRoutes inspection;
   private final CoalescedRead staleStatusRead;
   private final ControllerChannel controllers;
   private final NodeAgent agent;
@@ -114,6 +116,7 @@ public final class ControllerNode {
     status =
         new StatusBuilder(
             options.clusterId(), local.nodeId(), state, reports, new NewPartitions(loop, state));
+    inspection = new InspectionRoutes(loop, transport, state, reports);
     staleStatusRead =
         new CoalescedRead(loop, () -> status.buildStatus(Groups.NO_NODE, true, _ -> List.of()));
     controllers = NodeAgent.createChannel(loop, transport, options.agent());
@@ -347,6 +350,7 @@ public final class ControllerNode {
               reports,
               new Prober(loop, agent.getAgentRpc()),
               new LeaseSurveyor(loop, agent.getAgentRpc()),
+              inspection,
               status,
               formation,
               recovery);

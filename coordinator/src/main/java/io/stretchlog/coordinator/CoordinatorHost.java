@@ -7,6 +7,7 @@ import io.stretchlog.coordinator.proto.ShardStatus;
 import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.MetadataSource;
+import io.stretchlog.metadata.wire.Inspection;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.replication.api.ProposalCallback;
 import io.stretchlog.replication.api.ProposalFailure;
@@ -117,6 +118,38 @@ final class CoordinatorHost implements Leadership.Listener {
   void updateTopics(MetadataImage previous, MetadataImage image, MetadataDelta delta) {
     TopicCatalog.Delta topicDelta = new TopicCatalog(previous).convertDelta(delta);
     forEachRuntime(runtime -> runtime.updateTopics(topicDelta, new TopicCatalog(image)));
+  }
+
+  /** Passes an empty response unless this node is confirmed to coordinate the shard. */
+  void inspectGroups(Inspection.GroupQuery query, Consumer<Inspection.Response> responder) {
+    long raftGroupId = query.getShardGroupId();
+    if (runtimes.containsKey(raftGroupId)) {
+      groups.confirmRead(
+          raftGroupId,
+          isConfirmed ->
+              loop.execute(() ->
+                  responder.accept(
+                      isConfirmed
+                          ? describeGroups(query)
+                          : Inspection.Response.getDefaultInstance())));
+    } else {
+      responder.accept(Inspection.Response.getDefaultInstance());
+    }
+  }
+
+  private Inspection.Response describeGroups(Inspection.GroupQuery query) {
+    ShardRuntime runtime = runtimes.get(query.getShardGroupId());
+    Leadership leadership = leaderships.get(query.getShardGroupId());
+    try {
+      if (runtime != null && leadership != null) {
+        return new GroupInspector(runtime.getShard(), leadership.state(), metadata.getImage())
+            .describeGroups(query);
+      }
+    } catch (RuntimeException e) {
+      // Clients supply part of this state, so a query must not stop the broker.
+      LOG.error("Cannot describe the groups of offsets group {}", query.getShardGroupId(), e);
+    }
+    return Inspection.Response.getDefaultInstance();
   }
 
   int getCoordinatedShardCount() {

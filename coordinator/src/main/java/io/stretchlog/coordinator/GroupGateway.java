@@ -21,7 +21,6 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.resource.ResourceType;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +56,7 @@ final class GroupGateway {
       throw new CoordinatorNotAvailableException(
           "topic " + Topic.CONSUMER_OFFSETS + " does not exist until every region has a broker");
     }
-    return shards.get(Utils.abs(groupId.hashCode()) % shards.size());
+    return Topic.selectOffsetsShard(shards, groupId);
   }
 
   /** Returns the broker that a region's clients use for a shard, or null if it has none. */

@@ -8,6 +8,7 @@ import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.TopicConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.metadata.wire.Inspection;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.transport.ClusterClock;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.server.authorizer.Authorizer;
 import org.jspecify.annotations.Nullable;
@@ -150,6 +152,11 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     if (state != null) {
       state.clear();
     }
+  }
+
+  /** Describes the groups of one shard for the admin API. */
+  public void inspectGroups(Inspection.GroupQuery query, Consumer<Inspection.Response> responder) {
+    host.inspectGroups(query, responder);
   }
 
   public Stats getStats() {

@@ -196,7 +196,7 @@ final class OffsetsStateMachine implements StateMachine {
   }
 
   /** A key starts with its 16-bit record type. */
-  private static boolean isOffset(OffsetsRecord record) {
+  static boolean isOffset(OffsetsRecord record) {
     return record.getKey().startsWith(OFFSET_KEY_PREFIX);
   }
 

@@ -2,13 +2,10 @@ package io.stretchlog.coordinator;
 
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Topic;
-import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 
 /**
@@ -18,28 +15,8 @@ import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 record StalledMemberFinder(GroupCoordinatorShard shard, MetadataImage image, int silentNodeId) {
   Set<String> findStalledMemberIds(String groupId) {
     Set<String> memberIds = new LinkedHashSet<>();
-    var classicGroup =
-        shard
-            .describeGroups(ClientContext.INTERNAL, List.of(groupId), ShardRuntime.LATEST_STATE)
-            .getFirst();
-    for (var member : classicGroup.members()) {
-      if (classicGroup.protocolType().equals(ConsumerProtocol.PROTOCOL_TYPE)
-          && isStalled(parseAssignment(member.memberAssignment()))) {
-        memberIds.add(member.memberId());
-      }
-    }
-    for (var member :
-        shard
-            .consumerGroupDescribe(List.of(groupId), ShardRuntime.LATEST_STATE)
-            .getFirst()
-            .members()) {
-      List<TopicPartition> partitions =
-          member.assignment().topicPartitions().stream()
-              .flatMap(topic ->
-                  topic.partitions().stream()
-                      .map(index -> new TopicPartition(topic.topicName(), index)))
-              .toList();
-      if (isStalled(partitions)) {
+    for (GroupMember member : GroupMember.listMembers(shard, groupId)) {
+      if (isStalled(member.assignment())) {
         memberIds.add(member.memberId());
       }
     }
@@ -61,14 +38,5 @@ record StalledMemberFinder(GroupCoordinatorShard shard, MetadataImage image, int
                   && index < topic.getPartitionCount()
                   && isOnSilentBroker(topic.getGroupId(index));
             });
-  }
-
-  /** The bytes come from the group's leader, and are empty during a rebalance. */
-  private static List<TopicPartition> parseAssignment(byte[] bytes) {
-    try {
-      return ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(bytes)).partitions();
-    } catch (SchemaException e) {
-      return List.of();
-    }
   }
 }

@@ -11,6 +11,7 @@ import io.stretchlog.kafka.admin.QuotaHandlers;
 import io.stretchlog.kafka.admin.TopicHandlers;
 import io.stretchlog.kafka.admin.UserHandlers;
 import io.stretchlog.kafka.api.ApiRegistry;
+import io.stretchlog.kafka.api.TrafficSampler;
 import io.stretchlog.kafka.failover.ClientFailover;
 import io.stretchlog.kafka.fetch.FetchHandler;
 import io.stretchlog.kafka.network.KafkaListener;
@@ -64,6 +65,7 @@ public final class KafkaService {
 
   private final ApiRegistry registry = new ApiRegistry();
   private final ClusterView view;
+  private final TrafficSampler traffic;
   private final KafkaListener listener;
   private final ProduceHandler produceHandler;
   private final FetchHandler fetchHandler;
@@ -79,6 +81,7 @@ public final class KafkaService {
         config.getRegionNames().stream()
             .filter(name -> name.equals(region) || !config.getRegion(name).clientCidrs().isEmpty())
             .collect(Collectors.toSet());
+    traffic = new TrafficSampler(loop);
     security.followMetadata(backend.metadata());
     view =
         new ClusterView(
@@ -118,9 +121,11 @@ public final class KafkaService {
             backend.partitions(),
             backend.controller(),
             failover.getRefreshTrigger(),
+            traffic,
             tuning);
     produceHandler.registerHandlers(registry);
-    fetchHandler = new FetchHandler(loop, view, backend.partitions(), responseBudget, tuning);
+    fetchHandler =
+        new FetchHandler(loop, view, backend.partitions(), responseBudget, traffic, tuning);
     fetchHandler.registerHandlers(registry);
     ControllerClient controller = backend.controller();
     autoCreator = new TopicAutoCreator(loop, controller, tuning);
@@ -159,6 +164,10 @@ public final class KafkaService {
 
   public ApiRegistry getRegistry() {
     return registry;
+  }
+
+  public TrafficSampler getTrafficSampler() {
+    return traffic;
   }
 
   public ClusterView getView() {

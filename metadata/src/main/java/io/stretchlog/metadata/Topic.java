@@ -39,4 +39,11 @@ public record Topic(UUID id, String name, List<Long> groupIds, TopicConfig confi
   public static boolean isLegalName(String name) {
     return LEGAL_NAME.matcher(name).matches() && !name.equals(".") && !name.equals("..");
   }
+
+  /** Returns the one of {@code shardGroupIds} that holds a consumer group, as Kafka chooses it. */
+  public static long selectOffsetsShard(List<Long> shardGroupIds, String consumerGroupName) {
+    int hash = consumerGroupName.hashCode();
+    return shardGroupIds.get(
+        (hash == Integer.MIN_VALUE ? 0 : Math.abs(hash)) % shardGroupIds.size());
+  }
 }

@@ -32,6 +32,8 @@ public enum Service {
   LEASE(14),
   /** The parts of messages that {@link Transport#sendInChunks} sends. */
   CHUNKS(20),
+  /** Queries of the controller leader for lag and load. From feature level 2. */
+  INSPECTION(24),
   /** Round trips through the live channel and both core loops. From feature level 1. */
   HEALTH_PROBE(30);
 

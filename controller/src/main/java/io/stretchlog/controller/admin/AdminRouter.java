@@ -75,6 +75,7 @@ public final class AdminRouter {
       MoveCoordinator moves,
       SingleCopyRecovery recovery,
       UpgradeFinalizer upgrade,
+      InspectionRoutes inspection,
       StatusBuilder status) {
     this.loop = loop;
     this.writer = writer;
@@ -97,6 +98,7 @@ public final class AdminRouter {
             call.respond(
                 status.describeLiveness(PermitChanges.requireNode(getImage(), call.getNumber(0)))));
     addRoute("POST", UpgradeStatus.FINALIZE_PATH, upgrade::finalizeUpgrade);
+    inspection.createHandlers().forEach((path, handler) -> addRoute("GET", path, handler));
     addTopicRoutes();
     addPermitRoutes();
     addMoveRoutes();

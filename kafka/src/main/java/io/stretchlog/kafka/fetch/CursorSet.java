@@ -233,7 +233,8 @@ final class CursorSet {
    *
    * @param withholdsRecords whether to leave every result with records for a later response
    */
-  int takeResponse(FetchResponseData response, boolean isFull, boolean withholdsRecords) {
+  int takeResponse(
+      KafkaRequest request, FetchResponseData response, boolean isFull, boolean withholdsRecords) {
     Map<Object, FetchableTopicResponse> topics = new HashMap<>(4);
     int sizeBytes = 0;
     isBehind = hasUrgentResult;
@@ -254,7 +255,7 @@ final class CursorSet {
       } else {
         markUrgent(cursor);
       }
-      PartitionData partition = cursor.takeResponse(fits, isFull);
+      PartitionData partition = cursor.takeResponse(request, fits, isFull);
       if (partition != null) {
         getTopicResponse(response, topics, cursor.getKey()).partitions().add(partition);
       }

@@ -1,5 +1,6 @@
 package io.stretchlog.kafka.fetch;
 
+import io.stretchlog.kafka.api.TrafficSampler;
 import io.stretchlog.kafka.network.MemoryBudget;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.partition.Partitions;
@@ -15,4 +16,5 @@ record FetchContext(
     ClusterView view,
     Partitions partitions,
     MemoryBudget budget,
+    TrafficSampler traffic,
     int maxFetchBytes) {}

@@ -3,6 +3,7 @@ package io.stretchlog.kafka.fetch;
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.kafka.api.TrafficSampler;
 import io.stretchlog.kafka.network.MemoryBudget;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.security.ByteRateQuota;
@@ -43,10 +44,15 @@ public final class FetchHandler {
   private long sentBytes;
 
   public FetchHandler(
-      EventLoop loop, ClusterView view, Partitions partitions, MemoryBudget budget, Tuning tuning) {
+      EventLoop loop,
+      ClusterView view,
+      Partitions partitions,
+      MemoryBudget budget,
+      TrafficSampler traffic,
+      Tuning tuning) {
     this.context =
         new FetchContext(
-            loop, view, partitions, budget, tuning.get(Settings.KAFKA_MAX_FETCH_BYTES));
+            loop, view, partitions, budget, traffic, tuning.get(Settings.KAFKA_MAX_FETCH_BYTES));
     this.quota = new ByteRateQuota(loop, view::getImage, QuotaType.CONSUMER_BYTE_RATE, tuning);
     this.pacer =
         new FetchPacer(

@@ -207,7 +207,8 @@ final class FetchSession implements Connection.Attachment, CursorSet.Listener {
   private void respond(KafkaRequest waitingRequest, long nowNanos) {
     FetchResponseData response = new FetchResponseData();
     int sizeBytes =
-        cursors.takeResponse(response, isFullRequest, handler.isQuotaExhausted(waitingRequest));
+        cursors.takeResponse(
+            waitingRequest, response, isFullRequest, handler.isQuotaExhausted(waitingRequest));
     nextResponseNanos = nowNanos + (cursors.isBehind() ? 0 : pacer.getIntervalNanos(nowNanos));
     int responseSessionId = sessionId;
     if (handler.hasTooManyCursors()) {

@@ -354,7 +354,8 @@ final class PartitionCursor implements AppendListener {
    *
    * @param takesResult whether the result fits into the response
    */
-  @Nullable PartitionData takeResponse(boolean takesResult, boolean isRequired) {
+  @Nullable PartitionData takeResponse(
+      KafkaRequest request, boolean takesResult, boolean isRequired) {
     ReadResult taken = takesResult ? result : null;
     Errors error = taken == null ? accessError : convertError(taken.error());
     long nextOffset =
@@ -364,6 +365,7 @@ final class PartitionCursor implements AppendListener {
     long highWatermark = error == Errors.NONE ? getHighWatermark(nextOffset) : endOffset;
 
     if (taken != null) {
+      context.traffic().recordRead(request, groupId, taken.sizeBytes());
       if (!isResultFromMemory
           && hasRecordsAfterResult()
           && context.partitions().hasReplica(groupId)) {

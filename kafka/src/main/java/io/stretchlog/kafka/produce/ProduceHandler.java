@@ -5,6 +5,7 @@ import io.stretchlog.kafka.api.ApiRegistry.Ordering;
 import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.kafka.api.TrafficSampler;
 import io.stretchlog.kafka.failover.MetadataRefreshTrigger;
 import io.stretchlog.kafka.produce.FailedSequences.Attempt;
 import io.stretchlog.kafka.routing.ClusterView;
@@ -20,7 +21,6 @@ import io.stretchlog.partition.PartitionError;
 import io.stretchlog.partition.Partitions;
 import io.stretchlog.records.BatchHeader;
 import io.stretchlog.transport.EventLoop;
-import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +66,7 @@ public final class ProduceHandler {
   private final EventLoop loop;
   private final ClusterView view;
   private final Partitions partitions;
+  private final TrafficSampler traffic;
   private final ControllerClient controller;
   private final MetadataRefreshTrigger refreshTrigger;
   private final ByteRateQuota quota;
@@ -90,7 +91,9 @@ public final class ProduceHandler {
       Partitions partitions,
       ControllerClient controller,
       MetadataRefreshTrigger refreshTrigger,
+      TrafficSampler traffic,
       Tuning tuning) {
+    this.traffic = traffic;
     this.loop = loop;
     this.view = view;
     this.partitions = partitions;
@@ -597,8 +600,9 @@ public final class ProduceHandler {
           oldestBatches.recordAcknowledgement(groupId, bytes);
         }
         acknowledgedBatchCount++;
-        acknowledgedRecordCount +=
-            ByteBuffer.wrap(bytes).getInt(DefaultRecordBatch.RECORDS_COUNT_OFFSET);
+        int recordCount = BatchHeader.getRecordCount(bytes);
+        acknowledgedRecordCount += recordCount;
+        traffic.recordWrite(request, groupId, recordCount, bytes.length);
         acknowledgedBytes += bytes.length;
         if (!usesLogAppendTime) {
           finishBatch();

@@ -25,8 +25,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
@@ -85,18 +88,30 @@ class MonitoringTest {
   void alertsDashboardAndManualAgreeWithTheExportedMetrics() throws Exception {
     String metricName = "\\b((?:stretchlog|jvm|process)_[a-z_]*[a-z])\\b";
     String manual = Files.readString(ROOT.resolve("docs/monitoring.md"));
-    waitUntilAsserted(() -> {
-      String scrape =
-          fetch(getBrokerUrl("a") + "/metrics").body()
-              + fetch(getControllerUrl("a") + "/metrics").body();
-      Set<String> sampleNames = findMatches("(?m)^" + metricName, scrape);
-      for (String file : List.of("alerts.yml", "dashboard.json")) {
-        String text = Files.readString(ROOT.resolve("deploy/monitoring").resolve(file));
-        assertThat(findMatches(metricName, text)).as(file).isNotEmpty().isSubsetOf(sampleNames);
-      }
-      assertThat(findMatches("(?m)^# TYPE stretchlog_(\\w+)", scrape))
-          .isSubsetOf(findMatches("`(\\w+)[`{]", manual));
-    });
+    // Groups and topics have series only while they have offsets and traffic.
+    Map<String, Object> config = Map.of("bootstrap.servers", cluster.getBootstrapServers("c"));
+    try (var producer =
+            new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+        Admin admin = Admin.create(config)) {
+      admin
+          .alterConsumerGroupOffsets(
+              "billing", Map.of(new TopicPartition("orders", 0), new OffsetAndMetadata(0)))
+          .all()
+          .get();
+      waitUntilAsserted(() -> {
+        producer.send(new ProducerRecord<>("orders", "value"));
+        String scrape =
+            fetch(getBrokerUrl("a") + "/metrics").body()
+                + fetch(getControllerUrl("a") + "/metrics").body();
+        Set<String> sampleNames = findMatches("(?m)^" + metricName, scrape);
+        for (String file : List.of("alerts.yml", "dashboard.json")) {
+          String text = Files.readString(ROOT.resolve("deploy/monitoring").resolve(file));
+          assertThat(findMatches(metricName, text)).as(file).isNotEmpty().isSubsetOf(sampleNames);
+        }
+        assertThat(findMatches("(?m)^# TYPE stretchlog_(\\w+)", scrape))
+            .isSubsetOf(findMatches("`(\\w+)[`{]", manual));
+      });
+    }
   }
 
   @Test

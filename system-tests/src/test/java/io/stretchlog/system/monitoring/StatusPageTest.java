@@ -15,9 +15,13 @@ import io.stretchlog.admin.PermitInfo;
 import io.stretchlog.controller.admin.AdminCall;
 import io.stretchlog.controller.admin.AdminHttpServer;
 import io.stretchlog.controller.admin.StatusPage;
+import io.stretchlog.metadata.ControllerError;
+import io.stretchlog.metadata.ControllerResult;
+import io.stretchlog.metadata.MetadataCodec;
 import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit;
+import io.stretchlog.metadata.wire.Wire;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -72,11 +76,7 @@ class StatusPageTest {
             null,
             REGIONS.getFirst(),
             ADMIN_TOKEN,
-            (request, callback) ->
-                callback.accept(
-                    AdminCall.encodeSuccess(
-                            request.getPath().equals("/v1/moves") ? createMoves() : createStatus())
-                        .build()));
+            (request, callback) -> callback.accept(createResponse(request.getPath()).build()));
     server.addHandler("/", new StatusPage());
     server.addConstant(
         StatusPage.Links.PATH,
@@ -179,6 +179,14 @@ class StatusPageTest {
     } finally {
       browser.setViewportWidth(0);
     }
+  }
+
+  private Wire.ControllerResponse.Builder createResponse(String path) {
+    return switch (path) {
+      case "/v1/moves" -> AdminCall.encodeSuccess(createMoves());
+      case "/v1/status" -> AdminCall.encodeSuccess(createStatus());
+      default -> MetadataCodec.encodeResult(new ControllerResult(ControllerError.NOT_FOUND, path));
+    };
   }
 
   private void openPage() {

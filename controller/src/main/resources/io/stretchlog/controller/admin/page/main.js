@@ -3,10 +3,12 @@
 import { HISTORY_MILLIS, drawChart, drawTopology } from "./charts.js";
 import { createBadge, setContent } from "./dom.js";
 import { formatCount, formatMillis } from "./format.js";
+import { TRAFFIC_LISTS, createGroups, createTraffic } from "./load.js";
 import { computeLatencyMillis, computeVerdict, listBrokers, sumCounter } from "./model.js";
 import * as panels from "./panels.js";
 
 const POLL_INTERVAL_MILLIS = 2_000;
+const LOAD_POLL_INTERVAL_MILLIS = 10_000;
 const REQUEST_TIMEOUT_MILLIS = 6_000;
 const TOKEN_KEY = "stretchlog.token";
 
@@ -15,6 +17,7 @@ const loginForm = document.getElementById("login");
 let samples = [];
 let pageLinks = null;
 let lastAnswerTime = null;
+let nextLoadPollMillis = 0;
 
 class AuthenticationError extends Error {}
 
@@ -80,6 +83,21 @@ function renderStatus(status, moves) {
   setContent("brokers", panels.createBrokers(status));
 }
 
+function renderLoad(groups, traffic) {
+  setContent("groups", createGroups(groups));
+  for (const listName of TRAFFIC_LISTS) {
+    setContent(`busiest-${listName}`, createTraffic(traffic, listName));
+  }
+}
+
+/** Runs beside the status polls, because the brokers sample their traffic for a second. */
+async function pollLoad() {
+  if (performance.now() >= nextLoadPollMillis && !document.hidden) {
+    nextLoadPollMillis = performance.now() + LOAD_POLL_INTERVAL_MILLIS;
+    renderLoad(...await Promise.all(["v1/groups", "v1/traffic"].map((path) => fetchJson(path).catch(() => null))));
+  }
+}
+
 /** The last verdict must not stay on the screen: a dead controller would keep saying yes. */
 function renderFailure(error) {
   loginForm.hidden = true;
@@ -89,6 +107,7 @@ function renderFailure(error) {
   for (const panel of ["permits", "risks", "moves"]) {
     setContent(panel, panels.createStaleNote());
   }
+  renderLoad(null, null);
   const age = lastAnswerTime ? `The figures below are from ${lastAnswerTime.toLocaleTimeString()}. ` : "";
   renderVerdict({
     tone: "unknown",
@@ -115,6 +134,7 @@ async function pollStatus() {
     const startMillis = performance.now();
     renderStatus(status, moves);
     main.dataset.renderMillis = (performance.now() - startMillis).toFixed(1);
+    pollLoad();
   } catch (error) {
     if (error instanceof AuthenticationError) {
       renderLogin();

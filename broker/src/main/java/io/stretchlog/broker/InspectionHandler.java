@@ -1,0 +1,45 @@
+package io.stretchlog.broker;
+
+import io.stretchlog.coordinator.GroupService;
+import io.stretchlog.kafka.api.TrafficSampler;
+import io.stretchlog.metadata.wire.Inspection;
+import io.stretchlog.partition.Partitions;
+import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.Rpc;
+import io.stretchlog.transport.RpcHandler;
+import io.stretchlog.transport.Service;
+import io.stretchlog.transport.Transport;
+import java.util.function.Consumer;
+
+/** Answers the controller leader's queries for lag and load. Runs on the loop. */
+record InspectionHandler(
+    EventLoop loop, Partitions partitions, GroupService groups, TrafficSampler traffic)
+    implements RpcHandler<Inspection.Request, Inspection.Response> {
+  private static final int MAX_UNCHUNKED_RESPONSE_BYTES = 256 << 10;
+
+  void registerService(Transport transport) {
+    var rpc =
+        new Rpc<>(
+            loop,
+            transport,
+            Service.INSPECTION,
+            Inspection.Request.parser(),
+            Inspection.Response.parser());
+    rpc.setMaxUnchunkedResponseBytes(MAX_UNCHUNKED_RESPONSE_BYTES);
+    rpc.setHandler(this);
+  }
+
+  @Override
+  public void onRequest(
+      NodeInfo peer, Inspection.Request request, Consumer<Inspection.Response> responder) {
+    switch (request.getQueryCase()) {
+      case GROUPS -> groups.inspectGroups(request.getGroups(), responder);
+      case LOGS ->
+          new LogInspection(loop, partitions, responder)
+              .inspectLogs(request.getLogs().getQueriesList());
+      case TRAFFIC -> traffic.sampleTraffic(responder);
+      case QUERY_NOT_SET -> responder.accept(Inspection.Response.getDefaultInstance());
+    }
+  }
+}

@@ -1,0 +1,56 @@
+// The panels of consumer lag and traffic. Each takes null if the controller could not answer.
+
+import { createNote, createTable } from "./dom.js";
+import { formatByteRate, formatCount, formatList, formatQuantity, formatSeconds } from "./format.js";
+
+const MAX_ROW_COUNT = 20;
+const RATE_COLUMNS = [
+  ["Records/s", ({ rates }) => formatCount(rates.writtenRecordsPerSecond), "number"],
+  ["Written", ({ rates }) => formatByteRate(rates.writtenBytesPerSecond), "number"],
+  ["Read", ({ rates }) => formatByteRate(rates.readBytesPerSecond), "number"],
+];
+const NAME_COLUMNS = {
+  topics: [["Topic", (row) => row.topic, "text"]],
+  partitions: [["Partition", (row) => `${row.topic}-${row.partition}`, "text"]],
+  clients: [["Client", (row) => row.clientId, "text"], ["Principal", (row) => row.principal, "text"], ["Address", (row) => row.address]],
+};
+
+export const TRAFFIC_LISTS = Object.keys(NAME_COLUMNS);
+
+function createUnavailableNote() {
+  return createNote("Unknown. This needs a controller leader and a finalized upgrade.");
+}
+
+function markLowerBound(group, text) {
+  return group.unknownPartitionCount > 0 ? `≥ ${text}` : text;
+}
+
+export function createGroups(listing) {
+  if (!listing) {
+    return createUnavailableNote();
+  }
+  const { groups, unavailableShardCount } = listing;
+  return [
+    unavailableShardCount > 0 && createNote(`The groups of ${formatQuantity(unavailableShardCount, "shard")} are missing.`),
+    groups.length === 0 ? createNote("No group was found.") : createTable(groups.slice(0, MAX_ROW_COUNT), [
+      ["Group", (group) => group.name, "text"],
+      ["State", (group) => group.state],
+      ["Members", (group) => formatCount(group.memberCount), "number"],
+      ["Records", (group) => markLowerBound(group, formatCount(group.lagRecords)), "number"],
+      ["Time", (group) => markLowerBound(group, formatSeconds(group.lagMillis / 1000)), "number"],
+    ]),
+    groups.length > MAX_ROW_COUNT && createNote(`and ${formatCount(groups.length - MAX_ROW_COUNT)} more`),
+  ].filter(Boolean);
+}
+
+/** `listName` is one of TRAFFIC_LISTS. */
+export function createTraffic(traffic, listName) {
+  if (!traffic) {
+    return createUnavailableNote();
+  }
+  const rows = traffic[listName].slice(0, MAX_ROW_COUNT);
+  return [
+    traffic.unavailableBrokerIds.length > 0 && createNote(`Brokers without an answer: ${formatList(traffic.unavailableBrokerIds)}.`),
+    rows.length === 0 ? createNote("No traffic in the sampled second.") : createTable(rows, [...NAME_COLUMNS[listName], ...RATE_COLUMNS]),
+  ].filter(Boolean);
+}

@@ -1,0 +1,214 @@
+package io.stretchlog.system.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.awaitility.Awaitility.await;
+
+import io.stretchlog.admin.AdminClient;
+import io.stretchlog.admin.GroupInfo;
+import io.stretchlog.admin.GroupInfo.PartitionLag;
+import io.stretchlog.admin.GroupList;
+import io.stretchlog.admin.GroupList.Summary;
+import io.stretchlog.admin.TrafficInfo;
+import io.stretchlog.local.ClusterAdmin;
+import io.stretchlog.local.LocalCluster;
+import io.stretchlog.local.LocalOptions;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Consumer lag and traffic on real processes, with region c cut off. */
+class LagAndLoadTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final String STALLED_GROUP = "<img src=x> a/b+c?%20\n\"größe\"";
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+  private static ClusterAdmin admin;
+
+  /** Each partition has 10 records; the one at offset N is 10 - N hours old. */
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        LocalCluster.start(
+            directory, new LocalOptions().setBrokersPerRegion(1).setTimeout(TIMEOUT));
+    cluster.createTopic("orders", 3, Map.of());
+    cluster.createTopic("scans", 2, Map.of());
+    long nowMillis = System.currentTimeMillis();
+    try (var producer = createProducer("loader")) {
+      for (int index = 0; index < 30; index++) {
+        long timestamp = nowMillis - (10 - index / 3) * HOUR_MILLIS;
+        producer.send(new ProducerRecord<>("orders", index % 3, timestamp, "key", "value")).get();
+      }
+    }
+    commitOffsets(STALLED_GROUP, 7, 9, 10);
+    commitOffsets("current", 10, 10, 15);
+    cluster.isolate("c");
+    admin = cluster.createAdmin();
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    try (var _ = cluster) {
+      if (admin != null) {
+        admin.close();
+      }
+    }
+  }
+
+  @Test
+  void lagCountsTheRecordsAndTheAgeAfterTheCommittedOffsets() {
+    waitUntilAsserted(() -> {
+      GroupList listing = admin.call(AdminClient::listGroups);
+      assertThat(listing.unavailableShardCount()).isZero();
+      assertThat(listing.groups())
+          .extracting(
+              Summary::name,
+              Summary::lagRecords,
+              group -> group.lagMillis() / HOUR_MILLIS,
+              Summary::unknownPartitionCount)
+          .containsSubsequence(tuple(STALLED_GROUP, 4L, 3L, 0), tuple("current", 0L, 0L, 0));
+      assertThat(admin.call(client -> client.getGroup(STALLED_GROUP)).partitions())
+          .extracting(
+              PartitionLag::committedOffset, PartitionLag::endOffset, PartitionLag::lagRecords)
+          .containsExactly(tuple(7L, 10L, 3L), tuple(9L, 10L, 1L), tuple(10L, 10L, 0L));
+    });
+    assertThatThrownBy(() -> admin.call(client -> client.getGroup("missing")))
+        .hasMessageContaining("does not exist");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "consumer"})
+  void memberWithoutACommitHasAnUnknownLag(String protocol) throws IOException {
+    try (var consumer = createConsumer(protocol, protocol)) {
+      consumer.subscribe(List.of("orders"));
+      waitUntilAsserted(() -> {
+        consumer.poll(Duration.ofMillis(200));
+        GroupInfo group = admin.call(client -> client.getGroup(protocol));
+        assertThat(group.members())
+            .extracting(GroupInfo.Member::clientId, GroupInfo.Member::partitionCount)
+            .containsExactly(tuple("reader", 3));
+        assertThat(group.summary().unknownPartitionCount()).isEqualTo(3);
+      });
+    }
+  }
+
+  @Test
+  void trafficNamesTheBusiestPartitionAndItsClients() throws Exception {
+    try (var producer = createProducer("writer");
+        var consumer = createConsumer("scanner", "classic");
+        var executor = Executors.newSingleThreadScheduledExecutor()) {
+      consumer.assign(List.of(new TopicPartition("scans", 1)));
+      executor.scheduleAtFixedRate(
+          () -> {
+            producer.send(new ProducerRecord<>("scans", 0, "key", "value"));
+            producer.send(new ProducerRecord<>("scans", 1, "key", "x".repeat(5_000)));
+            consumer.poll(Duration.ofMillis(10));
+          },
+          0,
+          20,
+          TimeUnit.MILLISECONDS);
+      waitUntilAsserted(() -> {
+        TrafficInfo traffic = admin.call(AdminClient::getTraffic);
+        assertThat(traffic.unavailableBrokerIds()).containsExactly(3);
+        assertThat(traffic.partitions())
+            .map(row -> row.topic() + "-" + row.partition())
+            .containsExactly("scans-1", "scans-0");
+        assertThat(traffic.clients())
+            .extracting(
+                row -> row.clientId(),
+                row -> row.rates().writtenBytesPerSecond() > 0,
+                row -> row.rates().readBytesPerSecond() > 0)
+            .containsOnly(tuple("writer", true, false), tuple("reader", false, true));
+        var usage = admin.call(client -> client.getTopicUsage("scans")).partitions().get(1);
+        assertThat(usage.sizeBytes() / usage.endOffset()).isBetween(5_000L, 5_200L);
+        assertThat(usage.rates().writtenBytesPerSecond() / usage.rates().writtenRecordsPerSecond())
+            .isBetween(4_500L, 5_500L);
+      });
+    }
+  }
+
+  @Test
+  void metricsNameTheLaggingGroup() throws Exception {
+    var url = URI.create(cluster.getInfo().regions().get("b").controllerUrl() + "/metrics").toURL();
+    waitUntilAsserted(() -> {
+      try (var body = url.openStream()) {
+        assertThat(body)
+            .asString(StandardCharsets.UTF_8)
+            .containsPattern("stretchlog_cluster_group_lag_records\\{group=\"<img src=x>.*} 4.0");
+      }
+    });
+  }
+
+  @Test
+  @RequiresBrowser
+  void pageShowsAGroupsNameAsText() throws Exception {
+    try (Browser browser = new Browser()) {
+      browser.openUrl(cluster.getInfo().regions().get("a").statusPageUrl());
+      browser.waitForText("#groups", STALLED_GROUP.lines().findFirst().orElseThrow());
+      browser.waitForText("#busiest-topics", "Brokers without an answer: 3");
+      assertThat(browser.countElements("main img")).isZero();
+      browser.saveScreenshot(Path.of("target/status-page-lag.png"));
+    }
+  }
+
+  private static void commitOffsets(String group, long... offsets) throws IOException {
+    try (var consumer = createConsumer(group, "classic")) {
+      for (int index = 0; index < offsets.length; index++) {
+        consumer.commitSync(
+            Map.of(new TopicPartition("orders", index), new OffsetAndMetadata(offsets[index])));
+      }
+    }
+  }
+
+  private static KafkaProducer<String, String> createProducer(String clientId) throws IOException {
+    return new KafkaProducer<>(
+        Map.of("bootstrap.servers", cluster.getBootstrapServers("a"), "client.id", clientId),
+        new StringSerializer(),
+        new StringSerializer());
+  }
+
+  private static KafkaConsumer<String, String> createConsumer(String group, String protocol)
+      throws IOException {
+    return new KafkaConsumer<>(
+        Map.of(
+            "bootstrap.servers",
+            cluster.getBootstrapServers("b"),
+            "client.id",
+            "reader",
+            "group.id",
+            group,
+            "group.protocol",
+            protocol,
+            "enable.auto.commit",
+            false),
+        new StringDeserializer(),
+        new StringDeserializer());
+  }
+
+  private static void waitUntilAsserted(ThrowingRunnable assertion) {
+    await().atMost(TIMEOUT).pollInSameThread().ignoreExceptions().untilAsserted(assertion);
+  }
+}
