@@ -57,3 +57,10 @@ messages/s on 120 partitions and two brokers per region: a rolling upgrade of re
 region and a 20 s cut of the new one, region b killed into the new release and back, the other upgrades,
 finalizing, and a last kill. All 824,778 acknowledged messages were checked, and no send failed. The longest
 wait in a surviving region was 676 ms, on a machine that was 67% busy.
+
+## Level 2, and dropping older peers
+
+0.2.0 and 0.2.1 report the same level, so a peer counts as older if its hello lacks controller hashes. That needs no new field.
+
+A leader of 0.2.1 calls level 1 finalized and answers `upgrade finalize` with success, so the command line also compares the level and the releases.
+At level 0 that leader raises the level to 1, so nodes raise their format only to that level's version, and can still roll back (`LevelZeroUpgradeTest`).

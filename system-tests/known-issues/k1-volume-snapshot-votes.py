@@ -1,60 +1,13 @@
-"""Acknowledged records must survive when region c is rolled back while a is down and b lags.
+"""Acknowledged records must survive a rollback of supervised nodes' volumes during an outage.
 
-The rollback keeps `origin` matching its marker, as a snapshot of the volume does. With --control
-it copies those files too, so the nodes detect the copy and wait for region a.
+--control restores the files by copying them, which the nodes detect without their supervisor.
 """
 
-import shutil
-import time
-from pathlib import Path
-
-from lib.acceptance import Cluster, require
 from lib.scenario import IS_CONTROL, run_scenario
+from lib.volume_rollback import find_violation
 
-TOPIC = "orders"
-ORIGIN_NAMES = ("origin", "origin.marker")
-
-
-def produce_line(cluster: Cluster, region: str, line: str, timeout_s: float) -> bool:
-    """Retries, because kcat exits at once while its broker does not listen."""
-    deadline_s = time.time() + timeout_s
-    while time.time() < deadline_s:
-        if cluster.produce_lines(region, TOPIC, [line], 5):
-            return True
-        time.sleep(0.5)
-    return False
-
-
-def roll_back_directory(directory: Path, backup: Path) -> None:
-    replaced = directory.rename(backup.with_suffix(".replaced"))
-    shutil.copytree(backup, directory)
-    if not IS_CONTROL:
-        for name in ORIGIN_NAMES:
-            (replaced / name).replace(directory / name)
-
-
-def find_violation(cluster: Cluster) -> str | None:
-    broker_directory = Path(cluster.get_region("c")["brokers"][0]["dataDir"])
-    directories = [broker_directory, broker_directory.with_name("controller")]
-    cluster.run_command("topic", "create", TOPIC, "--partitions", 1)
-    require(cluster.produce_lines("a", TOPIC, ["first"], 30), "the first write failed")
-    cluster.run_command("local", "kill-region", "b")
-    cluster.run_command("local", "kill-region", "c")
-    for directory in directories:
-        shutil.copytree(directory, cluster.directory / directory.name)
-    cluster.run_command("local", "start-region", "c")
-    require(produce_line(cluster, "a", "old", 60), "regions a and c do not write")
-    cluster.run_command("local", "kill-region", "a")
-    cluster.run_command("local", "kill-region", "c")
-    for directory in directories:
-        roll_back_directory(directory, cluster.directory / directory.name)
-    for name in "cb":
-        cluster.run_command("local", "start-region", name, check=False)
-    if not produce_line(cluster, "b", "new", 40):
-        cluster.run_command("local", "start-region", "a", check=False)
-        require(produce_line(cluster, "b", "new", 90), "regions a and b do not write")
-    lines = cluster.consume_lines("b", TOPIC)
-    return None if "old" in lines else f"record 'old' was acknowledged, but the log holds {lines}"
-
-
-run_scenario(find_violation, "--brokers-per-region", 1)
+run_scenario(
+    lambda cluster: find_violation(cluster, keeps_inodes=not IS_CONTROL, includes_supervisor=False),
+    "--brokers-per-region",
+    1,
+)

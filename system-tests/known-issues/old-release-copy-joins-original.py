@@ -1,12 +1,13 @@
 """A restored copy of a cluster must not join the running original while one of its regions is down.
 
-The copy has its own addresses, runs 0.2.0 (system-tests/build-previous-release), and only its
-region c is restored so far. --control runs the copy on this release.
+0.1.0 (system-tests/build-previous-release) has created the cluster, and runs the copy, which has its
+own addresses and only region c so far. --control runs the copy on this release.
 """
 
 import os
 import re
 import shutil
+import subprocess
 import time
 from pathlib import Path
 from unittest.mock import patch
@@ -15,8 +16,10 @@ from lib.acceptance import Cluster, require
 from lib.scenario import IS_CONTROL, run_scenario
 
 TOPIC = "orders"
-OLD_LIB = Path(".build/release-0.2.0/lib").resolve()
-DRILL_ENVIRONMENT = {} if IS_CONTROL else {"STRETCHLOG_LIB": str(OLD_LIB)}
+OLD_LIB = Path(".build/release-0.1.0/lib").resolve()
+OLD_ENVIRONMENT = {"STRETCHLOG_LIB": str(OLD_LIB)}
+DRILL_ENVIRONMENT = {} if IS_CONTROL else OLD_ENVIRONMENT
+CREATION_PATCH = patch.dict(os.environ, OLD_ENVIRONMENT)
 
 
 def copy_cluster(cluster: Cluster) -> Cluster:
@@ -28,6 +31,10 @@ def copy_cluster(cluster: Cluster) -> Cluster:
         path = drill.directory / "cluster" / name
         text = path.read_text().replace(host, drill_host)
         path.write_text(text.replace(str(cluster.directory), str(drill.directory)))
+    if IS_CONTROL:
+        config = drill.directory / "cluster/cluster.yaml"
+        command = ["bin/stretchlog", "restore", "--new-cluster", f"--config={config}"]
+        subprocess.run(command, check=True)
     return drill
 
 
@@ -35,6 +42,7 @@ def find_violation(cluster: Cluster) -> str | None:
     cluster.run_command("topic", "create", TOPIC, "--partitions", 1)
     require(cluster.produce_lines("a", TOPIC, ["first"], 30), "the first write failed")
     cluster.run_command("local", "down")
+    CREATION_PATCH.stop()
     drill = copy_cluster(cluster)
     try:
         # Only `up` starts the WAN emulator, so region c is restored again after it.
@@ -60,4 +68,5 @@ def find_violation(cluster: Cluster) -> str | None:
     return None if lines == ["first", "second"] else f"the original cluster's log holds {lines}"
 
 
+CREATION_PATCH.start()
 run_scenario(find_violation, "--brokers-per-region", 1)

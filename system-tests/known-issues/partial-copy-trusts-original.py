@@ -1,6 +1,7 @@
 """A restored copy of two regions must not connect to the original after a controller has moved.
 
 The copy's other nodes restart with a configuration that has that controller's previous address.
+The operator runs `restore --new-cluster` only if a node asks for it.
 --control restarts them with the current configuration.
 """
 
@@ -9,7 +10,6 @@ import os
 import re
 import shutil
 import subprocess
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -26,7 +26,7 @@ def derive_host(host: str) -> str:
 
 
 @contextlib.contextmanager
-def start_node(config: Path, node_id: int) -> Iterator[None]:
+def start_node(config: Path, node_id: int) -> Iterator[subprocess.Popen[bytes]]:
     role = "controller" if node_id > 1000 else "broker"
     with (config.parent / "nodes.log").open("a") as log:
         process = subprocess.Popen(
@@ -36,7 +36,7 @@ def start_node(config: Path, node_id: int) -> Iterator[None]:
             env=os.environ | JVM_ENVIRONMENT,
         )
     try:
-        yield
+        yield process
     finally:
         process.kill()
         process.wait()
@@ -44,10 +44,11 @@ def start_node(config: Path, node_id: int) -> Iterator[None]:
 
 def run_copy(moved_config: Path, other_config: Path) -> None:
     with contextlib.ExitStack() as stack:
-        stack.enter_context(start_node(moved_config, MOVED_ID))
+        controller = stack.enter_context(start_node(moved_config, MOVED_ID))
         for node_id in OTHER_IDS:
             stack.enter_context(start_node(other_config, node_id))
-        time.sleep(35)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            controller.wait(35)
 
 
 def find_violation(cluster: Cluster) -> str | None:
@@ -63,11 +64,16 @@ def find_violation(cluster: Cluster) -> str | None:
     config, moved_config = directory / "cluster.yaml", directory / "moved.yaml"
     text = re.sub(r" *cross_region_proxy:.*\n", "", config.read_text()).replace(host, copy_host)
     config.write_text(text)
+    run_copy(config, config)
+    if "restore --new-cluster" in (directory / "nodes.log").read_text():
+        command = ["bin/stretchlog", "restore", "--new-cluster", f"--config={config}"]
+        subprocess.run(command, check=True)
+        text = config.read_text()
+        run_copy(config, config)
     entry = f'id: {MOVED_ID}\n      host: "{copy_host}"'
     require(entry in text, f"{config} has no entry {entry!r}")
     moved_config.write_text(text.replace(entry, entry.replace(copy_host, derive_host(copy_host))))
 
-    run_copy(config, config)
     run_copy(moved_config, config)
     cluster.run_command("local", "kill-region", "a")
     run_copy(moved_config, moved_config if IS_CONTROL else config)

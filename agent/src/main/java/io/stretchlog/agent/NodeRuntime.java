@@ -1,9 +1,12 @@
 package io.stretchlog.agent;
 
+import io.stretchlog.metadata.MetadataImage;
+import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.TransportConfigs;
 import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.storage.DataDirectory;
 import io.stretchlog.storage.DirectoryOrigin;
 import io.stretchlog.storage.Storage;
@@ -33,15 +36,20 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeRuntime implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
+  private static final long PROGRESS_INTERVAL_MILLIS = 100;
 
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final StorageThreads storageThreads = new StorageThreads();
+  private final ClusterConfig config;
+  private final Disk disk;
   private final NettyEventLoop loop;
   private final Storage storage;
+  private final RollbackCheck rollbackCheck;
   private final NettyTransport transport;
 
   private NodeRuntime(ClusterConfig config, int nodeId) throws IOException {
-    Disk disk = new FileSystemDisk(config.getNode(nodeId).dataDirectory());
+    this.config = config;
+    disk = new FileSystemDisk(config.getNode(nodeId).dataDirectory());
     SecureRandom random = new SecureRandom();
     DataDirectory.initialize(
         disk, config.getClusterId(), nodeId, config.getRegionOf(nodeId), random);
@@ -61,6 +69,13 @@ public final class NodeRuntime implements AutoCloseable {
               System::nanoTime,
               random);
       DirectoryOrigin origin = new DirectoryOrigin(config.getNode(nodeId).dataDirectory(), disk);
+      rollbackCheck =
+          new RollbackCheck(
+              disk,
+              storage.getIdentity().diskId(),
+              storage.getRecovery().endPosition(),
+              System.getenv());
+      rollbackCheck.recordBoot(origin);
       if (origin.detectCopy()) {
         storage.markAsCopy(origin::recordAsOriginal);
       }
@@ -100,9 +115,32 @@ public final class NodeRuntime implements AutoCloseable {
     return storageThreads.getExecutors(loop).read();
   }
 
+  /**
+   * Fails unless the directory, which holds {@code storedImage}, belongs to the configured cluster
+   * instance. Call it before {@link #startTransport}.
+   */
+  public void bindDirectory(MetadataImage storedImage) throws IOException {
+    ClusterBinding.bindDirectory(
+        disk,
+        storedImage.getNodes().stream().map(Node::peerAddress).toList(),
+        config,
+        storage.getIdentity().nodeId());
+  }
+
   /** Starts dialing and accepting peers. Call it after every service has its handler. */
   public void startTransport() {
     transport.start();
+    loop.execute(this::publishProgress);
+  }
+
+  private void publishProgress() {
+    rollbackCheck.updateWalPosition(storage.getWal().getDurablePosition());
+    loop.scheduleAligned(PROGRESS_INTERVAL_MILLIS, this::publishProgress);
+  }
+
+  /** Adds the disk's progress, which the Kubernetes operator stores. Called on the loop. */
+  public void extendReport(Wire.NodeReport.Builder report) {
+    report.putAllCounters(rollbackCheck.getProgress().toCounters());
   }
 
   /** Runs {@code task} on the loop and returns its result. Its failure is fatal to the node. */

@@ -112,6 +112,8 @@ public final class BrokerServer implements AutoCloseable {
             BackfillConfig.readTuning(tuning),
             runtime::fail);
     BrokerAgent agent = node.getAgent();
+    runtime.bindDirectory(agent.getMetadata().getImage());
+    agent.addReportSource(runtime::extendReport);
     agent.addCounterSource(
         counters -> counters.put(BrokerAgent.MAX_HEAP_BYTES, Runtime.getRuntime().maxMemory()));
     ClientServices clients =

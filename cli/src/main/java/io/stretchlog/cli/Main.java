@@ -53,6 +53,7 @@ public final class Main {
           BenchCommand.class,
           RunCommand.class,
           InitCommand.class,
+          RestoreCommand.class,
           CertificatesCommand.class,
           CheckConfigCommand.class,
           LoadBalancerConfigCommand.class,

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ConfigFile;
 import io.stretchlog.metadata.config.PeerTlsConfig;
+import io.stretchlog.metadata.config.TransportConfigs;
 import io.stretchlog.storage.DataDirectory;
 import io.stretchlog.storage.disk.FileSystemDisk;
 import io.stretchlog.supervisor.process.StateFiles;
@@ -20,6 +21,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the commands that need no running cluster, and the messages for wrong input. */
 class SetupCommandsTest {
@@ -60,6 +63,34 @@ class SetupCommandsTest {
 
     assertThat(Files.readString(file)).isEqualTo(initialized).startsWith(original);
     assertThat(ConfigFile.read(file).getAdminUri("east")).hasScheme("https");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "identity: {cluster_id: x, initial_release: 0.2.1}\n",
+        "\uFEFFidentity: # fixed\r\n  cluster_id: x\r\n\r\n# note\r\n  initial_release: 0.2.1\r\n"
+      })
+  void restoreChangesOnlyTheIdentity(String section) throws IOException {
+    Path file = copyExample();
+    String example = Files.readString(file);
+    Files.writeString(file, section + example);
+
+    run("restore", "--config", file).assertFailure(2, "--same-cluster");
+    run("restore", "--config", file, "--new-cluster=a/b").assertFailure(1, "is not 1 to 64");
+    run("restore", "--config", file, "--same-cluster").assertSuccess();
+    ClusterConfig config = ConfigFile.read(file);
+    assertThat(config.getIdentity().confirmedControllers())
+        .isEqualTo(config.hashControllerAddresses());
+    assertThat(TransportConfigs.create(config, 1, 1).clusterId()).isEqualTo("x");
+
+    run("restore", "--new-cluster", "--config", file).assertSuccess();
+    run("restore", "--config", file, "--new-cluster", "007").assertSuccess();
+    run("restore", "--config", file, "--new-cluster", "007").assertSuccess();
+    config = ConfigFile.read(file);
+    assertThat(config.getIdentity().instanceIds()).hasSize(2);
+    assertThat(TransportConfigs.create(config, 1, 1).clusterId()).isEqualTo("x/007");
+    assertThat(Files.readString(file)).endsWith(example);
   }
 
   @Test

@@ -167,6 +167,11 @@ public final class ControllerNode {
     return agent.getStopControl();
   }
 
+  /** See {@link NodeAgent#addReportSource}. */
+  void addReportSource(Consumer<Wire.NodeReport.Builder> source) {
+    agent.addReportSource(source);
+  }
+
   /** See {@link NodeAgent#prepareToStop}. */
   public void prepareToStop(Runnable onReady) {
     agent.prepareToStop(onReady);

@@ -49,7 +49,9 @@ public final class ControllerServer implements AutoCloseable {
                   options,
                   ReplicationOptions.createForHeap(Runtime.getRuntime().maxMemory()),
                   runtime::fail);
+          created.addReportSource(runtime::extendReport);
           created.start();
+          runtime.bindDirectory(created.getMetadata().getImage());
           return created;
         });
     node = started;

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.admin.AdminClient;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -25,8 +28,9 @@ class KubernetesUpgradeIT extends KubernetesFixture {
     regionB.upgradeChart("--set image=" + CURRENT_IMAGE);
 
     awaitRollout(regionB, CURRENT_IMAGE);
-    assertThat(clusters.getStoppedPodNames()).hasSize(3);
+    verifyRestartCounts();
     regionB.verifySecurityDefaults();
+    verifyRollbackIsDetected(regionB.getSandbox("stretchlog-broker-201"));
   }
 
   @Test
@@ -35,7 +39,7 @@ class KubernetesUpgradeIT extends KubernetesFixture {
     regionB.controlPlane().startTool("helm", "rollback stretchlog 1").awaitSuccess();
 
     awaitRollout(regionB, Release.PREVIOUS_IMAGE);
-    assertThat(clusters.getStoppedPodNames()).hasSize(3);
+    verifyRestartCounts();
   }
 
   @Test
@@ -48,6 +52,31 @@ class KubernetesUpgradeIT extends KubernetesFixture {
     try (AdminClient admin = regionA.connectAdmin()) {
       assertThat(admin.finalizeUpgrade().featureLevel()).isEqualTo(2);
     }
+  }
+
+  /** The two releases' pod templates differ, and the outgoing operator can start the rollout. */
+  private static void verifyRestartCounts() {
+    List<String> names = clusters.getStoppedPodNames();
+    assertThat(names)
+        .containsOnly(
+            "stretchlog-broker-201", "stretchlog-broker-202", "stretchlog-controller-1002")
+        .allMatch(
+            name -> Collections.frequency(names, name) <= 2, "stopped once per operator at most");
+  }
+
+  /** Gives the broker the boot count that a snapshot from before the upgrade has. */
+  private static void verifyRollbackIsDetected(PodSandbox broker) throws IOException {
+    var configMap = regionB.controlPlane().getClient().configMaps().withName("stretchlog-progress");
+    waitFor("the progress of broker 201")
+        .until(() -> configMap.require().getData().containsKey("201"));
+
+    Files.delete(broker.getDataVolumeDirectory().resolve("data/last-boot"));
+    broker.child.process().destroyForcibly();
+
+    waitFor("the detection of the rollback")
+        .until(() ->
+            broker.child.readOutput().contains("may have been rolled back") && broker.isReady);
+    clusters.awaitSteadyState();
   }
 
   private static void awaitRollout(KubernetesRegion region, String image) {

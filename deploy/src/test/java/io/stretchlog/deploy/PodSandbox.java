@@ -1,5 +1,6 @@
 package io.stretchlog.deploy;
 
+import io.fabric8.kubernetes.api.model.ConfigMap;
 import io.fabric8.kubernetes.api.model.Container;
 import io.fabric8.kubernetes.api.model.EnvVar;
 import io.fabric8.kubernetes.api.model.HTTPGetAction;
@@ -178,6 +179,14 @@ final class PodSandbox {
             command);
   }
 
+  Path getDataVolumeDirectory() throws IOException {
+    return prepareVolume(
+        pod.getSpec().getVolumes().stream()
+            .filter(volume -> volume.getPersistentVolumeClaim() != null)
+            .findFirst()
+            .orElseThrow());
+  }
+
   private Container getContainer() {
     return pod.getSpec().getContainers().getFirst();
   }
@@ -213,6 +222,12 @@ final class PodSandbox {
               .entrySet()) {
         Files.write(
             volumeDirectory.resolve(entry.getKey()), Base64.getDecoder().decode(entry.getValue()));
+      }
+    } else if (volume.getConfigMap() != null) {
+      ConfigMap configMap = client.configMaps().withName(volume.getConfigMap().getName()).get();
+      Map<String, String> data = configMap == null ? Map.of() : configMap.getData();
+      for (var entry : data.entrySet()) {
+        Files.writeString(volumeDirectory.resolve(entry.getKey()), entry.getValue());
       }
     } else if (volume.getProjected() != null) {
       // A real token of the pod's service account, so the chart's RBAC rules apply.

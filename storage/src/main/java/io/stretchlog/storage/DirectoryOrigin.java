@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Detects a data directory whose files were copied, as a restore from a backup does. It records the
  * inode number and birth time of an empty file, which a copy cannot preserve. A snapshot of the
- * volume preserves both. The device number and ctime change with mounts and owners, so they are not
- * used. All methods block.
+ * volume preserves both, so it needs {@link #recordAsCopy}. The device number and ctime change with
+ * mounts and owners, so they are not used. All methods block.
  */
 public final class DirectoryOrigin {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryOrigin.class);
@@ -63,6 +63,15 @@ public final class DirectoryOrigin {
         disk,
         RECORD_PATH);
     return true;
+  }
+
+  /**
+   * Makes {@link #detectCopy} report a copy until {@link #recordAsOriginal}, unless an operator has
+   * deleted the record. It needs no free space.
+   */
+  public void recordAsCopy() throws IOException {
+    disk.delete(MARKER_PATH);
+    disk.syncDirectory("");
   }
 
   public void recordAsOriginal() throws IOException {

@@ -1,6 +1,7 @@
 package io.stretchlog.supervisor;
 
 import io.stretchlog.admin.AdminClient;
+import io.stretchlog.metadata.DiskProgress;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ConfigFile;
 import io.stretchlog.metadata.config.ControllerConfig;
@@ -270,7 +271,8 @@ final class NodeProcesses {
                   files.getNodeTag(node.id()),
                   getJvmOptions(config, node),
                   arguments,
-                  files.getLogFile(node))
+                  files.getLogFile(node),
+                  Map.of(DiskProgress.FILE_VARIABLE, files.getProgressFile(node.id()).toString()))
               .toHandle();
       LOG.info("Started node {} with pid {}", node.id(), process.handle.pid());
     } catch (IOException e) {

@@ -44,6 +44,11 @@ record SupervisorFiles(String region, Path directory, String scope) {
     return directory.resolve("cluster-stop");
   }
 
+  /** Holds how far the node's disk has come, which exposes a rollback of its volume. */
+  Path getProgressFile(int nodeId) {
+    return directory.resolve("progress-" + nodeId);
+  }
+
   Path getLockFile() {
     return directory.resolve("lock");
   }

@@ -27,6 +27,7 @@ import io.stretchlog.kubernetes.resource.NodePod;
 import io.stretchlog.kubernetes.resource.RegionSpec;
 import io.stretchlog.kubernetes.resource.Role;
 import io.stretchlog.kubernetes.resource.StretchlogRegion;
+import io.stretchlog.metadata.DiskProgress;
 import io.stretchlog.metadata.config.ConfigException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +43,8 @@ final class Manifests {
   private static final long USER_ID = 10001;
 
   private static final long TERMINATION_GRACE_SECONDS = 60;
+  private static final String PROGRESS_VOLUME = "progress";
+  private static final String PROGRESS_DIRECTORY = "/etc/stretchlog/progress";
   private static final int PROBE_PERIOD_SECONDS = 2;
 
   private record SecretMount(String volumeName, String secretName, String directory) {}
@@ -164,6 +167,15 @@ final class Manifests {
     RegionSpec.PodOptions options = spec.getPodOptions(role);
     List<Volume> volumes = new ArrayList<>();
     volumes.add(new VolumeBuilder().withName("run").withNewEmptyDir().endEmptyDir().build());
+    // Optional, so that a pod starts without the operator.
+    volumes.add(
+        new VolumeBuilder()
+            .withName(PROGRESS_VOLUME)
+            .withNewConfigMap()
+            .withName(ProgressRecorder.CONFIG_MAP_NAME)
+            .withOptional(true)
+            .endConfigMap()
+            .build());
     for (SecretMount mount : listSecretMounts(role)) {
       volumes.add(
           new VolumeBuilder()
@@ -236,6 +248,11 @@ final class Manifests {
             .withName("run")
             .withMountPath(NodeConfigs.CONFIG_DIRECTORY)
             .build());
+    mounts.add(
+        new VolumeMountBuilder()
+            .withName(PROGRESS_VOLUME)
+            .withMountPath(PROGRESS_DIRECTORY)
+            .build());
     for (SecretMount mount : listSecretMounts(role)) {
       mounts.add(
           new VolumeMountBuilder()
@@ -251,6 +268,8 @@ final class Manifests {
             buildFieldVariable("POD_NAME", "metadata.name"),
             buildFieldVariable("POD_IP", "status.podIP"),
             buildFieldVariable("NODE_ID", "metadata.labels['apps.kubernetes.io/pod-index']"),
+            new EnvVar(DiskProgress.FILE_VARIABLE, PROGRESS_DIRECTORY + "/$(NODE_ID)", null),
+            new EnvVar(DiskProgress.READ_ONLY_VARIABLE, "true", null),
             new EnvVar("STRETCHLOG_LOG_FORMAT", "json", null),
             // Netty unpacks its native library into the temporary directory, and the root file
             // system is read-only.

@@ -47,6 +47,7 @@ public final class Reconciler {
   private final AdminClient controller;
   private final RegionAdminClient regionClient;
   private final Workloads workloads;
+  private final ProgressRecorder progressRecorder;
   private final StopPlanner stopPlanner = new StopPlanner();
 
   /** {@code client} must default to the region's namespace. */
@@ -55,6 +56,7 @@ public final class Reconciler {
     this.controller = controller;
     regionClient = new RegionAdminClient(controller, region);
     workloads = new Workloads(client);
+    progressRecorder = new ProgressRecorder(client);
   }
 
   /** Runs one pass, and returns whether the region has reached its desired state. */
@@ -119,6 +121,7 @@ public final class Reconciler {
       stopPlanner
           .planActions(spec.region(), pods, stopReasons, repairNodeIds, status, System.nanoTime())
           .forEach(this::executeAction);
+      recordProgress();
       statefulSets.forEach(this::collectOutages);
       conditions.addCondition("Available", "NodesUnavailable", outages);
       conditions.addCondition("PermitsReleased", "PermitsOpen", describePermits());
@@ -136,6 +139,14 @@ public final class Reconciler {
         }
       } catch (IOException e) {
         outages.add("this region's controller gave no status: " + e.getMessage());
+      }
+    }
+
+    private void recordProgress() {
+      try {
+        progressRecorder.recordProgress(workloads.listClaims(), status);
+      } catch (KubernetesClientException e) {
+        failures.add("cannot record the progress of the disks: " + describeFailure(e));
       }
     }
 

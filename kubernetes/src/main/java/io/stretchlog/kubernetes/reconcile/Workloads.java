@@ -58,9 +58,13 @@ public final class Workloads {
         .toList();
   }
 
+  List<PersistentVolumeClaim> listClaims() {
+    return client.persistentVolumeClaims().withLabels(SELECTOR).list().getItems();
+  }
+
   /** Returns by name the claims that were deleted and that only their pods still keep. */
   Map<String, PersistentVolumeClaim> listDeletedClaims() {
-    return client.persistentVolumeClaims().withLabels(SELECTOR).list().getItems().stream()
+    return listClaims().stream()
         .filter(claim -> claim.isMarkedForDeletion())
         .collect(Collectors.toMap(claim -> claim.getMetadata().getName(), claim -> claim));
   }

@@ -1,5 +1,6 @@
 package io.stretchlog.metadata.config;
 
+import io.stretchlog.transport.PeerAddress;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -113,6 +114,15 @@ public record ClusterConfig(
 
   public String getClusterId() {
     return getIdentity().clusterId();
+  }
+
+  public PeerAddress getPeerAddress(int nodeId) {
+    NodeConfig node = getNode(nodeId);
+    return new PeerAddress(nodeId, getRegionOf(nodeId), node.host(), node.peerPort());
+  }
+
+  public List<Long> hashControllerAddresses() {
+    return getControllers().stream().map(node -> getPeerAddress(node.id()).computeHash()).toList();
   }
 
   public List<String> getRegionNames() {

@@ -1,6 +1,5 @@
 package io.stretchlog.metadata.config;
 
-import io.stretchlog.transport.PeerAddress;
 import io.stretchlog.transport.SessionOptions;
 import io.stretchlog.transport.netty.TransportConfig;
 import io.stretchlog.transport.tls.TlsFiles;
@@ -20,8 +19,8 @@ public final class TransportConfigs {
     String congestionControl = tuning.get(Settings.TRANSPORT_CONGESTION_CONTROL);
     HostPort proxy = config.getRegion(region).crossRegionProxy();
     return new TransportConfig(
-        config.getClusterId(),
-        new PeerAddress(nodeId, region, node.host(), node.peerPort()),
+        config.getIdentity().getPeerClusterId(),
+        config.getPeerAddress(nodeId),
         node.getBindHost(),
         diskId,
         SessionOptions.DEFAULT

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,17 @@ public record JavaLauncher(@Nullable Path libDirectory) {
   public Process start(
       ProcessTag tag, List<String> jvmOptions, List<String> mainClassAndArguments, Path logFile)
       throws IOException {
+    return start(tag, jvmOptions, mainClassAndArguments, logFile, Map.of());
+  }
+
+  /** Also adds {@code environment} to the variables that the process inherits. */
+  public Process start(
+      ProcessTag tag,
+      List<String> jvmOptions,
+      List<String> mainClassAndArguments,
+      Path logFile,
+      Map<String, String> environment)
+      throws IOException {
     List<String> command = new ArrayList<>();
     Stream.of("/usr/bin/setsid", "/bin/setsid")
         .filter(path -> Files.isExecutable(Path.of(path)))
@@ -54,7 +66,9 @@ public record JavaLauncher(@Nullable Path libDirectory) {
     command.addAll(mainClassAndArguments);
     Files.createDirectories(logFile.toAbsolutePath().getParent());
     LogFiles.rotateFile(logFile);
-    return new ProcessBuilder(command)
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().putAll(environment);
+    return builder
         .redirectInput(new File("/dev/null"))
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))

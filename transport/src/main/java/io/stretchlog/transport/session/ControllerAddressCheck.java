@@ -1,7 +1,5 @@
 package io.stretchlog.transport.session;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.stretchlog.transport.ControllerAddresses;
 import io.stretchlog.transport.PeerAddress;
 import io.stretchlog.transport.proto.Hello;
@@ -11,7 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the rule of {@link ControllerAddresses} to handshakes, on the control loop. */
@@ -43,7 +40,7 @@ final class ControllerAddressCheck {
   boolean admitPeer(PeerAddress peer, Hello hello, @Nullable Route dialedRoute) {
     if (isTrusted(dialedRoute)) {
       // One controller can have several names.
-      trustedHashes.add(hashAddress(peer));
+      trustedHashes.add(peer.computeHash());
       return true;
     }
     return hello.getIsTargetTrusted()
@@ -67,12 +64,6 @@ final class ControllerAddressCheck {
   }
 
   private static List<Long> hashAddresses(List<PeerAddress> addresses) {
-    return addresses.stream().map(ControllerAddressCheck::hashAddress).toList();
-  }
-
-  /** Host names could exceed the size limit of a hello. */
-  private static long hashAddress(PeerAddress address) {
-    String text = address.nodeId() + "@" + address.host() + ":" + address.port();
-    return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getMostSignificantBits();
+    return addresses.stream().map(PeerAddress::computeHash).toList();
   }
 }
