@@ -7,4 +7,4 @@ Script: `idle-java-reordered-after-pause`. Predicted by a model code review.
 - **Fix:** a broker that resumes half-closes the connections of Java producers as soon as each has no request. The client reconnects with nothing in flight. Which requests are executed has not changed.
 - **Tests:** `ClientFailoverTest.resumedBrokerDisconnectsAJavaProducerBeforeItsNextWrite`, `NodeHealthTest.aResumedBrokerReportsItsAbsenceToItsListeners`. The script passes.
 - **Rejected by reasoning:** executing a request that arrives long after the pause. After a machine's pause, TCP can deliver an abandoned request that late.
-- **Remains:** batches in flight during the pause are reordered, which the guarantee excepts. A connection that the broker accepts within 100 ms after it has resumed is still closed only at its first write.
+- **Remains:** batches in flight during the pause are reordered, which the guarantee excepts.

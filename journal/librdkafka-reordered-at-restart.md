@@ -1,6 +1,6 @@
 # A planned restart reordered a default librdkafka producer
 
-**Narrowed, not fixed.** Script: `librdkafka-reordered-at-restart`. Found by an independent model tester of histories.
+Narrowed; the rest is [the client's own defect](#apache-kafka-shows-it-too). Script: `librdkafka-reordered-at-restart`. Found by an independent model tester of histories.
 
 ## How it showed
 
@@ -35,3 +35,12 @@ Until X arrives, all brokers have received the same bytes. The second history ne
 ## Cost
 
 Each step of a handover holds up the connection's other partitions. By the client's default timers that is about 0.5 s.
+
+## Apache Kafka shows it too
+
+`rdkafka_broker.c` waits for a moved partition's requests only with idempotence. The script now has six producers instead of one. It restarts both brokers, and on Kafka elects the preferred leaders after each. One run each on an overloaded machine, which widens the race; Kafka's clients connected without the delaying proxy.
+
+| Server | Reordered |
+| --- | --- |
+| Apache Kafka 4.4 | 7,745 of 144,258 |
+| Stretchlog | 16 of 144,960 |

@@ -10,14 +10,20 @@ import time
 from pathlib import Path
 
 from lib.acceptance import Cluster, require
-from lib.scenario import IS_CONTROL, run_scenario
+from lib.apache_kafka import KafkaCluster
+from lib.scenario import IS_CONTROL, USES_KAFKA, run_scenario
 
 BATCH_TOPICS = ("first", "second")
+# Kafka replaces a silent leader after its session timeout of 9 s.
+FAILOVER_S = 14 if USES_KAFKA else 3
 
 
 def find_violation(cluster: Cluster) -> str | None:
     for topic in *BATCH_TOPICS, "third":
-        cluster.run_command("topic", "create", topic, "--partitions", 1)
+        if isinstance(cluster, KafkaCluster):
+            cluster.create_topic_on_first_broker(topic)
+        else:
+            cluster.run_command("topic", "create", topic, "--partitions", 1)
     producer = subprocess.Popen(
         [
             ".build/clients/tools/bin/node",
@@ -34,7 +40,7 @@ def find_violation(cluster: Cluster) -> str | None:
     try:
         require(producer.stdout and producer.stdout.readline() == "connecting\n", "no connection")
         cluster.run_command("local", "pause-node", 1)
-        time.sleep(3)
+        time.sleep(FAILOVER_S)
         print(file=producer.stdin, flush=True)
         time.sleep(2)
         cluster.run_command("local", "kill-node", 1, "--hold")

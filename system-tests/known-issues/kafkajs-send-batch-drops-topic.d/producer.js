@@ -15,7 +15,7 @@ function createSocket({ host, port, onConnect }) {
 // The gateway depends on the client id.
 async function createClientOfGateway() {
   for (let index = 0; ; index++) {
-    const config = { brokers: [bootstrap], clientId: `client-${index}`, connectionTimeout: 10000, logLevel: logLevel.NOTHING };
+    const config = { brokers: [bootstrap], clientId: `client-${index}`, connectionTimeout: 30000, logLevel: logLevel.NOTHING };
     const admin = new Kafka(config).admin();
     await admin.connect();
     const { topics } = await admin.fetchTopicMetadata({ topics: ["first"] });

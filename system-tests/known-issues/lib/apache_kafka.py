@@ -72,6 +72,8 @@ class KafkaCluster(Cluster):
             case ["local", "pause-node", node_id]:
                 self.processes[int(node_id)].send_signal(signal.SIGSTOP)
             case ["topic", "delete", name]:
+                # The client may still take a killed broker for the controller.
+                self.admin.list_topics(timeout=30)
                 self.admin.delete_topics([name])[name].result()
             case ["broker", "restart", node_id, *_]:
                 self._restart_node(int(node_id), signal.SIGTERM)

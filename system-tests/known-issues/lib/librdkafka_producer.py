@@ -18,6 +18,9 @@ class Message(ctypes.Structure):
         ("partition", ctypes.c_int32),
         ("payload", ctypes.c_void_p),
         ("length", ctypes.c_size_t),
+        ("key", ctypes.c_void_p),
+        ("key_length", ctypes.c_size_t),
+        ("offset", ctypes.c_int64),
     )
 
 
@@ -38,7 +41,8 @@ for constructor in library.rd_kafka_conf_new, library.rd_kafka_new, library.rd_k
 
 class LibrdkafkaProducer:
     def __init__(self, address: str, topic: str, on_log: Callable[[bytes], None]) -> None:
-        self.errors_by_value: dict[str, int] = {}
+        # Only the records that were reported as delivered.
+        self.offsets_by_value: dict[str, int] = {}
         self.log_callback = LogCallback(lambda _client, _level, _facility, text: on_log(text))
         self.report_callback = ReportCallback(
             lambda _client, message, _opaque: self.store_report(message.contents)
@@ -54,8 +58,9 @@ class LibrdkafkaProducer:
         self.topic = library.rd_kafka_topic_new(self.client, topic.encode(), None)
 
     def store_report(self, message: Message) -> None:
-        value = ctypes.string_at(message.payload, message.length).decode()
-        self.errors_by_value[value] = message.error
+        if not message.error:
+            value = ctypes.string_at(message.payload, message.length).decode()
+            self.offsets_by_value[value] = message.offset
 
     def send_record(self, partition: int, value: str) -> None:
         length, key_length = ctypes.c_size_t(len(value)), ctypes.c_size_t(0)
