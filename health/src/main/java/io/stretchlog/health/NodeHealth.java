@@ -143,7 +143,7 @@ public final class NodeHealth implements HealthView {
     NodeStatus status = getStatus(peer.nodeId);
     return status.isDegraded()
         && (status.reason() != Reason.SLOW_PROCESS
-            || peer.getPeakLagNanos(nowNanos) > timeouts.impairmentNanos());
+            || peer.getPeakLagNanos(nowNanos) > timeouts.impairmentNanos() / 2);
   }
 
   @Override
