@@ -1,6 +1,6 @@
 # A permit holder stopped without the last check
 
-K19, known from the documents. It is narrowed: the second way below remains.
+K19, known from the documents.
 
 **Symptom.** With no controller leader, a process stopped 3 s after SIGTERM although it held a grant.
 
@@ -14,4 +14,9 @@ K19, known from the documents. It is narrowed: the second way below remains.
 
 **systemd.** The unit sent SIGKILL after 60 s, which no process can refuse. It now has `TimeoutStopSec=infinity`, so a hung process needs `systemctl kill`. `systemd-analyze verify` parses the unit; it has not been run since.
 
-**Remains.** The kubelet sends SIGKILL when the pod's grace period ends. Every grace period is finite and a deletion can shorten it, so no value excludes this. Not tried: a very long period, which the operator shortens after a new confirmation. `system-tests/known-issues/k19-sigkill-after-blocked-last-check.py` shows it.
+**The kubelet.** It sent SIGKILL 60 s after SIGTERM. The grace period is now a year, and `TerminationPlanner` shortens it only after a new confirmation, a minute after the first. The health probes got a period of their own, or a hung process would inherit the year.
+
+- The plan was to refuse every shorter period. But a caller that always sets one, as `kubectl drain --grace-period` does, could then never drain. The webhook removes the field from an Eviction instead. The options of a deletion cannot be changed, so that is refused, unless it kills at once, just after its confirmation: the pod garbage collector needs that.
+- A second, forced deletion of a terminating pod is not gated. The kubelet's own final deletion has the same form, and must work without the operator.
+
+The old script sent SIGKILL itself, so no fix could pass it. It now runs `KubernetesIT#evictedBrokerIsNotKilledWhileItsLastCheckIsBlocked`, whose kubelet takes the period from the API server.

@@ -1,32 +1,29 @@
-"""A permitted stop must not take a partition's majority. --control leaves broker 2 running.
+"""Neither the kubelet nor the operator may kill a broker whose last check is blocked.
 
-Like the kubelet, this script sends SIGKILL if SIGTERM has not ended the process. It waits 10 s, not 60 s.
+Runs one test of deploy/test-kubernetes: a drain asks for a grace period of 5 s, and another region
+fails just before SIGTERM, for longer than the operator's own timeout. --control only drains.
 """
 
-import contextlib
-import os
-import signal
-import time
+import subprocess
 
-from lib.acceptance import Cluster
-from lib.scenario import IS_CONTROL, run_scenario
+from lib.acceptance import require
+from lib.scenario import run_main
 
-
-def find_violation(cluster: Cluster) -> str | None:
-    cluster.run_command("topic", "create", "orders", "--partitions", 1)
-    region = cluster.get_region("a")
-    cluster.run_command("permit", "acquire", 1)
-    # The script is region a's scheduler from here on.
-    os.kill(region["supervisorPid"], signal.SIGKILL)
-    if not IS_CONTROL:
-        cluster.run_command("local", "kill-node", 2, "--hold")
-    os.kill(region["brokers"][0]["pid"], signal.SIGTERM)
-    time.sleep(10)
-    with contextlib.suppress(ProcessLookupError):
-        os.kill(region["brokers"][0]["pid"], signal.SIGKILL)
-    if cluster.produce_lines("c", "orders", ["record"], timeout_s=20):
-        return None
-    return "SIGKILL ended a broker whose last check was blocked, and writes stopped"
+VIOLATION = "the broker was killed while its last check was blocked"
 
 
-run_scenario(find_violation, "--brokers-per-region", 1)
+def run_case(is_control: bool) -> tuple[bool, str]:
+    test_name = (
+        "drainsInAllThreeClustersAtOnceComplete"
+        if is_control
+        else "evictedBrokerIsNotKilledWhileItsLastCheckIsBlocked"
+    )
+    options = [f"-Dit.test=KubernetesIT#{test_name}", "-Dkubernetes.extended=true"]
+    result = subprocess.run(["deploy/test-kubernetes", *options], capture_output=True, text=True)
+    if VIOLATION in result.stdout:
+        return False, VIOLATION
+    require(result.returncode == 0, result.stdout[-3000:] + result.stderr[-1000:])
+    return True, "no violation"
+
+
+run_main(run_case)

@@ -1,4 +1,4 @@
-"""The webhook's token must not be in its URL, which a failed call prints. --control looks for another value."""
+"""The webhook's token must not be in a URL that a failed call prints. --control looks for another value."""
 
 import base64
 import re
@@ -16,8 +16,10 @@ def run_case(is_control: bool) -> tuple[bool, str]:
         if "kind: Secret" in text and "webhook-token" in text
     )
     token = base64.b64decode(re.findall(r"token: \"?([\w+/=]+)", secret)[0]).decode()
-    paths = re.findall(r"path: (.*)", manifests.split("kind: ValidatingWebhookConfiguration")[1])
-    require(paths, "the webhook has no path")
+    webhooks = re.findall(r"failurePolicy: (\w+).*?path: (\S+)", manifests, re.DOTALL)
+    # The API server reports the failure of every webhook whose policy is not Ignore.
+    paths = [path for policy, path in webhooks if policy != "Ignore"]
+    require(paths, "no webhook fails closed")
     is_exposed = any((token[::-1] if is_control else token) in path for path in paths)
     return not is_exposed, f"the webhook's path contains its token: {is_exposed}"
 

@@ -31,6 +31,7 @@ spec:
             - {{ printf "--listen-address=%s" .Values.listenAddress | quote }}
             - --tls-directory=/etc/stretchlog/webhook-tls
             - --webhook-token-file=/etc/stretchlog/webhook-token/token
+            - --admission-config-map=stretchlog-admissions
             {{- if $config.admin_token_file }}
             - --{{ if include "stretchlog.schedulerTokenSecret" . }}scheduler-{{ end }}token-file=/etc/stretchlog/admin/token
             {{- end }}

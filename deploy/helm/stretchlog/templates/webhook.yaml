@@ -1,12 +1,19 @@
 {{- $storedToken := dig "data" "token" "" (lookup "v1" "Secret" .Release.Namespace "stretchlog-webhook-token") | b64dec }}
 {{- $token := $storedToken | default (randAlphaNum 40 | lower) }}
-# The API server presents it in the webhook's URL path.
+# The API server presents it in the mutating webhook's URL path.
 apiVersion: v1
 kind: Secret
 metadata:
   name: stretchlog-webhook-token
   namespace: {{ .Release.Namespace }}
 data: {token: {{ b64enc $token | quote }}}
+---
+# The operator's replicas tell each other here which requests they have just admitted.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: stretchlog-admissions
+  namespace: {{ .Release.Namespace }}
 ---
 {{- $caBundle := "" }}
 {{- if .Values.webhook.tlsSecret }}
@@ -27,7 +34,6 @@ metadata:
   name: stretchlog-webhook-tls
   namespace: {{ .Release.Namespace }}
 data: {{ toJson $data }}
----
 {{- end }}
 {{- /*
 The API server evaluates these conditions itself, so they also hold while no operator runs.
@@ -46,20 +52,30 @@ one that is Failed can still run, or keep a deleted volume claim.
   (dict "name" "updates" "operation" "UPDATE" "resource" "pods" "conditions" (list $isNodePod $stopsContainer $needsPermit))
   (dict "name" "disks" "operation" "DELETE" "resource" "persistentvolumeclaims" "conditions" (list (printf "oldObject.metadata.name.matches('^data-%s')" $nodeName) $isLive $needsPermit))
 }}
+{{- /*
+The error of a webhook that fails closed shows its URL to the user. So the webhook with the token,
+which acquires the permit, fails open, and an anonymous one refuses whatever the first has not admitted.
+*/}}
+{{- $stages := list
+  (dict "kind" "Mutating" "failurePolicy" "Ignore" "sideEffects" "NoneOnDryRun" "timeout" 25 "path" (printf "/validate/%s" $token))
+  (dict "kind" "Validating" "failurePolicy" "Fail" "sideEffects" "None" "timeout" 10 "path" "/verify")
+}}
+{{- range $stage := $stages }}
+---
 apiVersion: admissionregistration.k8s.io/v1
-kind: ValidatingWebhookConfiguration
+kind: {{ $stage.kind }}WebhookConfiguration
 metadata:
-  name: stretchlog-{{ .Release.Namespace }}
+  name: stretchlog-{{ $.Release.Namespace }}
 webhooks:
   {{- range $webhooks }}
   - name: {{ .name }}.stretchlog.io
     admissionReviewVersions: [v1]
-    failurePolicy: Fail
-    sideEffects: NoneOnDryRun
-    timeoutSeconds: 25
+    failurePolicy: {{ $stage.failurePolicy }}
+    sideEffects: {{ $stage.sideEffects }}
+    timeoutSeconds: {{ $stage.timeout }}
     clientConfig:
       caBundle: {{ $caBundle }}
-      service: {name: stretchlog-webhook, namespace: {{ quote $.Release.Namespace }}, port: 8443, path: "/validate/{{ $token }}"}
+      service: {name: stretchlog-webhook, namespace: {{ quote $.Release.Namespace }}, port: 8443, path: {{ quote $stage.path }}}
     namespaceSelector:
       matchLabels:
         kubernetes.io/metadata.name: {{ quote $.Release.Namespace }}
@@ -75,3 +91,4 @@ webhooks:
         expression: {{ quote $expression }}
       {{- end }}
   {{- end }}
+{{- end }}

@@ -51,9 +51,15 @@ final class OperatorOptions {
   @Option(
       names = "--webhook-token-file",
       paramLabel = "FILE",
-      description =
-          "The API server must call /validate/TOKEN. Only the chart of release 0.1.0 omits this.")
-  private @Nullable Path webhookTokenFile;
+      required = true,
+      description = "The API server must call /validate/TOKEN.")
+  private Path webhookTokenFile;
+
+  @Option(
+      names = "--admission-config-map",
+      paramLabel = "NAME",
+      description = "The ConfigMap through which the replicas share the requests that they admit.")
+  private @Nullable String admissionConfigMapName;
 
   @Option(names = "--ca-file", paramLabel = "FILE", description = "The CAs of an https controller.")
   private @Nullable Path caFile;
@@ -87,7 +93,8 @@ final class OperatorOptions {
         caFile,
         new InetSocketAddress(listenAddress, port),
         tlsDirectory,
-        webhookTokenFile);
+        webhookTokenFile,
+        admissionConfigMapName);
   }
 
   private @Nullable String readSchedulerToken() {

@@ -177,6 +177,13 @@ public final class ControllerNode {
     agent.prepareToStop(onReady);
   }
 
+  /**
+   * Reports that admin tokens cross the network unencrypted, which blocks finalizing an upgrade.
+   */
+  public void reportExposedAdminTokens() {
+    agent.addReportSource(report -> report.setExposesAdminTokens(true));
+  }
+
   /** Stops at once and closes the storage. */
   public void close(Runnable onClosed) {
     agent.close();

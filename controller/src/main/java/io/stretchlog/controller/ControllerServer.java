@@ -89,7 +89,6 @@ public final class ControllerServer implements AutoCloseable {
                     Collectors.toMap(
                         name -> name, name -> config.getAdminUri(name).resolve("/").toString()))));
     http.start();
-    runtime.startTransport();
     LOGGER.info(
         "Controller {} serves the admin API at {}", controller.id(), config.getAdminUri(region));
     if (tlsFiles == null
@@ -98,7 +97,9 @@ public final class ControllerServer implements AutoCloseable {
       LOGGER.warn(
           "Admin tokens cross the network unencrypted: set controller.admin_tls as"
               + " docs/upgrading.md describes");
+      runtime.getLoop().execute(started::reportExposedAdminTokens);
     }
+    runtime.startTransport();
   }
 
   /** Starts a controller. On an empty directory it has a new disk id, and joins as a learner. */

@@ -9,6 +9,7 @@ import io.stretchlog.metadata.Permit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -160,6 +161,62 @@ class KubernetesIT extends KubernetesFixture {
                     owners.size() == 1 && !deletedUid.contains(owners.getFirst().getUid())));
     clusters.awaitSteadyState();
     assertThat(clusters.getStoppedPodNames()).isEmpty();
+  }
+
+  @Test
+  @Order(3)
+  void drainThatADisruptionBudgetRefusesTakesNoPermit() throws IOException {
+    String podName = "stretchlog-broker-101";
+    ControlPlane controlPlane = regionA.controlPlane();
+    controlPlane.runKubectl(
+        "create poddisruptionbudget user-budget --min-available=1"
+            + " --selector=statefulset.kubernetes.io/pod-name="
+            + podName);
+
+    ChildProcess drain = regionA.startDrain(podName);
+    awaitOutput(drain, "disruption budget");
+    assertThat(clusters.getStatus().permits()).isEmpty();
+    assertThat(clusters.getStoppedPodNames()).isEmpty();
+
+    controlPlane.runKubectl("delete poddisruptionbudget user-budget");
+    finishDrain(regionA, drain, podName);
+  }
+
+  /** Region c fails between the eviction's admission and the kubelet's SIGTERM. */
+  @Test
+  @Order(3)
+  void evictedBrokerIsNotKilledWhileItsLastCheckIsBlocked() throws InterruptedException {
+    String podName = "stretchlog-broker-101";
+    Process process = regionA.getSandbox(podName).child.process();
+    regionA.kubelet().setSignalsDelayed(true);
+    ChildProcess drain = regionA.startDrain(podName, "--grace-period=5");
+    waitFor("the eviction").until(() -> regionA.getPod(podName).isMarkedForDeletion());
+    clusters.setIsolated("c", true);
+    regionA.kubelet().setSignalsDelayed(false);
+
+    waitFor("SIGTERM").until(() -> clusters.getStoppedPodNames().contains(podName));
+    // The longer time also exceeds the minute after which the operator tries to end the process.
+    Duration outageDuration = Duration.ofSeconds(Boolean.getBoolean(EXTENDED) ? 80 : 8);
+    assertThat(process.waitFor(outageDuration))
+        .as("the broker was killed while its last check was blocked")
+        .isFalse();
+
+    clusters.setIsolated("c", false);
+    finishDrain(regionA, drain, podName);
+  }
+
+  @Test
+  @Order(3)
+  @EnabledIfSystemProperty(named = EXTENDED, matches = "true")
+  void operatorKillsAnEvictedBrokerThatHangs() {
+    String podName = "stretchlog-broker-101";
+    regionA.kubelet().setSignalsDelayed(true);
+    ChildProcess drain = regionA.startDrain(podName);
+    waitFor("the eviction").until(() -> regionA.getPod(podName).isMarkedForDeletion());
+    sendSignal(regionA.getSandbox(podName), "STOP");
+    regionA.kubelet().setSignalsDelayed(false);
+
+    finishDrain(regionA, drain, podName);
   }
 
   @Test
@@ -339,7 +396,8 @@ class KubernetesIT extends KubernetesFixture {
     controlPlane.runKubectl("scale deployment stretchlog-operator --replicas=0");
     waitFor("the operator's pods to end").until(() -> regionA.listPods().size() == 3);
     assertThat(regionA.startDrain("stretchlog-controller-1001").awaitFailure())
-        .contains("failed calling webhook");
+        .contains("failed calling webhook", "/verify")
+        .doesNotContain("/validate");
     assertThat(controlPlane.startKubectl("delete pod stretchlog-broker-101").awaitFailure())
         .contains("failed calling webhook");
     assertThat(clusters.getStoppedPodNames()).isEmpty();

@@ -58,7 +58,7 @@ final class PodSandbox {
   volatile boolean isReady;
   String image = "";
   int restartCount = -1;
-  long stopDeadlineNanos;
+  long sigtermNanos;
   String reportedStatus = "";
 
   private final ControlPlane controlPlane;

@@ -39,6 +39,7 @@ final class StandInKubelet implements AutoCloseable {
   private final Set<String> provisionedClaimUids = new HashSet<>();
   private final Thread thread;
   private volatile boolean isClosed;
+  private volatile boolean areSignalsDelayed;
   private int nextPodOctet = 64;
 
   /** {@code beforeStop} runs just before a live process gets its signal. */
@@ -66,6 +67,11 @@ final class StandInKubelet implements AutoCloseable {
             """
                 .formatted(name))
         .create();
+  }
+
+  /** While set, no process gets a signal, as under a kubelet that is slow to see a deletion. */
+  void setSignalsDelayed(boolean isDelayed) {
+    areSignalsDelayed = isDelayed;
   }
 
   Collection<PodSandbox> getSandboxes() {
@@ -97,7 +103,7 @@ final class StandInKubelet implements AutoCloseable {
           .filter(
               uid -> scheduled.stream().noneMatch(pod -> pod.getMetadata().getUid().equals(uid)))
           .forEach(uid -> {
-            if (stopContainer(sandboxByUid.get(uid))) {
+            if (stopContainer(sandboxByUid.get(uid), 0)) {
               sandboxByUid.remove(uid);
             }
           });
@@ -154,7 +160,7 @@ final class StandInKubelet implements AutoCloseable {
             unused -> new PodSandbox(controlPlane, pod, controlPlane.getAddress(nextPodOctet++)));
     String image = pod.getSpec().getContainers().getFirst().getImage();
     if (pod.isMarkedForDeletion()) {
-      if (stopContainer(sandbox)) {
+      if (stopContainer(sandbox, pod.getMetadata().getDeletionGracePeriodSeconds())) {
         client.raw(
             "/api/v1/namespaces/" + ControlPlane.NAMESPACE + "/pods/" + sandbox.getName(),
             "DELETE",
@@ -166,7 +172,7 @@ final class StandInKubelet implements AutoCloseable {
                 .build());
       }
     } else if (sandbox.isAlive() && (sandbox.isStopping || !image.equals(sandbox.image))) {
-      stopContainer(sandbox);
+      stopContainer(sandbox, pod.getSpec().getTerminationGracePeriodSeconds());
     } else if (sandbox.isAlive()) {
       sandbox.isReady = sandbox.isReady || sandbox.probeReadiness();
       reportStatus(sandbox, "Running", "{\"running\":{}}");
@@ -190,19 +196,21 @@ final class StandInKubelet implements AutoCloseable {
   }
 
   /** Sends SIGTERM, and SIGKILL after the grace period. Returns whether the process has ended. */
-  private boolean stopContainer(PodSandbox sandbox) {
+  private boolean stopContainer(PodSandbox sandbox, long gracePeriodSeconds) {
     if (!sandbox.isAlive()) {
       return true;
+    }
+    if (areSignalsDelayed) {
+      return false;
     }
     if (!sandbox.isStopping) {
       sandbox.isStopping = true;
       sandbox.isReady = false;
       beforeStop.accept(sandbox);
-      sandbox.stopDeadlineNanos =
-          System.nanoTime()
-              + TimeUnit.SECONDS.toNanos(sandbox.pod.getSpec().getTerminationGracePeriodSeconds());
+      sandbox.sigtermNanos = System.nanoTime();
       sandbox.child.process().destroy();
-    } else if (System.nanoTime() - sandbox.stopDeadlineNanos > 0) {
+    } else if (System.nanoTime() - sandbox.sigtermNanos
+        > TimeUnit.SECONDS.toNanos(gracePeriodSeconds)) {
       sandbox.child.process().destroyForcibly();
     }
     return false;

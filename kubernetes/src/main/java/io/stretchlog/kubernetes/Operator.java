@@ -9,11 +9,14 @@ import io.fabric8.kubernetes.client.extended.leaderelection.LeaderCallbacks;
 import io.fabric8.kubernetes.client.extended.leaderelection.LeaderElectionConfigBuilder;
 import io.fabric8.kubernetes.client.extended.leaderelection.resourcelock.LeaseLock;
 import io.stretchlog.admin.AdminClient;
+import io.stretchlog.kubernetes.admission.AdmissionChannel;
 import io.stretchlog.kubernetes.admission.AdmissionReviewer;
+import io.stretchlog.kubernetes.admission.AdmissionTable;
 import io.stretchlog.kubernetes.admission.PermitGate;
 import io.stretchlog.kubernetes.admission.WebhookServer;
 import io.stretchlog.kubernetes.reconcile.Reconciler;
 import io.stretchlog.kubernetes.reconcile.Workloads;
+import io.stretchlog.kubernetes.resource.Evictions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -35,6 +38,7 @@ public final class Operator implements AutoCloseable {
   private static final Duration BUSY_PASS_INTERVAL = Duration.ofSeconds(1);
   private static final Duration IDLE_PASS_INTERVAL = Duration.ofSeconds(3);
   private static final Duration MAX_PERMIT_WAIT = Duration.ofSeconds(5);
+  private static final Duration MAX_ADMISSION_WAIT = Duration.ofSeconds(3);
 
   /** The chart gives the API server a timeout of 25 s. */
   private static final Duration REVIEW_TIMEOUT = Duration.ofSeconds(9);
@@ -49,6 +53,8 @@ public final class Operator implements AutoCloseable {
    * @param schedulerToken null if the admin API is unauthenticated
    * @param controllerCaFile the authorities of an {@code https} controller; null for the JDK's
    * @param webhookTokenFile see {@link WebhookServer}
+   * @param admissionConfigMapName see {@link AdmissionChannel}; null under a chart before 0.3.0,
+   *     which has no anonymous webhook
    */
   public record Options(
       String region,
@@ -59,7 +65,8 @@ public final class Operator implements AutoCloseable {
       @Nullable Path controllerCaFile,
       InetSocketAddress webhookAddress,
       Path webhookTlsDirectory,
-      @Nullable Path webhookTokenFile) {}
+      Path webhookTokenFile,
+      @Nullable String admissionConfigMapName) {}
 
   private final Options options;
   private final KubernetesClient client;
@@ -96,6 +103,7 @@ public final class Operator implements AutoCloseable {
         new AdmissionReviewer(
             options.namespace(),
             this::findObject,
+            new Evictions(client)::findRefusal,
             new PermitGate(controller, options.region(), MAX_PERMIT_WAIT),
             REVIEW_TIMEOUT);
     webhook =
@@ -103,7 +111,8 @@ public final class Operator implements AutoCloseable {
             options.webhookAddress(),
             options.webhookTlsDirectory(),
             options.webhookTokenFile(),
-            reviewer::reviewRequest);
+            reviewer::reviewRequest,
+            createAdmissionTable());
     LOG.info(
         "The operator of region {} serves its webhook on {}",
         options.region(),
@@ -146,6 +155,17 @@ public final class Operator implements AutoCloseable {
     webhook.close();
     controller.close();
     client.close();
+  }
+
+  private AdmissionTable createAdmissionTable() {
+    String configMapName = options.admissionConfigMapName();
+    if (configMapName == null) {
+      return new AdmissionTable((_, _) -> {}, System::nanoTime, Duration.ZERO);
+    }
+    AdmissionChannel channel = new AdmissionChannel(client, configMapName);
+    AdmissionTable table = new AdmissionTable(channel, System::nanoTime, MAX_ADMISSION_WAIT);
+    channel.subscribe(table::addAdmission);
+    return table;
   }
 
   private <T extends HasMetadata> @Nullable T findObject(Class<T> type, String name) {

@@ -92,6 +92,8 @@ public final class Fixtures {
         isRunning,
         false,
         null,
-        RestartState.INITIAL);
+        RestartState.INITIAL,
+        3600,
+        false);
   }
 }

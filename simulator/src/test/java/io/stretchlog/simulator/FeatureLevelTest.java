@@ -69,6 +69,20 @@ class FeatureLevelTest {
   }
 
   @Test
+  void controllerThatExposesAdminTokensBlocksFinalizing() {
+    startUpgradedCluster();
+    cluster.getProcess(1002).controller().reportExposedAdminTokens();
+    cluster.scheduler.runForMillis(2_000);
+
+    assertThat(finalizeUpgrade().result().message())
+        .contains("[1002] serve the admin API over HTTP");
+
+    restartNode(1002, Release.CURRENT);
+    finalizeUpgrade();
+    assertThat(cluster.getImage().getFeatureLevel()).isEqualTo(FeatureLevel.MAX_SUPPORTED);
+  }
+
+  @Test
   void newClusterStartsAtTheHighestLevelAndRefusesThePreviousRelease() {
     cluster.startAll();
     assertVersions(2, 3);

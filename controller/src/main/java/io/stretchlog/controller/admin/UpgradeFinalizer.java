@@ -53,7 +53,7 @@ public final class UpgradeFinalizer {
             .computeIfAbsent(release.getVersion(), _ -> new ArrayList<>())
             .add(node.nodeId());
       }
-      String blocker = findBlocker(image, node, release);
+      String blocker = findBlocker(image, node, reports.findReport(node.nodeId()));
       if (blocker != null) {
         nodeIdsByBlocker.computeIfAbsent(blocker, _ -> new ArrayList<>()).add(node.nodeId());
       }
@@ -128,19 +128,23 @@ public final class UpgradeFinalizer {
   }
 
   private static @Nullable String findBlocker(
-      MetadataImage image, Node node, Wire.@Nullable ReleaseReport release) {
+      MetadataImage image, Node node, Wire.@Nullable NodeReport report) {
     if (image.getFeatureLevel() >= FeatureLevel.MAX_SUPPORTED) {
       return null;
     }
-    if (release == null) {
+    if (report == null) {
       return node.state() == Node.State.DECOMMISSIONED
           ? null
           : "have not reported (start them, or decommission brokers that are gone)";
     }
+    Wire.ReleaseReport release = report.getRelease();
     if (release.getMaxFeatureLevel() < FeatureLevel.MAX_SUPPORTED) {
       return "run release " + release.getVersion();
     }
     if (image.getTargetFeatureLevel() < FeatureLevel.MAX_SUPPORTED) {
+      if (report.getExposesAdminTokens()) {
+        return "serve the admin API over HTTP outside loopback (set controller.admin_tls)";
+      }
       // The permit may belong to a rollback.
       return image.findOpenPermit(node.nodeId()) == null ? null : "have an open permit";
     }

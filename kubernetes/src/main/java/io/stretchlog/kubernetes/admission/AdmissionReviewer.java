@@ -12,8 +12,10 @@ import io.stretchlog.kubernetes.resource.PermitReasons;
 import io.stretchlog.kubernetes.resource.Role;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Function;
 
 /**
  * Finds the node that an admission request would stop, and asks the {@link PermitGate}. Every error
@@ -30,18 +32,25 @@ public final class AdmissionReviewer {
 
   private final String namespace;
   private final ObjectReader reader;
+  private final Function<NodePod, Optional<String>> evictionRefusalFinder;
   private final PermitGate gate;
   private final Duration timeout;
 
   /**
    * Creates a reviewer.
    *
+   * @param evictionRefusalFinder returns why the API server would refuse to evict a pod
    * @param timeout must be shorter than the API server's, whose expiry would abort a drain
    */
   public AdmissionReviewer(
-      String namespace, ObjectReader reader, PermitGate gate, Duration timeout) {
+      String namespace,
+      ObjectReader reader,
+      Function<NodePod, Optional<String>> evictionRefusalFinder,
+      PermitGate gate,
+      Duration timeout) {
     this.namespace = namespace;
     this.reader = reader;
+    this.evictionRefusalFinder = evictionRefusalFinder;
     this.gate = gate;
     this.timeout = timeout;
   }
@@ -84,16 +93,33 @@ public final class AdmissionReviewer {
     }
     String operation = describeOperation(request);
     return switch (operation) {
-      case "CREATE pods/eviction" -> {
-        Pod pod = reader.findObject(Pod.class, name);
-        yield pod == null ? Verdict.ALLOWED : decideStop(request, pod, PermitReasons.EVICTION);
-      }
+      case "CREATE pods/eviction" -> decideEviction(request, name);
       case "DELETE pods" -> decideStop(request, readOldPod(request), PermitReasons.DELETION);
       case "UPDATE pods" -> decideUpdate(request);
       case "DELETE persistentvolumeclaims" -> decideClaimDeletion(request, nodeId.getAsInt());
       default ->
           Verdict.forbidRequest("the webhook does not know the operation '" + operation + "'");
     };
+  }
+
+  private Verdict decideEviction(JsonNode request, String podName)
+      throws IOException, InterruptedException {
+    Pod pod = reader.findObject(Pod.class, podName);
+    if (pod == null) {
+      return Verdict.ALLOWED;
+    }
+    // The API server checks these only after the admission, when the permit would be confirmed.
+    JsonNode preconditions = request.at("/object/deleteOptions/preconditions");
+    JsonNode metadata = SERIALIZATION.convertValue(pod.getMetadata(), JsonNode.class);
+    for (String field : List.of("uid", "resourceVersion")) {
+      if (preconditions.hasNonNull(field)
+          && !preconditions.get(field).equals(metadata.get(field))) {
+        return Verdict.reportConflict(
+            "the precondition requires %s %s, but pod %s has %s"
+                .formatted(field, preconditions.get(field), podName, metadata.get(field)));
+      }
+    }
+    return decideStop(request, pod, PermitReasons.EVICTION);
   }
 
   private Verdict decideUpdate(JsonNode request) throws IOException, InterruptedException {
@@ -116,9 +142,17 @@ public final class AdmissionReviewer {
   private Verdict decideStop(JsonNode request, Pod pod, String reason)
       throws IOException, InterruptedException {
     Optional<NodePod> nodePod = NodePod.convertPod(pod);
-    if (nodePod.isEmpty()
-        || "true".equals(pod.getMetadata().getAnnotations().get(Claims.SKIP_PERMIT_ANNOTATION))) {
+    if (nodePod.isEmpty() || nodePod.get().skipsPermit()) {
       return Verdict.ALLOWED;
+    }
+    // An immediate kill follows its confirmation closely enough; a later one does not.
+    long gracePeriodSeconds = request.at("/options/gracePeriodSeconds").asLong();
+    if (nodePod.get().isRunning()
+        && gracePeriodSeconds > NodePod.KILL_GRACE_PERIOD_SECONDS
+        && gracePeriodSeconds < nodePod.get().gracePeriodSeconds()) {
+      return Verdict.forbidRequest(
+          "gracePeriodSeconds %d could kill the node while it waits for the gate: omit it"
+              .formatted(gracePeriodSeconds));
     }
     return isDryRun(request) ? DRY_RUN : admitStop(nodePod.get(), reason);
   }
@@ -138,14 +172,25 @@ public final class AdmissionReviewer {
               + pod.getName()
               + " would not be replaced");
     }
+    PermitGate.Precondition precondition =
+        reason.equals(PermitReasons.EVICTION)
+            ? () -> requireEvictable(pod)
+            : PermitGate.Precondition.NONE;
     if (pod.isScheduled() && !reason.equals(PermitReasons.IMAGE_CHANGE)) {
       var claim =
           reader.findObject(PersistentVolumeClaim.class, Role.formatClaimName(pod.getName()));
       if (claim != null && Claims.awaitsGatedWipe(claim)) {
-        return gate.admitDiskDeletion(pod.nodeId(), pod.isRunning());
+        return gate.admitDiskDeletion(pod.nodeId(), pod.isRunning(), precondition);
       }
     }
-    return gate.admitStop(pod, reason);
+    return gate.admitStop(pod, reason, precondition);
+  }
+
+  private void requireEvictable(NodePod pod) throws IOException {
+    Optional<String> refusal = evictionRefusalFinder.apply(pod);
+    if (refusal.isPresent()) {
+      throw new IOException(refusal.get());
+    }
   }
 
   private Verdict decideClaimDeletion(JsonNode request, int nodeId)
@@ -166,11 +211,13 @@ public final class AdmissionReviewer {
         reader.findObject(
             Pod.class, getObjectName(request).replaceFirst("^" + Role.DATA_VOLUME + "-", ""));
     return gate.admitDiskDeletion(
-        nodeId, pod != null && NodePod.convertPod(pod).filter(NodePod::isRunning).isPresent());
+        nodeId,
+        pod != null && NodePod.convertPod(pod).filter(NodePod::isRunning).isPresent(),
+        PermitGate.Precondition.NONE);
   }
 
   /** {@code kubectl drain --dry-run=server} sets the flag only inside the Eviction. */
-  private static boolean isDryRun(JsonNode request) {
+  static boolean isDryRun(JsonNode request) {
     return request.path("dryRun").asBoolean()
         || !request.at("/object/deleteOptions/dryRun").isEmpty();
   }

@@ -22,6 +22,14 @@ public final class PermitGate {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
+  /** Checked before a permit is requested, and again before it is confirmed. */
+  interface Precondition {
+    Precondition NONE = () -> {};
+
+    /** Throws if the API server would refuse the request after its admission. */
+    void check() throws IOException;
+  }
+
   private final AdminClient controller;
   private final RegionAdminClient regionClient;
   private final Duration maxWait;
@@ -36,23 +44,25 @@ public final class PermitGate {
   }
 
   /** Decides on a request that would stop the process of {@code pod} and keep its disk. */
-  Verdict admitStop(NodePod pod, String reason) throws IOException, InterruptedException {
+  Verdict admitStop(NodePod pod, String reason, Precondition precondition)
+      throws IOException, InterruptedException {
     if (isDead(pod)) {
       return Verdict.ALLOWED;
     }
-    return acquirePermit(new PermitRequest(pod.nodeId(), false, false, reason));
+    return acquirePermit(new PermitRequest(pod.nodeId(), false, false, reason), precondition);
   }
 
   /**
    * Decides on the deletion of a node's volume claim, or of the pod that still keeps a deleted one.
    */
-  Verdict admitDiskDeletion(int nodeId, boolean isRunning)
+  Verdict admitDiskDeletion(int nodeId, boolean isRunning, Precondition precondition)
       throws IOException, InterruptedException {
     ClusterStatus status = regionClient.getStatus();
     if (Claims.isDiskUnused(nodeId, isRunning, status.isStale() ? null : status)) {
       return Verdict.ALLOWED;
     }
-    return acquirePermit(new PermitRequest(nodeId, true, false, PermitReasons.DISK_REPLACEMENT));
+    return acquirePermit(
+        new PermitRequest(nodeId, true, false, PermitReasons.DISK_REPLACEMENT), precondition);
   }
 
   /**
@@ -76,8 +86,10 @@ public final class PermitGate {
     }
   }
 
-  private Verdict acquirePermit(PermitRequest request) throws IOException, InterruptedException {
+  private Verdict acquirePermit(PermitRequest request, Precondition precondition)
+      throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + maxWait.toNanos();
+    precondition.check();
     PermitInfo permit = regionClient.requestPermit(request);
     while (permit.state().isUngranted()) {
       if (System.nanoTime() - deadlineNanos >= 0) {
@@ -92,6 +104,7 @@ public final class PermitGate {
       Thread.sleep(POLL_INTERVAL);
       permit = controller.getPermit(permit.permitId());
     }
+    precondition.check();
     // Throws unless the gate passes now, whatever an earlier request was told.
     controller.confirmPermit(permit.permitId());
     return Verdict.ALLOWED;

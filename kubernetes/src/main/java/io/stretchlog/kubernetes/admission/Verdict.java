@@ -22,6 +22,10 @@ public record Verdict(int code, String message) {
     return new Verdict(403, reason);
   }
 
+  static Verdict reportConflict(String reason) {
+    return new Verdict(409, reason);
+  }
+
   public boolean isAllowed() {
     return code == 200;
   }

@@ -24,49 +24,52 @@ import java.util.Collections;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Serves AdmissionReview requests over HTTPS. The API server authenticates with a token in the URL
- * path, the only credential that a webhook configuration can carry by itself.
+ * path, the only credential that a webhook configuration can carry by itself. It prints the URL of
+ * a failed call unless it ignores the failure. So the webhook with the token fails open, and a
+ * second, anonymous one refuses what the first has not admitted.
  */
 public final class WebhookServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WebhookServer.class);
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** A review holds two objects, and the API server limits each to about 1.5 MiB. */
-  private static final int MAX_REQUEST_BYTES = 4 << 20;
+  static final int MAX_REQUEST_BYTES = 4 << 20;
 
   private static final String PATH = "/validate";
+  private static final String VERIFICATION_PATH = "/verify";
+  private static final String GRACE_PERIOD_POINTER = "/deleteOptions/gracePeriodSeconds";
   private static final int MAX_CONCURRENT_REVIEWS = 64;
   private static final int STOP_TIMEOUT_SECONDS = 15;
   private static final String CERTIFICATE_FILE_NAME = "tls.crt";
 
-  private final @Nullable Path tokenFile;
+  private final Path tokenFile;
   private final HttpsContext tls;
   private final HttpsServer server;
   private final Function<JsonNode, Verdict> reviewer;
+  private final AdmissionTable admissions;
   private final Semaphore reviewSlots = new Semaphore(MAX_CONCURRENT_REVIEWS);
 
   /**
    * Starts to listen. {@code tlsDirectory} holds {@code tls.crt} and {@code tls.key}, which are
    * reloaded when they change.
    *
-   * @param tokenFile read for each request; null if callers are not authenticated
+   * @param tokenFile read for each request
    */
   public WebhookServer(
       InetSocketAddress address,
       Path tlsDirectory,
-      @Nullable Path tokenFile,
-      Function<JsonNode, Verdict> reviewer)
+      Path tokenFile,
+      Function<JsonNode, Verdict> reviewer,
+      AdmissionTable admissions)
       throws IOException {
     this.reviewer = reviewer;
+    this.admissions = admissions;
     this.tokenFile = tokenFile;
-    if (tokenFile == null) {
-      LOG.warn("The webhook does not authenticate its callers: upgrade the Helm chart");
-    }
     tls =
         new HttpsContext(
             tlsDirectory.resolve(CERTIFICATE_FILE_NAME),
@@ -76,6 +79,7 @@ public final class WebhookServer implements AutoCloseable {
     server.setHttpsConfigurator(new HttpsConfigurator(tls.getServerContext()));
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext(PATH, this::handleExchange);
+    server.createContext(VERIFICATION_PATH, this::handleVerification);
     server.start();
   }
 
@@ -114,23 +118,56 @@ public final class WebhookServer implements AutoCloseable {
             exchange, 400, "text/plain", "the request is not JSON: " + e.getOriginalMessage());
         return;
       }
-      if (request.path("uid").isTextual()) {
-        sendResponse(
-            exchange,
-            200,
-            "application/json",
-            formatReview(request.get("uid").asText(), reviewRequest(request)));
-      } else {
-        sendResponse(exchange, 400, "text/plain", "expected an AdmissionReview with request.uid");
+      if (checkUid(exchange, request)) {
+        ObjectNode review = createReview(request, reviewRequest(request));
+        removeGracePeriod(request, review.withObjectProperty("response"));
+        sendResponse(exchange, 200, "application/json", review.toString());
       }
     }
   }
 
+  private void handleVerification(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      try {
+        JsonNode request = AnonymousReviews.readRequest(exchange.getRequestBody());
+        if (checkUid(exchange, request)) {
+          Verdict verdict = admissions.verifyRequest(request);
+          sendResponse(
+              exchange, 200, "application/json", createReview(request, verdict).toString());
+        }
+      } catch (JsonProcessingException e) {
+        sendResponse(exchange, 400, "text/plain", "invalid request: " + e.getOriginalMessage());
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  /** Returns whether {@code request} has a uid; otherwise responds with an error. */
+  private static boolean checkUid(HttpExchange exchange, JsonNode request) throws IOException {
+    boolean hasUid = request.path("uid").isTextual();
+    if (!hasUid) {
+      sendResponse(exchange, 400, "text/plain", "expected an AdmissionReview with request.uid");
+    }
+    return hasUid;
+  }
+
+  /**
+   * Autoscalers limit the grace period of every eviction, and the kubelet would then kill a node
+   * that waits for the gate. A refusal instead would keep them from ever draining a machine.
+   */
+  private static void removeGracePeriod(JsonNode request, ObjectNode response) {
+    if (response.path("allowed").asBoolean()
+        && request.path("object").at(GRACE_PERIOD_POINTER).isNumber()) {
+      String patch = "[{\"op\":\"remove\",\"path\":\"" + GRACE_PERIOD_POINTER + "\"}]";
+      response.put("patchType", "JSONPatch").put("patch", patch.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
   private boolean isAuthenticated(HttpExchange exchange) {
-    return tokenFile == null
-        || MessageDigest.isEqual(
-            exchange.getRequestURI().getPath().getBytes(StandardCharsets.UTF_8),
-            (PATH + "/" + ConfigFile.readToken(tokenFile)).getBytes(StandardCharsets.UTF_8));
+    return MessageDigest.isEqual(
+        exchange.getRequestURI().getPath().getBytes(StandardCharsets.UTF_8),
+        (PATH + "/" + ConfigFile.readToken(tokenFile)).getBytes(StandardCharsets.UTF_8));
   }
 
   private Verdict reviewRequest(JsonNode request) {
@@ -147,25 +184,33 @@ public final class WebhookServer implements AutoCloseable {
           request.at("/userInfo/username").asText(),
           verdict.isAllowed() ? "allowed" : "refused:",
           verdict.message());
+      if (verdict.isAllowed()) {
+        admissions.recordRequest(request);
+      }
       return verdict;
+    } catch (IOException e) {
+      return Verdict.requireRetry(String.valueOf(e.getMessage()));
     } finally {
       reviewSlots.release();
     }
   }
 
-  private static String formatReview(String uid, Verdict verdict) {
+  private static ObjectNode createReview(JsonNode request, Verdict verdict) {
     ObjectNode review =
         JSON.createObjectNode()
             .put("apiVersion", "admission.k8s.io/v1")
             .put("kind", "AdmissionReview");
     ObjectNode response =
-        review.putObject("response").put("uid", uid).put("allowed", verdict.isAllowed());
+        review
+            .putObject("response")
+            .put("uid", request.get("uid").asText())
+            .put("allowed", verdict.isAllowed());
     if (!verdict.isAllowed()) {
       response.putObject("status").put("code", verdict.code()).put("message", verdict.message());
     } else if (!verdict.message().isEmpty()) {
       response.putArray("warnings").add(verdict.message());
     }
-    return review.toString();
+    return review;
   }
 
   private static void sendResponse(

@@ -42,9 +42,14 @@ final class Manifests {
   /** The image's user. */
   private static final long USER_ID = 10001;
 
-  private static final long TERMINATION_GRACE_SECONDS = 60;
   private static final String PROGRESS_VOLUME = "progress";
   private static final String PROGRESS_DIRECTORY = "/etc/stretchlog/progress";
+
+  /**
+   * A node refuses SIGTERM while the gate is blocked. {@link TerminationPlanner} ends a hung one.
+   */
+  private static final long TERMINATION_GRACE_SECONDS = Duration.ofDays(365).toSeconds();
+
   private static final int PROBE_PERIOD_SECONDS = 2;
 
   private record SecretMount(String volumeName, String secretName, String directory) {}
@@ -225,8 +230,8 @@ final class Manifests {
     return createContainerBuilder(role)
         .withArgs("run", role.getLabel(), "--config", NodeConfigs.CONFIG_FILE, "--id", "$(NODE_ID)")
         .withPorts(ports)
-        .withStartupProbe(buildProbe(role, "/healthz", Duration.ofMinutes(30)))
-        .withLivenessProbe(buildProbe(role, "/healthz", Duration.ofMinutes(1)))
+        .withStartupProbe(buildHealthProbe(role, Duration.ofMinutes(30)))
+        .withLivenessProbe(buildHealthProbe(role, Duration.ofMinutes(1)))
         .withReadinessProbe(buildProbe(role, "/readyz", Duration.ofSeconds(6)))
         .build();
   }
@@ -308,6 +313,14 @@ final class Manifests {
               "client-security", secrets.clientSecurity(), NodeConfigs.CLIENT_SECURITY_DIRECTORY));
     }
     return mounts;
+  }
+
+  /** A process that fails this probe hangs, so the pod's grace period must not apply. */
+  private Probe buildHealthProbe(Role role, Duration failureDuration) {
+    return buildProbe(role, "/healthz", failureDuration)
+        .edit()
+        .withTerminationGracePeriodSeconds(NodePod.KILL_GRACE_PERIOD_SECONDS)
+        .build();
   }
 
   private Probe buildProbe(Role role, String path, Duration failureDuration) {

@@ -11,6 +11,7 @@ import io.stretchlog.admin.ClusterStatus;
 import io.stretchlog.admin.PermitInfo;
 import io.stretchlog.kubernetes.resource.Claims;
 import io.stretchlog.kubernetes.resource.Deadlines;
+import io.stretchlog.kubernetes.resource.Evictions;
 import io.stretchlog.kubernetes.resource.NodePod;
 import io.stretchlog.kubernetes.resource.PermitReasons;
 import io.stretchlog.kubernetes.resource.RegionAdminClient;
@@ -296,8 +297,19 @@ public final class Reconciler {
                 () -> {
                   // The webhook confirms too, but the reconciler must be safe without it.
                   boolean isHung = controller.confirmPermit(permitId).isExempt();
-                  workloads.deletePod(pod, isHung);
+                  workloads.deletePod(pod, isHung || pod.isTerminating());
                 });
+        case StopPlanner.ConfirmAndEvict(long permitId, NodePod pod) ->
+            executeCall(
+                "evict pod " + pod.getName() + " under permit " + permitId,
+                () -> {
+                  controller.confirmPermit(permitId);
+                  new Evictions(client).evictPod(pod);
+                });
+        case StopPlanner.ConfirmPermit(long permitId) ->
+            executeCall("confirm permit " + permitId, () -> controller.confirmPermit(permitId));
+        case StopPlanner.KillPod(NodePod pod) ->
+            executeCall("kill pod " + pod.getName(), () -> workloads.deletePod(pod, true));
       }
     }
 

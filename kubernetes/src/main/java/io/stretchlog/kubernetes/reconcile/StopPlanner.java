@@ -45,13 +45,23 @@ final class StopPlanner {
 
   record WithdrawPermit(long permitId) implements Action {}
 
+  record ConfirmPermit(long permitId) implements Action {}
+
+  /** Kills the process at once if it hangs, or if its pod is already terminating. */
   record ConfirmAndDelete(long permitId, NodePod pod) implements Action {}
+
+  /** Uses the Eviction API, which observes the user's disruption budgets. */
+  record ConfirmAndEvict(long permitId, NodePod pod) implements Action {}
+
+  /** Ends the grace period of a terminating pod that needs no permit. */
+  record KillPod(NodePod pod) implements Action {}
 
   /** Deletes a pod that runs no process, and whose deletion destroys no replica. */
   record DeleteStoppedPod(NodePod pod) implements Action {}
 
   private record PermitPhase(long permitId, Permit.State state) {}
 
+  private final TerminationPlanner terminations = new TerminationPlanner();
   private final Map<PermitPhase, Long> firstSeenNanos = new HashMap<>();
   private final Map<PermitPhase, Long> renewalNanos = new HashMap<>();
 
@@ -88,7 +98,7 @@ final class StopPlanner {
     renewalNanos.keySet().retainAll(phases);
     phases.forEach(phase -> firstSeenNanos.putIfAbsent(phase, nowNanos));
 
-    List<Action> actions = new ArrayList<>();
+    List<Action> actions = new ArrayList<>(terminations.planActions(pods, status, nowNanos));
     for (NodePod pod : pods) {
       String reason = stopReasons.get(pod.nodeId());
       Optional<PermitInfo> permit =
@@ -114,7 +124,7 @@ final class StopPlanner {
           continue;
         }
         if (isStopDue(pod, permit.get(), reason != null, status, nowNanos)) {
-          actions.add(new ConfirmAndDelete(permit.get().permitId(), pod));
+          actions.add(createStop(pod, permit.get(), reason != null));
         } else if (reason != null && startRenewal(permit.get(), nowNanos)) {
           actions.add(new RenewLease(permit.get().permitId()));
         }
@@ -167,7 +177,14 @@ final class StopPlanner {
     return wipesDisk(reason) ? isEnding || !permit.wipesDisk() : isEnding && pod.isDisrupted();
   }
 
-  private static RequestPermit createRequest(NodePod pod, String reason) {
+  /** A stop that only completes another's admitted request must not override its refusal. */
+  private static Action createStop(NodePod pod, PermitInfo permit, boolean mustStop) {
+    return mustStop || permit.isRestart()
+        ? new ConfirmAndDelete(permit.permitId(), pod)
+        : new ConfirmAndEvict(permit.permitId(), pod);
+  }
+
+  static RequestPermit createRequest(NodePod pod, String reason) {
     return new RequestPermit(new PermitRequest(pod.nodeId(), wipesDisk(reason), false, reason));
   }
 

@@ -145,15 +145,15 @@ public final class Workloads {
   /**
    * Deletes exactly this pod, and never its replacement. The typed client has no such precondition.
    *
-   * @param isHung whether to kill the process before it can resume and rejoin its quorums
+   * @param killsProcess whether to end the process at once, as before it can resume from a hang
    */
-  void deletePod(NodePod pod, boolean isHung) {
+  void deletePod(NodePod pod, boolean killsProcess) {
     client.raw(
         "/api/v1/namespaces/" + client.getNamespace() + "/pods/" + pod.getName(),
         "DELETE",
         new DeleteOptionsBuilder()
-            // With 0, the replacement could start before the process has ended.
-            .withGracePeriodSeconds(isHung ? Long.valueOf(1) : null)
+            .withGracePeriodSeconds(
+                killsProcess ? Long.valueOf(NodePod.KILL_GRACE_PERIOD_SECONDS) : null)
             .withNewPreconditions()
             .withUid(pod.uid())
             .endPreconditions()

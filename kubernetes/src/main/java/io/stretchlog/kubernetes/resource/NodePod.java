@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param isRunning whether the kubelet last reported the node's container as running
  * @param isDisrupted whether Kubernetes has tried to remove the pod, as from a failed machine
  * @param ownerUid the uid of the pod's StatefulSet, or null if the pod is an orphan
+ * @param gracePeriodSeconds the time from SIGTERM to SIGKILL, as shortened by a deletion
+ * @param skipsPermit whether the pod has {@link Claims#SKIP_PERMIT_ANNOTATION}
  */
 public record NodePod(
     Role role,
@@ -33,8 +35,13 @@ public record NodePod(
     boolean isReady,
     boolean isDisrupted,
     @Nullable String ownerUid,
-    RestartState restartState) {
+    RestartState restartState,
+    long gracePeriodSeconds,
+    boolean skipsPermit) {
   public static final String CONTAINER_NAME = "stretchlog";
+
+  /** Kills a process at once. With 0, its replacement could start before it has ended. */
+  public static final long KILL_GRACE_PERIOD_SECONDS = 1;
 
   /**
    * Returns nothing for a pod that is neither a broker nor a controller. Blocks on {@link
@@ -86,7 +93,15 @@ public record NodePod(
                 ownerUid,
                 nodeContainer
                     .map(container -> RestartState.convertStatus(metadata, container))
-                    .orElse(RestartState.INITIAL)));
+                    .orElse(RestartState.INITIAL),
+                getGracePeriodSeconds(pod),
+                "true".equals(metadata.getAnnotations().get(Claims.SKIP_PERMIT_ANNOTATION))));
+  }
+
+  private static long getGracePeriodSeconds(Pod pod) {
+    return Optional.ofNullable(pod.getMetadata().getDeletionGracePeriodSeconds())
+        .or(() -> Optional.ofNullable(pod.getSpec().getTerminationGracePeriodSeconds()))
+        .orElse(0L);
   }
 
   private static @Nullable String findCondition(PodStatus status, String type) {

@@ -12,6 +12,7 @@ public final class PermitReasons {
   public static final String DISK_REPLACEMENT = PREFIX + "disk replacement";
   public static final String FORCED_DISK_REPLACEMENT = PREFIX + "forced disk replacement";
   public static final String DISRUPTION = PREFIX + "disruption";
+  public static final String OVERDUE_TERMINATION = PREFIX + "overdue termination";
   public static final String ROLLOUT = PREFIX + "rollout";
   public static final String SCALE_DOWN = PREFIX + "scale-down";
 

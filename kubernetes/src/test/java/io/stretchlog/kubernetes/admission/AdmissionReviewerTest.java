@@ -24,12 +24,16 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The webhook's decisions, with the real admin client and a fake controller. */
 class AdmissionReviewerTest {
@@ -51,6 +55,8 @@ class AdmissionReviewerTest {
   private StatefulSet statefulSet =
       new StatefulSetBuilder().withNewMetadata().withUid("owner").endMetadata().build();
   private String region = "a";
+  private Iterator<Optional<String>> evictionRefusals =
+      Stream.generate(Optional::<String>empty).iterator();
   private Duration timeout = Duration.ofMinutes(1);
 
   AdmissionReviewerTest() throws IOException {}
@@ -95,6 +101,43 @@ class AdmissionReviewerTest {
     controller.permitState = Permit.State.GRANTED;
     controller.behaviour = Behaviour.DROP_CONNECTION;
     assertThat(review(createRequest(stop)).code()).isEqualTo(429);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void evictionThatABudgetRefusesConfirmsNoPermit(int passingCheckCount) {
+    controller.permitState = Permit.State.GRANTED;
+    evictionRefusals =
+        Stream.of(Optional.<String>empty(), Optional.of("budget exhausted"))
+            .skip(1 - passingCheckCount)
+            .iterator();
+
+    assertThat(review(createRequest(Stop.EVICTION)))
+        .isEqualTo(Verdict.requireRetry("no permit for stretchlog-broker-101: budget exhausted"));
+    assertThat(controller.requests).hasSize(passingCheckCount);
+    assertThat(controller.permitState).isEqualTo(Permit.State.GRANTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"uid, uid, 200", "uid, other, 409", "resourceVersion, 1, 409"})
+  void evictionRequestsAPermitOnlyIfItsPreconditionHolds(String field, String value, int code) {
+    controller.permitState = Permit.State.GRANTED;
+    ObjectNode request = createRequest(Stop.EVICTION);
+    request.withObject("/object/deleteOptions/preconditions").put(field, value);
+
+    assertThat(review(request).code()).isEqualTo(code);
+    assertThat(controller.requests).hasSize(code == 200 ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 200", "1, 200", "2, 403", "3599, 403", "3600, 200"})
+  void deletionMayNotScheduleALaterKill(long gracePeriodSeconds, int code) {
+    controller.permitState = Permit.State.GRANTED;
+    pod.getSpec().setTerminationGracePeriodSeconds(3600L);
+    ObjectNode request = createRequest(Stop.DELETION);
+    request.putObject("options").put("gracePeriodSeconds", gracePeriodSeconds);
+
+    assertThat(review(request).code()).isEqualTo(code);
   }
 
   @Test
@@ -320,7 +363,11 @@ class AdmissionReviewerTest {
 
   private Verdict review(ObjectNode request) {
     return new AdmissionReviewer(
-            "stretchlog", this::findObject, new PermitGate(client, region, Duration.ZERO), timeout)
+            "stretchlog",
+            this::findObject,
+            _ -> evictionRefusals.next(),
+            new PermitGate(client, region, Duration.ZERO),
+            timeout)
         .reviewRequest(request);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stretchlog.transport.tls.CertificateGenerator;
 import io.stretchlog.transport.tls.CertifiedKey;
 import java.io.IOException;
@@ -17,7 +18,10 @@ import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -26,6 +30,16 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The webhook's wire format. */
 class WebhookServerTest {
+  private static final String EVICTION =
+      """
+      {"request": {"uid": "1", "operation": "CREATE", "name": "stretchlog-broker-101",
+       "userInfo": {"groups": ["a"], "username": "drainer"}, "oldObject": null, "dryRun": false,
+       "object": {"metadata": {"annotation": "%s"}, "deleteOptions": {}}}}
+      """
+          .formatted("x".repeat(100_000));
+
+  private final AtomicLong nowNanos = new AtomicLong();
+
   @TempDir Path directory;
 
   @Test
@@ -75,9 +89,67 @@ class WebhookServerTest {
     assertThat(reviews).isEmpty();
   }
 
+  @Test
+  void anonymousWebhookAllowsOnlyWhatHasJustBeenAdmitted() throws Exception {
+    Queue<Verdict> verdicts =
+        new ConcurrentLinkedQueue<>(
+            List.of(Verdict.requireRetry("blocked"), Verdict.ALLOWED, Verdict.ALLOWED));
+    String dryRun = EVICTION.replace("{}", "{\"dryRun\": [\"All\"]}");
+    String refusal = AdmissionTable.REFUSAL.message();
+    try (HttpClient client = createClient(writeCertificateOfNewAuthority());
+        WebhookServer server = startServer(_ -> verdicts.remove())) {
+      sendReview(client, server, EVICTION);
+      sendReview(client, server, dryRun);
+      assertThat(sendReview(client, server, "/verify", dryRun).body()).contains("\"allowed\":true");
+      assertThat(sendReview(client, server, "/verify", EVICTION).body()).contains(refusal, "429");
+      assertThat(verdicts).as("anonymous calls never reach the reviewer").hasSize(1);
+
+      sendReview(client, server, EVICTION);
+      assertThat(sendReview(client, server, "/verify", EVICTION).body())
+          .contains("\"allowed\":true");
+      for (String value : List.of("drainer", "101", "CREATE")) {
+        assertThat(sendReview(client, server, "/verify", EVICTION.replace(value, "2")).body())
+            .contains(refusal);
+      }
+      nowNanos.addAndGet(AdmissionTable.VALIDITY.toNanos() + 1);
+      assertThat(sendReview(client, server, "/verify", EVICTION).body()).contains(refusal);
+    }
+  }
+
+  @Test
+  void anonymousWebhookRefusesMalformedAndOversizedFields() throws Exception {
+    String longUid = "{\"request\": {\"uid\": \"" + "1".repeat(20_000) + "\"}}";
+    try (HttpClient client = createClient(writeCertificateOfNewAuthority());
+        WebhookServer server = startServer(_ -> Verdict.ALLOWED)) {
+      for (String body : List.of("", "{}", "not JSON", longUid)) {
+        assertThat(sendReview(client, server, "/verify", body).statusCode()).isEqualTo(400);
+      }
+    }
+  }
+
+  @Test
+  void admittedEvictionLosesItsGracePeriod() throws Exception {
+    try (HttpClient client = createClient(writeCertificateOfNewAuthority());
+        WebhookServer server = startServer(_ -> Verdict.ALLOWED)) {
+      String body =
+          sendReview(client, server, EVICTION.replace("{}", "{\"gracePeriodSeconds\": 600}"))
+              .body();
+
+      assertThat(new ObjectMapper().readTree(body).at("/response/patch").binaryValue())
+          .asString()
+          .isEqualTo("[{\"op\":\"remove\",\"path\":\"/deleteOptions/gracePeriodSeconds\"}]");
+      assertThat(sendReview(client, server, EVICTION).body()).doesNotContain("patch");
+    }
+  }
+
   private WebhookServer startServer(Function<JsonNode, Verdict> reviewer) throws IOException {
     Path tokenFile = Files.writeString(directory.resolve("token"), "secret");
-    return new WebhookServer(new InetSocketAddress("127.0.0.1", 0), directory, tokenFile, reviewer);
+    return new WebhookServer(
+        new InetSocketAddress("127.0.0.1", 0),
+        directory,
+        tokenFile,
+        reviewer,
+        new AdmissionTable((_, _) -> {}, nowNanos::get, Duration.ZERO));
   }
 
   /** Returns the authority. */

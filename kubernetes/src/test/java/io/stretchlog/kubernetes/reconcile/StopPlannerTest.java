@@ -109,7 +109,8 @@ class StopPlannerTest {
     assertThat(planActions(Map.of(), permit)).isEmpty();
     nowNanos += StopPlanner.UNFINISHED_STOP_TIMEOUT.toNanos();
     assertThat(planActions(Map.of(), permit))
-        .containsExactly(new ConfirmAndDelete(101, pods.getFirst()));
+        .as("an eviction, which a disruption budget can still refuse")
+        .containsExactly(new StopPlanner.ConfirmAndEvict(101, pods.getFirst()));
 
     nodes = List.of(Fixtures.createNode(101, Node.State.ACTIVE, false));
     assertThat(planActions(Map.of(), permit)).isEmpty();
@@ -142,7 +143,9 @@ class StopPlannerTest {
                 false,
                 true,
                 null,
-                RestartState.INITIAL));
+                RestartState.INITIAL,
+                3600,
+                false));
     assertThat(planActions(Map.of(), permit))
         .containsExactly(new ConfirmAndDelete(101, pods.getFirst()));
   }
@@ -167,7 +170,9 @@ class StopPlannerTest {
                 false,
                 true,
                 null,
-                RestartState.INITIAL));
+                RestartState.INITIAL,
+                3600,
+                false));
     assertThat(planActions(Map.of(), permit))
         .containsExactly(
             new RequestPermit(new PermitRequest(101, false, false, PermitReasons.DISRUPTION)));
@@ -202,7 +207,9 @@ class StopPlannerTest {
                 false,
                 false,
                 null,
-                RestartState.INITIAL));
+                RestartState.INITIAL,
+                3600,
+                false));
     assertThat(planActions(Map.of(), createPermit(101, State.STOPPING, EVICTION, false))).isEmpty();
     PermitInfo exempt =
         new PermitInfo(
