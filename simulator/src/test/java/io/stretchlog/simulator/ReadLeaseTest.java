@@ -134,6 +134,17 @@ class ReadLeaseTest extends GateFixture {
   }
 
   @Test
+  void nodesWithFullDisksConfirmAChangeAndKeepTheirLeases() {
+    startCluster(1);
+    cluster.getDisk(1003).setFreeBytes(0);
+    fillDisk(3);
+
+    measureConfirmedChange();
+    assertLeasesStay(List.of(1, 2, 3), 7_000);
+    assertThat(cluster.fatalErrors).isEmpty();
+  }
+
+  @Test
   void jumpOfTheWallClockCostsOneRenewal() {
     startIdleCluster(1);
     cluster.getProcess(3).getLoop().setWallClockOffsetMillis(3_600_000);

@@ -40,7 +40,8 @@ public final class LeaseBarrier {
           ApiKeys.DESCRIBE_CONFIGS,
           ApiKeys.DESCRIBE_CLIENT_QUOTAS);
 
-  private record HeldRequest(KafkaRequest request, RequestHandler handler) {}
+  /** {@code awaitsLease} is false for a request that only follows held ones. */
+  private record HeldRequest(KafkaRequest request, RequestHandler handler, boolean awaitsLease) {}
 
   private final EventLoop loop;
   private final ClusterView view;
@@ -79,7 +80,7 @@ public final class LeaseBarrier {
       queues.put(request.getConnection(), queue);
       loop.scheduleMillis(HOLD_MILLIS, queue::checkTimeout);
     }
-    queue.requests.add(new HeldRequest(request, handler));
+    queue.requests.add(new HeldRequest(request, handler, !view.holdsLease()));
   }
 
   private boolean needsLease(KafkaRequest request) {
@@ -174,8 +175,11 @@ public final class LeaseBarrier {
     void releaseRequests() {
       while (!requests.isEmpty()) {
         HeldRequest held = requests.remove();
-        // The duration of the hold says nothing about the links' capacity.
-        held.request().releaseProduceWindow();
+        if (held.awaitsLease()) {
+          // The duration of the hold says nothing about the links' capacity. The requests that this
+          // admits must count, or the clients' whole backlog would bypass the window.
+          held.request().releaseProduceWindow();
+        }
         held.request().continueWith(request -> finishHold(request, held.handler()));
       }
       queues.remove(firstRequest.getConnection(), this);
