@@ -41,7 +41,7 @@ Each broker sends one request a second to each controller and each connected bro
 
 ## Tests
 
-`ReadLeaseTest`, `WriteLeaseTest` and `LeaseBarrierTest`. Three existing tests assumed the old behavior:
+`ReadLeaseTest`, `WriteLeaseTest` and `LeaseBarrierTest`. With leases that never expire, 16 of their 23 cases fail. Three existing tests assumed the old behavior:
 
 - `AbandonedCopiesTest` now runs at feature level 1, with the same assertions. At level 2 its brokers copy a peer's metadata and delete the replicas that it inspects.
 - `ControllerRecoveryTest.executionRefusesACopyThatIsOlderThanThePlans` starts its stale broker after the others have stopped, because it would catch up from them.
