@@ -9,13 +9,15 @@ from threading import Event
 
 from confluent_kafka import Consumer, TopicPartition
 
-from lib.acceptance import Cluster, wait_until
+from lib.acceptance import Cluster, require, wait_until
 from lib.faults import Fault
 from lib.kafka_wire import Connection
 
 # Commits for the groups through a bootstrap address until the event is set.
 Committer = Callable[[str, list[str], Event], None]
 GROUPS = [f"group-{index}" for index in range(12)]
+# Exceeds every committed offset. After OFFSET_OUT_OF_RANGE, KafkaJS itself would commit -1.
+RECORD_COUNT = 10_000
 KAFKAJS_SOURCE = """
 const [servers, ...groups] = process.argv.slice(1);
 groups.forEach(async groupId => {
@@ -51,7 +53,8 @@ def commit_with_librdkafka(bootstrap: str, groups: list[str], stop_event: Event)
 
     def commit_offsets(group: str) -> None:
         consumer = Consumer({**config, "group.id": group})
-        consumer.assign([TopicPartition("orders", 0, 0)])
+        # At the log end offset, each poll waits for its timeout, which limits the commit rate.
+        consumer.assign([TopicPartition("orders", 0, RECORD_COUNT)])
         offset = 0
         while not stop_event.is_set():
             offset += 1
@@ -86,8 +89,18 @@ class OffsetMonitor:
             self.offset = offset
 
 
+def wait_for_commits(monitors: list[OffsetMonitor]) -> None:
+    start_offsets = {monitor: monitor.offset for monitor in monitors}
+    wait_until(
+        lambda: all(monitor.offset > offset for monitor, offset in start_offsets.items()),
+        60,
+        "every group has committed a higher offset",
+    )
+
+
 def find_decreases(cluster: Cluster, commit_offsets: Committer, inject_fault: Fault) -> str | None:
     cluster.run_command("topic", "create", "orders", "--partitions", 1)
+    require(cluster.produce_lines("a", "orders", range(RECORD_COUNT)), "cannot produce to orders")
     local_bootstrap, remote_bootstrap = (cluster.get_region(name)["bootstrap"] for name in "ab")
     monitors = [OffsetMonitor(remote_bootstrap, group) for group in GROUPS]
     stop_event = Event()
@@ -95,19 +108,21 @@ def find_decreases(cluster: Cluster, commit_offsets: Committer, inject_fault: Fa
         futures = [executor.submit(monitor.poll_offsets, stop_event) for monitor in monitors]
         futures.append(executor.submit(commit_offsets, local_bootstrap, GROUPS, stop_event))
         try:
-            wait_until(
-                lambda: all(monitor.offset > 0 for monitor in monitors),
-                60,
-                "every group has committed",
-            )
+            wait_for_commits(monitors)
             inject_fault(cluster)
+            if not any(monitor.decreases for monitor in monitors):
+                # A consumer or monitor that has stopped would report no decrease either.
+                wait_for_commits(monitors)
         finally:
             stop_event.set()
     for future in futures:
         future.result()
     decreases = [decrease for monitor in monitors for decrease in monitor.decreases]
+    if not decreases:
+        return None
+    group_count = sum(bool(monitor.decreases) for monitor in monitors)
+    reset_count = sum(decrease.endswith(" -1") for decrease in decreases)
     return (
-        f"committed offsets decreased {len(decreases)} times: {decreases[:3]}"
-        if decreases
-        else None
+        f"the offsets of {group_count} groups decreased {len(decreases)} times, "
+        f"{reset_count} times to -1: {decreases[:6]}"
     )
