@@ -31,14 +31,20 @@ One run each, on four overloaded cores; Kafka 4.4 with `--kafka`. Single runs gi
 | --- | --- | --- | --- |
 | Keyless KafkaJS, three isolations of 4 s: duplicates | Not run | 6 | 0 |
 | librdkafka with invalid records, the same | Not run | 32 | 0 |
-| KafkaJS commits, the same: decreases | 0 | 30 | Inconclusive |
+| KafkaJS commits, the same: decreases | 0 (empty topic) | 41 | 0 |
 | librdkafka commits, the same | Not run | 0 | Not run |
-| Keyless KafkaJS, four kills: duplicates | 1 | Not run | Not finished |
-| librdkafka with invalid records, four kills | 0 | Not run | Not run |
-| KafkaJS commits, four kills: decreases | 392 | Not run | Not finished |
+| Keyless KafkaJS, four kills: duplicates | 1 | Not run | 16 |
+| librdkafka with invalid records, four kills | 0 | Not run | 8 |
+| KafkaJS commits, four kills: decreases | 134, in 9 of 12 groups | Not run | 247, in all 12 |
 | librdkafka commits, four kills | 46 | Not run | Not finished |
-| Java splits a batch: inversions | 44 | Not run | Not finished |
-| Streams is cut off past its session timeout: low counts | 20 of 40 | Not run | Not run |
+| Java splits a batch: inversions | 44 | Not run | 43 |
+| Streams is cut off past its session timeout: low counts | 20 of 40 | Not run | 20 of 40 |
 
 - **Wrong guess:** that delayed responses expose a killed Kafka leader's writes. The proxy still delivers them, and there was no duplicate. The two duplicate workloads now delay Kafka's replication instead.
-- **Inconclusive:** that run counted 297 decreases, and the three printed ones were to -1. The workload commits past the end of an empty topic, and KafkaJS commits -1 after OFFSET_OUT_OF_RANGE (`setDefaultOffset`), so a member that joins again probably causes them. The topic needs records before any KafkaJS count of decreases can be compared.
+- **A wrong workload:** KafkaJS first had 297 decreases in short outages with the hold, 30 on 0.2.1, and 392 under Kafka's kills. The three printed ones of the 297 were to -1. It committed past the end of an empty topic, and it commits -1 after OFFSET_OUT_OF_RANGE (`setDefaultOffset`). With 10,000 records in the topic, no run had a decrease to -1.
+
+## Conclusions
+
+- **Client defects:** the split batch and Streams, whose counts match Kafka's.
+- **Open:** keyless KafkaJS records, librdkafka with invalid records, and KafkaJS commits. Kills provoked each more often here than on Kafka. In an earlier experiment Kafka duplicated 22 of librdkafka's records at eight disconnections, but that is another fault, which `local` cannot inject.
+- **Untested explanation of the duplicates:** a write that a killed gateway has forwarded is still committed, whereas a killed Kafka leader's write survives only if a follower has fetched it. The two clusters also had different CPU load, which lengthens the interval in which a write is unanswered. Repeat the comparison on idle cores.
