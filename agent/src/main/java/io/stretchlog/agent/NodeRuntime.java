@@ -6,6 +6,7 @@ import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.TransportConfigs;
 import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.metadata.rollback.RollbackCheck;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.storage.DataDirectory;
 import io.stretchlog.storage.DirectoryOrigin;

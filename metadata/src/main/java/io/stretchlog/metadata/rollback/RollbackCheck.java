@@ -1,4 +1,4 @@
-package io.stretchlog.agent;
+package io.stretchlog.metadata.rollback;
 
 import io.stretchlog.metadata.DiskProgress;
 import io.stretchlog.storage.DirectoryOrigin;
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * contain. Environment variables name the sources, because the previous release ignores them. See
  * journal/volume-rollback-evidence.md.
  */
-final class RollbackCheck {
+public final class RollbackCheck {
   private static final Logger LOG = LoggerFactory.getLogger(RollbackCheck.class);
   private static final String RECORD_PATH = "last-boot";
   private static final String BOOT_COUNT_KEY = "boot_count";
@@ -51,7 +51,7 @@ final class RollbackCheck {
   /**
    * Reads the evidence. {@code disk} is locked, and its WAL ends at {@code walPosition}. Blocks.
    */
-  RollbackCheck(Disk disk, long diskId, long walPosition, Map<String, String> environment)
+  public RollbackCheck(Disk disk, long diskId, long walPosition, Map<String, String> environment)
       throws IOException {
     this.disk = disk;
     byte[] payload =
@@ -84,7 +84,7 @@ final class RollbackCheck {
    * Passes any evidence to {@code origin}, which stores it, and only then records this boot.
    * Blocks.
    */
-  void recordBoot(DirectoryOrigin origin) throws IOException {
+  public void recordBoot(DirectoryOrigin origin) throws IOException {
     if (!findings.isEmpty()) {
       LOG.warn(
           "Data directory {} may have been rolled back: {}", disk, String.join("; ", findings));
@@ -106,7 +106,7 @@ final class RollbackCheck {
   }
 
   /** Called on the loop with the WAL's durable position. */
-  void updateWalPosition(long walPosition) {
+  public void updateWalPosition(long walPosition) {
     if (walPosition != progress.walPosition()) {
       progress = progress.withWalPosition(walPosition);
       if (progressFile != null) {
@@ -115,7 +115,7 @@ final class RollbackCheck {
     }
   }
 
-  DiskProgress getProgress() {
+  public DiskProgress getProgress() {
     return progress;
   }
 

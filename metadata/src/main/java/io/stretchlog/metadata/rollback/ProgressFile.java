@@ -1,4 +1,4 @@
-package io.stretchlog.agent;
+package io.stretchlog.metadata.rollback;
 
 import io.stretchlog.metadata.DiskProgress;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.stretchlog.agent;
+package io.stretchlog.metadata.rollback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
