@@ -10,6 +10,7 @@ import io.stretchlog.partition.ProducerBatch;
 import io.stretchlog.partition.ReadResult;
 import io.stretchlog.partition.TestProducerTable;
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.records.BatchHeader;
 import io.stretchlog.records.BatchRecords;
 import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.transport.EventLoop;
@@ -117,6 +118,27 @@ final class FakePartitions implements Partitions {
   @Override
   public void findLastBatch(long groupId, long producerId, Consumer<ProducerBatch> callback) {
     callback.accept(getLog(groupId).producers.findLastBatch(producerId));
+  }
+
+  @Override
+  public void findDuplicate(long groupId, byte[] batch, AppendCallback callback) {
+    Log log = getLog(groupId);
+    if (log.producers.tryAdmitBatch(BatchHeader.copyHeader(batch), log.endOffset, callback)) {
+      callback.onComplete(PartitionError.OUT_OF_ORDER_SEQUENCE, UNKNOWN);
+    }
+  }
+
+  @Override
+  public void recordDisplacement(
+      long groupId, byte[] stored, byte[] sent, Consumer<Boolean> callback) {
+    getLog(groupId).producers.recordDisplacement(stored, sent);
+    callback.accept(true);
+  }
+
+  @Override
+  public void removeDisplacement(long groupId, byte[] batch, Consumer<Boolean> callback) {
+    getLog(groupId).producers.removeDisplacement(batch);
+    callback.accept(true);
   }
 
   void commitAppend(HeldAppend append) {

@@ -252,6 +252,19 @@ class SequenceErrorTest {
     assertThat(produceInvalidBatch(2)).isEqualTo(Errors.INVALID_TIMESTAMP);
   }
 
+  @Test
+  void javaClientsStoredBatchIsAcknowledgedAlthoughItsRetryIsInvalid() {
+    client.identifyAsJavaClient();
+    broker.runOnLoop(() -> {
+      broker.partitions.holdsAppends = false;
+      broker.partitions.checksSequences = true;
+    });
+    client.produceBatch("t", 0, createBatch(0, "value"));
+
+    assertThat(produceInvalidBatch(0)).isEqualTo(Errors.NONE);
+    assertThat(produceInvalidBatch(1)).isEqualTo(Errors.INVALID_TIMESTAMP);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, NOT_ENOUGH_REPLICAS", "2, MESSAGE_TOO_LARGE"})
   void javaClientSplitsABatchThatIsNotItsOldest(int recordCount, Errors expected) {

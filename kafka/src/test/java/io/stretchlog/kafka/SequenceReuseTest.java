@@ -149,6 +149,17 @@ class SequenceReuseTest {
   }
 
   @Test
+  void retryOfTheDisplacedBatchFailsAgainIfItsRefusalWasLost() throws Exception {
+    produceWithRetries(0, "a");
+    produceWithRetries(0, "b");
+    try (RawClient other = broker.connect()) {
+      other.exchange(RawClient.createProduce("t", 0, createBatch(1, "a")), PRODUCE_VERSION);
+    }
+    assertThat(produceBatch(1, "a")).isEqualTo(REFUSED);
+    assertThat(getEndOffset()).isEqualTo(2);
+  }
+
+  @Test
   void displacedBatchCanTakeItsSequenceBack() {
     produceWithRetries(0, "a");
     produceWithRetries(0, "b");

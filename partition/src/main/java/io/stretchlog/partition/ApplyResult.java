@@ -1,5 +1,7 @@
 package io.stretchlog.partition;
 
+import io.stretchlog.partition.producer.BatchRefusal;
+
 /** Encodes the outcome of a command in one long: an offset, or a negated error ordinal. */
 final class ApplyResult {
   private static final PartitionError[] ERRORS = PartitionError.values();
@@ -19,6 +21,18 @@ final class ApplyResult {
 
   static long encodeError(PartitionError error) {
     return -error.ordinal();
+  }
+
+  static long encodeRefusal(BatchRefusal refusal) {
+    return encodeError(
+        switch (refusal) {
+          case OUT_OF_ORDER_SEQUENCE -> PartitionError.OUT_OF_ORDER_SEQUENCE;
+          case DUPLICATE_SEQUENCE -> PartitionError.DUPLICATE_SEQUENCE;
+          case INVALID_PRODUCER_EPOCH -> PartitionError.INVALID_PRODUCER_EPOCH;
+          case UNKNOWN_PRODUCER_ID -> PartitionError.UNKNOWN_PRODUCER_ID;
+          case LOOKUP_REQUIRED -> PartitionError.LOOKUP_REQUIRED;
+          case RENUMBERED_RETRY -> PartitionError.RENUMBERED_RETRY;
+        });
   }
 
   static PartitionError decodeError(long result) {

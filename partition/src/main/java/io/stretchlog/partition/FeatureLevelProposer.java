@@ -24,8 +24,12 @@ final class FeatureLevelProposer {
     this.groups = groups;
   }
 
+  int getClusterLevel() {
+    return transport.getFeatureLevel();
+  }
+
   void proposeIfNeeded(long groupId, @Nullable PartitionReplica localReplica) {
-    int level = transport.getFeatureLevel();
+    int level = getClusterLevel();
     if ((localReplica != null && localReplica.getState().getFeatureLevel() >= level)
         || proposedLevelsByGroupId.get(groupId) >= level) {
       return;

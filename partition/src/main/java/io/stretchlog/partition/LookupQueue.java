@@ -5,8 +5,8 @@ import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Bounds a broker's concurrent lookups by time. Each holds an index block or a batch in memory, and
- * occupies one of the threads that also read for consumers.
+ * Bounds a broker's concurrent lookups of one kind. Each holds an index block or a batch in memory,
+ * and occupies one of the threads that also read for consumers.
  */
 final class LookupQueue {
   static final int MAX_RUNNING_COUNT = 4;

@@ -9,7 +9,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
 
 /**
  * Visits every local replica once per sweep, for retention, compaction and producer eviction. One
@@ -35,7 +34,7 @@ final class MaintenanceSweep {
   MaintenanceSweep(
       EventLoop loop,
       ClusterClock clock,
-      IntSupplier clusterFeatureLevel,
+      FeatureLevelProposer featureLevels,
       Groups groups,
       GroupLocator locator,
       Collection<PartitionReplica> replicas,
@@ -51,10 +50,13 @@ final class MaintenanceSweep {
     confirmer = new SettingsConfirmer(settingsSource);
     retention =
         new Retention(
-            groups, new VoterSizePoll(groups, client, clusterFeatureLevel), confirmer, isDiskFull);
+            groups,
+            new VoterSizePoll(groups, client, featureLevels::getClusterLevel),
+            confirmer,
+            isDiskFull);
     compactor = new Compactor(loop, groups, worker, confirmer, isDiskFull);
     horizon = new TombstoneHorizon(clock, groups, locator, client, confirmer);
-    evictor = new ProducerEvictor(groups, maxProducerCount);
+    evictor = new ProducerEvictor(groups, featureLevels, maxProducerCount);
     loop.scheduleAligned(TICK_MILLIS, this::runTick);
   }
 

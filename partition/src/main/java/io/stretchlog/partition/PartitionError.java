@@ -18,6 +18,10 @@ public enum PartitionError {
   DUPLICATE_SEQUENCE,
   /** The producer has already written with a higher epoch. */
   INVALID_PRODUCER_EPOCH,
-  /** The producer's state was evicted, or never existed, and its sequence is not zero. */
-  UNKNOWN_PRODUCER_ID
+  /** The producer's state has expired, or never existed, and its sequence is not zero. */
+  UNKNOWN_PRODUCER_ID,
+  /** The producer may be archived. {@link Partitions#append} handles this, and never reports it. */
+  LOOKUP_REQUIRED,
+  /** The records are stored with another sequence; see {@link Partitions#recordDisplacement}. */
+  RENUMBERED_RETRY
 }

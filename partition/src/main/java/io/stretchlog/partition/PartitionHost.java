@@ -2,6 +2,7 @@ package io.stretchlog.partition;
 
 import io.stretchlog.partition.backfill.Backfill;
 import io.stretchlog.partition.backfill.BackfillConfig;
+import io.stretchlog.partition.backfill.BackfillReplica;
 import io.stretchlog.partition.backfill.SourceGenerations;
 import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
 import io.stretchlog.partition.proto.PartitionProto.ReplicaRequest;
@@ -12,8 +13,10 @@ import io.stretchlog.replication.api.GroupLocator;
 import io.stretchlog.replication.api.GroupStatus;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.storage.Storage;
+import io.stretchlog.storage.api.SegmentStore;
 import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.Rpc;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;
@@ -22,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /** The partition replicas of one broker; routes each call to one of them or to another broker. */
@@ -29,11 +33,16 @@ public final class PartitionHost implements Partitions {
   /** How long a replica may take to apply a batch that another one has acknowledged. */
   private static final int APPEND_TIME_WAIT_MILLIS = 1_000;
 
+  /** The memory for filters of archived producers, per producer that the tables may hold. */
+  private static final int FILTER_BYTES_PER_PRODUCER = 24;
+
   private final Transport transport;
   private final Groups groups;
   private final GroupLocator locator;
   private final SourceGenerations assignedGenerations;
   private final Long2ObjectHashMap<PartitionReplica> replicas =
+      new Long2ObjectHashMap<>(64, 0.6f, false);
+  private final Long2ObjectHashMap<BackfillReplica> logsById =
       new Long2ObjectHashMap<>(64, 0.6f, false);
   private final PartitionReplica.Services services;
   private final ReplicaReader reader;
@@ -41,6 +50,9 @@ public final class PartitionHost implements Partitions {
   private final MaintenanceSweep sweep;
   private final ClusterClock clock;
   private final FeatureLevelProposer featureLevels;
+  private final ProducerFinder producerFinder;
+  private final ProducerRestorer producerRestorer;
+  private final DisplacementRecorder displacements;
 
   /**
    * Registers the peer services and starts the timers. Call it in the task that creates the node.
@@ -73,7 +85,7 @@ public final class PartitionHost implements Partitions {
             storage,
             config,
             this::getSourceGeneration,
-            replicas);
+            logsById);
     services =
         new PartitionReplica.Services(
             loop,
@@ -82,6 +94,10 @@ public final class PartitionHost implements Partitions {
             storage.getSegments(),
             backfill,
             new LookupQueue(loop),
+            new ProducerArchive.Services(
+                logsById,
+                new LookupQueue(loop),
+                new MutableLong(maxProducerCount * FILTER_BYTES_PER_PRODUCER)),
             storage::isUnverifiedCopy,
             storage.getWal()::isFull);
     reader = new ReplicaReader(loop, transport, groups, backfill);
@@ -99,11 +115,14 @@ public final class PartitionHost implements Partitions {
     clock = new ClusterClock(loop, transport);
     new ClockSkewStore(loop, clock, storage).startStoring();
     featureLevels = new FeatureLevelProposer(transport, groups);
+    producerFinder = new ProducerFinder(groups, locator, replicas, client);
+    producerRestorer = new ProducerRestorer(groups, producerFinder);
+    displacements = new DisplacementRecorder(transport, groups);
     sweep =
         new MaintenanceSweep(
             loop,
             clock,
-            transport::getFeatureLevel,
+            featureLevels,
             groups,
             locator,
             replicas.values(),
@@ -115,7 +134,8 @@ public final class PartitionHost implements Partitions {
   }
 
   /** Either the metadata or the group's own configuration can be the newer one. */
-  private int getSourceGeneration(long groupId, int nodeId) {
+  private int getSourceGeneration(long logId, int nodeId) {
+    long groupId = SegmentStore.getGroupId(logId);
     int generation = assignedGenerations.getGeneration(groupId, nodeId);
     GroupStatus status = groups.getStatus(groupId);
     if (status != null) {
@@ -130,7 +150,10 @@ public final class PartitionHost implements Partitions {
 
   /** Returns the ids of all partition logs on this disk, whether or not they are open. */
   public List<Long> listStoredPartitionIds() {
-    return services.segments().getLogIds();
+    return services.segments().getLogIds().stream()
+        .map(SegmentStore::getGroupId)
+        .distinct()
+        .toList();
   }
 
   /**
@@ -159,6 +182,7 @@ public final class PartitionHost implements Partitions {
     }
     PartitionReplica replica = new PartitionReplica(groupId, self, settings, services);
     replicas.put(groupId, replica);
+    logsById.put(groupId, replica);
     groups.openGroup(groupId, self, initialVoters, preferredLeaderNodeId, replica);
     replica.discardInheritedLogIfUnsafe();
   }
@@ -166,10 +190,15 @@ public final class PartitionHost implements Partitions {
   @Override
   public void deletePartition(long groupId) {
     PartitionReplica replica = replicas.remove(groupId);
+    logsById.remove(groupId);
     groups.deleteGroup(groupId);
     featureLevels.forgetPartition(groupId);
     if (replica == null) {
       services.segments().openLog(groupId).delete();
+      long archiveId = SegmentStore.getAuxiliaryLogId(groupId);
+      if (services.segments().containsLog(archiveId)) {
+        services.segments().openLog(archiveId).delete();
+      }
     } else {
       replica.deleteReplica();
     }
@@ -205,8 +234,39 @@ public final class PartitionHost implements Partitions {
       }
       command = correctAppendTime(batch);
     }
-    featureLevels.proposeIfNeeded(groupId, replicas.get(groupId));
-    groups.propose(groupId, command, new ProposalAdapter(callback));
+    PartitionReplica replica = replicas.get(groupId);
+    featureLevels.proposeIfNeeded(groupId, replica);
+    if (!BatchHeader.isIdempotent(command)) {
+      groups.propose(groupId, command, new ProposalAdapter(callback));
+    } else if (displacements.detectRenumberedRetry(groupId, command)) {
+      callback.onComplete(PartitionError.RENUMBERED_RETRY, UNKNOWN);
+    } else {
+      producerRestorer.proposeBatch(groupId, replica, command, new ProposalAdapter(callback));
+    }
+  }
+
+  @Override
+  public void findDuplicate(long groupId, byte[] batch, AppendCallback callback) {
+    if (transport.getFeatureLevel() < FeatureLevel.LEVEL_2
+        || BatchHeader.getLastOffsetDelta(batch) < 0) {
+      callback.onComplete(PartitionError.OUT_OF_ORDER_SEQUENCE, UNKNOWN);
+      return;
+    }
+    PartitionReplica replica = replicas.get(groupId);
+    featureLevels.proposeIfNeeded(groupId, replica);
+    producerRestorer.proposeBatch(
+        groupId, replica, BatchHeader.copyHeader(batch), new ProposalAdapter(callback));
+  }
+
+  @Override
+  public void recordDisplacement(
+      long groupId, byte[] stored, byte[] sent, Consumer<Boolean> callback) {
+    displacements.recordDisplacement(groupId, stored, sent, callback);
+  }
+
+  @Override
+  public void removeDisplacement(long groupId, byte[] batch, Consumer<Boolean> callback) {
+    displacements.removeDisplacement(groupId, batch, callback);
   }
 
   /** A gateway retries a batch with the stamp of its first attempt. */
@@ -244,20 +304,8 @@ public final class PartitionHost implements Partitions {
 
   @Override
   public void findLastBatch(long groupId, long producerId, Consumer<ProducerBatch> callback) {
-    PartitionReplica replica = replicas.get(groupId);
-    if (replica == null || !replica.isTrusted()) {
-      client.findLastBatch(groupId, locator.getReplicaNodeIds(groupId), producerId, callback);
-      return;
-    }
-    groups.confirmRead(
-        groupId,
-        isConfirmed -> {
-          if (isConfirmed) {
-            callback.accept(replica.getState().getProducers().findLastBatch(producerId));
-          } else {
-            client.findLastBatch(groupId, replica.getSourceNodeIds(), producerId, callback);
-          }
-        });
+    producerFinder.findProducer(
+        groupId, producerId, true, lookup -> callback.accept(lookup.lastBatch()));
   }
 
   private void readAppendedBatch(long groupId, long baseOffset, Consumer<ReadResult> onRead) {

@@ -5,6 +5,7 @@ import com.google.protobuf.Parser;
 import io.stretchlog.partition.backfill.Backfill;
 import io.stretchlog.partition.backfill.BackfillReplica;
 import io.stretchlog.partition.cleanup.CompactionProgress;
+import io.stretchlog.partition.producer.ProducerRegistry;
 import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
 import io.stretchlog.partition.proto.PartitionProto.LocalProgress;
 import io.stretchlog.partition.proto.PartitionProto.PartitionSnapshot;
@@ -19,7 +20,6 @@ import io.stretchlog.storage.api.PartitionLog;
 import io.stretchlog.storage.api.SegmentStore;
 import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.transport.EventLoop;
-import io.stretchlog.transport.FeatureLevel;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -27,6 +27,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The local replica of one partition: applies committed commands to the replicated {@link
@@ -44,6 +45,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
       SegmentStore segments,
       Backfill backfill,
       LookupQueue lookups,
+      ProducerArchive.Services archives,
       BooleanSupplier isUnverifiedCopy,
       BooleanSupplier isDiskFull) {}
 
@@ -55,6 +57,10 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   private final AppendTimeline timeline = new AppendTimeline();
   private final ReadLease readLease;
   private PartitionLog log;
+
+  /** Null until the partition archives a producer. */
+  private @Nullable ProducerArchive archive;
+
   private PartitionState state = new PartitionState();
   private volatile PartitionSettings settings;
   private long leaderTerm = NO_TERM;
@@ -84,6 +90,30 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     readLease = new ReadLease(services.loop(), services.groups(), groupId);
     log = openLog();
     compaction.addDirtyBytes(log.getSizeBytes());
+    state.getProducers().setArchiveWriter(this::appendArchiveBlock);
+  }
+
+  private void appendArchiveBlock(StoredBatch block) {
+    openArchive().appendBlock(block);
+  }
+
+  private ProducerArchive openArchive() {
+    if (archive == null) {
+      archive = new ProducerArchive(this);
+      services.archives().logsById().put(archive.getLogId(), archive);
+    }
+    return archive;
+  }
+
+  /** Passes what this replica knows of {@code producerId}, possibly inside the call. */
+  void findProducer(long producerId, Consumer<ProducerLookup> callback) {
+    ProducerRegistry producers = state.getProducers();
+    if (producers.needsLookup(producerId)) {
+      openArchive().findProducer(producerId, callback);
+    } else {
+      byte[] encodedState = producers.getTable().findEncodedState(producerId);
+      callback.accept(ProducerLookup.createForState(encodedState, producers.getArchiveEndOffset()));
+    }
   }
 
   private PartitionLog openLog() {
@@ -101,6 +131,9 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
       if (state.getLogStartOffset() > log.getStartOffset()) {
         log.deleteBefore(state.getLogStartOffset());
         updateGapFreeIndex();
+      }
+      if (archive != null) {
+        archive.deleteExpiredBlocks();
       }
       discardInheritedLogIfUnsafe();
       return result;
@@ -143,16 +176,11 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     boolean isValid =
         BatchHeader.isBatch(command)
             ? StoredBatch.hasValidHeader(command)
-            : isSupported(ControlCommand.parseFrom(command));
+            : ControlCommands.isValid(ControlCommand.parseFrom(command));
     if (!isValid) {
       throw new IOException(
           "malformed command of " + command.length + " bytes for group " + groupId);
     }
-  }
-
-  private static boolean isSupported(ControlCommand command) {
-    return command.getCommandCase() != ControlCommand.CommandCase.COMMAND_NOT_SET
-        && command.getRaiseFeatureLevel() <= FeatureLevel.MAX_SUPPORTED;
   }
 
   @Override
@@ -162,7 +190,8 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   @Override
   public boolean consumesDiskSpace(byte[] command) {
-    return BatchHeader.isBatch(command);
+    return BatchHeader.isBatch(command)
+        || parseMessage(ControlCommand.parser(), command).getProducerCommand().hasArchiveBelow();
   }
 
   @Override
@@ -207,7 +236,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     long startOffset = parseMessage(PartitionSnapshot.parser(), snapshot).getLogStartOffset();
     log.deleteBefore(Math.min(startOffset, state.getEndOffset()));
     updateGapFreeIndex();
-    return log.syncBatches();
+    return log.syncBatches() && (archive == null || archive.getLog().syncBatches());
   }
 
   private void loadSnapshot(PartitionSnapshot snapshot) {
@@ -216,6 +245,11 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     state = new PartitionState(snapshot);
     timeline.restoreSamples(snapshot.getLocalProgress());
     log.deleteBefore(state.getLogStartOffset());
+    state.getProducers().setArchiveWriter(this::appendArchiveBlock);
+    if (state.getProducers().hasArchive()
+        || services.segments().containsLog(SegmentStore.getAuxiliaryLogId(groupId))) {
+      openArchive().deleteExpiredBlocks();
+    }
     handleNewGaps();
   }
 
@@ -269,22 +303,27 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
                 voter.region().equals(self.region()) && voter.generation() >= self.generation());
   }
 
-  private void handleNewGaps() {
+  void handleNewGaps() {
     if (isDeleted) {
       return;
     }
-    List<OffsetRange> gaps = getGaps();
+    List<OffsetRange> gaps = getLogGaps();
     if (!gaps.isEmpty()) {
       compaction.recordGap(gaps.getFirst().fromOffset());
       services.backfill().scheduleGaps(this);
     }
+    if (archive != null) {
+      services.backfill().scheduleGaps(archive);
+    }
     updateGapFreeIndex();
   }
 
-  private void updateGapFreeIndex() {
-    List<OffsetRange> gaps = getGaps();
+  void updateGapFreeIndex() {
+    List<OffsetRange> gaps = getLogGaps();
     long index = Long.MAX_VALUE;
-    if (!gaps.isEmpty()) {
+    if (archive != null && !archive.getLogGaps().isEmpty()) {
+      index = 0;
+    } else if (!gaps.isEmpty()) {
       // The index of an arbitrary offset is not known, so damage to older data counts as index 0.
       index = gaps.getFirst().fromOffset() >= lastGapFreeOffset ? lastGapFreeIndex : 0;
     }
@@ -328,8 +367,12 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     return !isFullFollower() && services.groups().hasCaughtUpWithLeader(groupId);
   }
 
+  long getGroupId() {
+    return groupId;
+  }
+
   @Override
-  public long getGroupId() {
+  public long getLogId() {
     return groupId;
   }
 
@@ -340,13 +383,25 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   @Override
   public List<OffsetRange> getGaps() {
+    return archive == null
+        ? getLogGaps()
+        : OffsetRange.uniteRanges(getLogGaps(), archive.getLogGaps());
+  }
+
+  @Override
+  public List<OffsetRange> getLogGaps() {
     return log.getGaps(state.getEndOffset());
   }
 
-  /** Covers the gaps without records, like a compacted range. The other replicas copy that. */
   @Override
   public void abandonGaps(List<OffsetRange> ranges, Runnable onDurable) {
-    List<OffsetRange> lost = OffsetRange.intersectRanges(getGaps(), ranges);
+    abandonLogGaps(
+        ranges, archive == null ? onDurable : () -> openArchive().abandonGaps(ranges, onDurable));
+  }
+
+  /** Covers the gaps without records, like a compacted range. The other replicas copy that. */
+  private void abandonLogGaps(List<OffsetRange> ranges, Runnable onDurable) {
+    List<OffsetRange> lost = OffsetRange.intersectRanges(getLogGaps(), ranges);
     if (isDeleted || lost.isEmpty()) {
       onDurable.run();
       return;
@@ -366,7 +421,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
             services.backfill().cancelGaps(groupId);
             handleNewGaps();
           }
-          abandonGaps(lost.subList(1, lost.size()), onDurable);
+          abandonLogGaps(lost.subList(1, lost.size()), onDurable);
         });
   }
 
@@ -408,6 +463,9 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     leaderTerm = NO_TERM;
     services.backfill().cancelGaps(groupId);
     log.delete();
+    if (archive != null) {
+      archive.deleteArchive();
+    }
     listeners.notifyListeners(groupId);
   }
 
@@ -479,7 +537,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   /** Returns the end of the gap-free prefix of the committed log. */
   long getGapFreeOffset() {
-    List<OffsetRange> gaps = hasGaps() ? getGaps() : List.of();
+    List<OffsetRange> gaps = hasGaps() ? getLogGaps() : List.of();
     return Math.min(getEndOffset(), gaps.isEmpty() ? Long.MAX_VALUE : gaps.getFirst().fromOffset());
   }
 

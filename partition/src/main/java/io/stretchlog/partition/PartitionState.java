@@ -1,6 +1,8 @@
 package io.stretchlog.partition;
 
 import io.stretchlog.partition.cleanup.CleanupState;
+import io.stretchlog.partition.producer.BatchRefusal;
+import io.stretchlog.partition.producer.ProducerRegistry;
 import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
 import io.stretchlog.partition.proto.PartitionProto.PartitionSnapshot;
 import io.stretchlog.partition.proto.PartitionProto.SizeRetention;
@@ -15,7 +17,7 @@ import io.stretchlog.transport.FeatureLevel;
  */
 final class PartitionState {
 
-  private final ProducerTable producers;
+  private final ProducerRegistry producers;
   private final CleanupState cleanup;
 
   /** Selects the rules by which commands are applied. */
@@ -39,7 +41,7 @@ final class PartitionState {
               .formatted(snapshot.getVersion(), FeatureLevel.MAX_SUPPORTED + 1));
     }
     lastAppendTimeMillis = snapshot.getLastAppendTimeMillis();
-    producers = ProducerTable.parseSnapshot(snapshot);
+    producers = new ProducerRegistry(snapshot);
     endOffset = snapshot.getEndOffset();
     logStartOffset = snapshot.getLogStartOffset();
     cleanup = new CleanupState(snapshot);
@@ -50,6 +52,7 @@ final class PartitionState {
       throw new IllegalArgumentException(
           "offsets are out of order: log start %d, end %d".formatted(logStartOffset, endOffset));
     }
+    producers.checkInvariants(endOffset);
     cleanup.checkInvariants(endOffset);
   }
 
@@ -65,10 +68,23 @@ final class PartitionState {
     return snapshot;
   }
 
-  /** Returns an {@link ApplyResult}. The end offset advances only if the batch is new. */
+  /**
+   * Returns an {@link ApplyResult}. The end offset advances only if the batch is new. A header
+   * without records asks for an earlier copy, and gets OUT_OF_ORDER_SEQUENCE if there is none.
+   */
   long applyBatch(byte[] batch) {
+    boolean isQuery = BatchHeader.isHeaderOnly(batch);
+    if (isQuery && featureLevel < FeatureLevel.LEVEL_2) {
+      return ApplyResult.encodeError(PartitionError.UNAVAILABLE);
+    }
     long result = producers.admitBatch(batch, endOffset, featureLevel);
+    if (result < 0) {
+      return ApplyResult.encodeRefusal(BatchRefusal.decodeResult(result));
+    }
     if (result == endOffset) {
+      if (isQuery) {
+        return ApplyResult.encodeError(PartitionError.OUT_OF_ORDER_SEQUENCE);
+      }
       endOffset += BatchHeader.getLastOffsetDelta(batch) + 1L;
     }
     return result;
@@ -78,7 +94,7 @@ final class PartitionState {
   long markResumedEpoch(byte[] batch, long result) {
     return result >= 0
             && featureLevel >= FeatureLevel.LEVEL_2
-            && producers.hasResumed(BatchHeader.getProducerId(batch))
+            && producers.getTable().hasResumed(BatchHeader.getProducerId(batch))
         ? ApplyResult.encodeResumedOffset(result)
         : result;
   }
@@ -112,7 +128,14 @@ final class PartitionState {
       case DELETE_BY_SIZE -> deleteBySize(command.getDeleteBySize());
       case MARK_TOMBSTONES, ADVANCE_TOMBSTONE_HORIZON, COMPACT_THROUGH ->
           cleanup.applyCommand(index, command, endOffset);
-      case EVICT_PRODUCERS -> producers.evictProducersBelow(command.getEvictProducers());
+      case EVICT_PRODUCERS ->
+          producers.evictProducersBelow(command.getEvictProducers(), featureLevel);
+      case PRODUCER_COMMAND -> {
+        if (featureLevel < FeatureLevel.LEVEL_2) {
+          return ApplyResult.encodeError(PartitionError.UNAVAILABLE);
+        }
+        producers.applyCommand(command.getProducerCommand(), endOffset);
+      }
       case RAISE_FEATURE_LEVEL -> raiseFeatureLevel(command.getRaiseFeatureLevel());
       case NO_OP -> {
         return ApplyResult.encodeError(PartitionError.UNAVAILABLE);
@@ -142,7 +165,7 @@ final class PartitionState {
     return featureLevel;
   }
 
-  ProducerTable getProducers() {
+  ProducerRegistry getProducers() {
     return producers;
   }
 

@@ -86,6 +86,23 @@ public interface Partitions {
   void findLastBatch(long groupId, long producerId, Consumer<ProducerBatch> callback);
 
   /**
+   * Answers as {@link #append} would if the idempotent {@code batch} is already stored, but reads
+   * only its header and stores nothing. The error is OUT_OF_ORDER_SEQUENCE if it is not stored, and
+   * below feature level 2.
+   */
+  void findDuplicate(long groupId, byte[] batch, AppendCallback callback);
+
+  /**
+   * Records that {@code sent} will be stored with the sequence that {@code stored} was sent with.
+   * The records of either then get RENUMBERED_RETRY with any other sequence. Passes whether that
+   * has succeeded.
+   */
+  void recordDisplacement(long groupId, byte[] stored, byte[] sent, Consumer<Boolean> callback);
+
+  /** Lets the producer of {@code batch} store those records again. Passes whether it may. */
+  void removeDisplacement(long groupId, byte[] batch, Consumer<Boolean> callback);
+
+  /**
    * Reads without I/O. Returns the batches in memory from the one that contains {@code offset}, or
    * an empty result if {@code offset} is the local end offset. Returns null in every other case,
    * and on a full follower; call {@link #read} then.

@@ -120,9 +120,9 @@ final class ReplicaClient {
                         getError(response), response.getOffset(), response.getTimestamp())));
   }
 
-  /** As {@link Partitions#findLastBatch}, from one of {@code nodeIds}. */
-  void findLastBatch(
-      long groupId, List<Integer> nodeIds, long producerId, Consumer<ProducerBatch> callback) {
+  /** Looks up a producer in the current state of one of {@code nodeIds}. */
+  void findProducer(
+      long groupId, List<Integer> nodeIds, long producerId, Consumer<ProducerLookup> callback) {
     callReplicas(
         nodeIds,
         ReplicaRequest.newBuilder()
@@ -130,17 +130,7 @@ final class ReplicaClient {
             .setListOffsetTimestamp(Partitions.LATEST_TIMESTAMP)
             .setProducerId(producerId)
             .build(),
-        (response, _) -> callback.accept(decodeLastBatch(response)));
-  }
-
-  private static ProducerBatch decodeLastBatch(@Nullable ReplicaResponse response) {
-    if (response == null) {
-      return ProducerBatch.createFailure(PartitionError.UNAVAILABLE);
-    }
-    return response.hasLastBatchSequence()
-        ? new ProducerBatch(
-            PartitionError.NONE, response.getLastBatchSequence(), response.getLastBatchOffset())
-        : ProducerBatch.createFailure(PartitionError.UNKNOWN_PRODUCER_ID);
+        (response, _) -> callback.accept(ProducerLookup.decodeResponse(response)));
   }
 
   /** Passes the compacted offset of exactly this replica, or 0 if it does not answer. */

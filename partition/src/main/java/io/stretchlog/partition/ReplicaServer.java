@@ -56,7 +56,7 @@ final class ReplicaServer implements RpcHandler<ReplicaRequest, ReplicaResponse>
               replica,
               request.getListOffsetTimestamp(),
               () -> responder.accept(createResponse(PartitionError.UNAVAILABLE).build()),
-              result -> responder.accept(encodeLookup(replica, request, result)));
+              result -> finishLookup(replica, request, result, responder));
       case GET_COMPACTED_OFFSET ->
           responder.accept(
               createResponse(PartitionError.NONE)
@@ -70,18 +70,19 @@ final class ReplicaServer implements RpcHandler<ReplicaRequest, ReplicaResponse>
     }
   }
 
-  private static ReplicaResponse encodeLookup(
-      PartitionReplica replica, ReplicaRequest request, OffsetResult result) {
+  private static void finishLookup(
+      PartitionReplica replica,
+      ReplicaRequest request,
+      OffsetResult result,
+      Consumer<ReplicaResponse> responder) {
     ReplicaResponse.Builder response =
         createResponse(result.error()).setOffset(result.offset()).setTimestamp(result.timestamp());
     if (request.hasProducerId()) {
-      ProducerBatch batch =
-          replica.getState().getProducers().findLastBatch(request.getProducerId());
-      if (batch.error() == PartitionError.NONE) {
-        response.setLastBatchSequence(batch.firstSequence()).setLastBatchOffset(batch.baseOffset());
-      }
+      replica.findProducer(
+          request.getProducerId(), lookup -> responder.accept(lookup.encodeResponse(response)));
+    } else {
+      responder.accept(response.build());
     }
-    return response.build();
   }
 
   private void serveOversizeOffset(

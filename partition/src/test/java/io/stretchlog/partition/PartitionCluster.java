@@ -34,6 +34,7 @@ final class PartitionCluster {
   PartitionSettings settings = PartitionSettings.parseTopicConfig(Map.of("retention.ms", "-1"));
   SettingsSource settingsSource = callback -> callback.accept(true);
   SourceGenerations assignedGenerations = (_, _) -> 0;
+  long maxProducerCount = Long.MAX_VALUE;
   BackfillConfig backfillConfig = BackfillConfig.DEFAULT;
 
   /** The identities with which these nodes open partition 1 at their next start. */
@@ -225,7 +226,7 @@ final class PartitionCluster {
             node.storage(),
             node.loop(),
             backfillConfig,
-            cluster.options.maxProducerCount());
+            Math.min(maxProducerCount, cluster.options.maxProducerCount()));
     hosts.put(node.nodeId(), host);
     if (learnersByNodeId.containsKey(node.nodeId())) {
       host.openPartition(1, learnersByNodeId.get(node.nodeId()), List.of(), 1, settings);

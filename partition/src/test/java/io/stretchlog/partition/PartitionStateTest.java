@@ -6,6 +6,8 @@ import static io.stretchlog.partition.TestBatches.createRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import io.stretchlog.partition.producer.ProducerRegistry;
 import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
 import io.stretchlog.partition.proto.PartitionProto.PartitionSnapshot;
 import io.stretchlog.partition.proto.PartitionProto.Producer;
@@ -105,8 +107,48 @@ class PartitionStateTest {
       }
     }
 
-    assertThat(state.getProducers().getProducerCount()).isEqualTo(ProducerTable.MAX_PRODUCER_COUNT);
+    assertThat(state.getProducers().getTable().getProducerCount())
+        .isEqualTo(ProducerRegistry.MAX_PRODUCER_COUNT);
     assertThat(state.buildSnapshot().build().getSerializedSize()).isLessThan(4 << 20);
+  }
+
+  @Test
+  void fullTableArchivesItsOldestProducersAndRefusesOutdatedLookups() {
+    applyCommand(ControlCommand.newBuilder().setRaiseFeatureLevel(FeatureLevel.LEVEL_2));
+    applyBatch(0, 0, 0, 1);
+    ControlCommand.Builder restore = ControlCommand.newBuilder();
+    var lookup = restore.getProducerCommandBuilder().getRestoreBuilder();
+    lookup.setState(ByteString.copyFrom(state.getProducers().getTable().findEncodedState(0)));
+    byte[] batch = createIdempotentBatch(0, 0, 0, 1);
+    for (int producerId = 1; producerId <= ProducerRegistry.MAX_PRODUCER_COUNT; producerId++) {
+      state.applyBatch(BatchHeader.copyWithProducer(batch, producerId, 0));
+    }
+    state = new PartitionState(state.buildSnapshot().build());
+
+    assertThat(state.getProducers().getArchiveEndOffset()).isEqualTo(16_384);
+    lookup.setSearchedOffset(16_383);
+    applyCommand(restore);
+    assertError(
+        state.applyBatch(BatchHeader.withSearchedOffset(batch, 16_383)),
+        PartitionError.LOOKUP_REQUIRED);
+    lookup.setSearchedOffset(16_384);
+    applyCommand(restore);
+    assertThat(state.applyBatch(batch)).isZero();
+  }
+
+  @Test
+  void displacedBatchIsRefusedWithAnotherSequenceAfterASnapshot() {
+    applyCommand(ControlCommand.newBuilder().setRaiseFeatureLevel(FeatureLevel.LEVEL_2));
+    applyBatch(1, 0, 0, 2);
+    applyCommand(
+        ControlCommand.newBuilder()
+            .setProducerCommand(
+                DisplacementRecorder.createRecordCommand(
+                    1, createIdempotentBatch(1, 0, 0, 2), createIdempotentBatch(1, 0, 0, 1))));
+    state = new PartitionState(state.buildSnapshot().build());
+
+    assertError(applyBatch(1, 0, 2, 2), PartitionError.RENUMBERED_RETRY);
+    assertThat(applyBatch(1, 0, 2, 1)).isEqualTo(2);
   }
 
   @Test

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.partition.PartitionCluster.Appended;
 import io.stretchlog.replication.api.ReplicationOptions;
 import io.stretchlog.storage.api.StorageConfig;
+import io.stretchlog.transport.FeatureLevel;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
+/** Below feature level 2, a partition has no archive. */
 class ProducerEvictionTest {
   private static final long SETTLE_MILLIS = 25_000;
 
@@ -55,6 +57,7 @@ class ProducerEvictionTest {
   private void startCluster(long heapBytes) {
     fixture.cluster.storageConfig = StorageConfig.DEFAULT;
     fixture.cluster.options = ReplicationOptions.createForHeap(heapBytes);
+    fixture.cluster.network.setFeatureLevel(FeatureLevel.LEVEL_1);
     fixture.start();
   }
 

@@ -4,6 +4,7 @@ import io.stretchlog.storage.api.StoredBatch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.Records;
@@ -15,6 +16,9 @@ public final class BatchHeader {
 
   /** In the base offset field, which the CRC does not cover and consumers never see. */
   private static final int RESUMABLE_FLAG_POSITION = 0;
+
+  /** The other seven bytes of that field. */
+  private static final long SEARCHED_OFFSET_MASK = -1L >>> Byte.SIZE;
 
   private static final int ATTRIBUTES_POSITION = 21;
   private static final int COMPRESSION_ATTRIBUTES = 0x07;
@@ -34,9 +38,47 @@ public final class BatchHeader {
 
   private BatchHeader() {}
 
-  /** Distinguishes a batch from a control command, which is always shorter than a header. */
+  /** Distinguishes a batch from a control command, which is short or has no magic byte. */
   public static boolean isBatch(byte[] command) {
-    return command.length >= StoredBatch.HEADER_BYTES;
+    return command.length >= StoredBatch.HEADER_BYTES && command[Records.MAGIC_OFFSET] != 0;
+  }
+
+  /** Returns whether {@code batch} is a result of {@link #copyHeader}. */
+  public static boolean isHeaderOnly(byte[] batch) {
+    return batch.length == StoredBatch.HEADER_BYTES;
+  }
+
+  /** Returns a batch with the producer and sequences of {@code batch}, and without records. */
+  public static byte[] copyHeader(byte[] batch) {
+    byte[] header = Arrays.copyOf(batch, StoredBatch.HEADER_BYTES);
+    describeOffsets(header, getLastOffsetDelta(batch) + 1);
+    return header;
+  }
+
+  /** Completes the header of {@code bytes}, so that a log stores them for {@code offsetCount}. */
+  public static void describeOffsets(byte[] bytes, int offsetCount) {
+    INTS.set(bytes, Records.SIZE_OFFSET, bytes.length - Records.LOG_OVERHEAD);
+    bytes[Records.MAGIC_OFFSET] = DefaultRecordBatch.MAGIC_VALUE_V2;
+    INTS.set(bytes, LAST_OFFSET_DELTA_POSITION, offsetCount - 1);
+    updateCrc(bytes);
+  }
+
+  /**
+   * Returns the end offset of the producer archive that lacks the producer of {@code batch}, or 0.
+   */
+  public static long getSearchedOffset(byte[] batch) {
+    return (long) LONGS.get(batch, Records.OFFSET_OFFSET) & SEARCHED_OFFSET_MASK;
+  }
+
+  /** Returns {@code batch}, or a copy if {@link #getSearchedOffset} differs from {@code offset}. */
+  public static byte[] withSearchedOffset(byte[] batch, long offset) {
+    if (getSearchedOffset(batch) == offset) {
+      return batch;
+    }
+    byte[] copy = batch.clone();
+    LONGS.set(copy, Records.OFFSET_OFFSET, offset);
+    copy[RESUMABLE_FLAG_POSITION] = batch[RESUMABLE_FLAG_POSITION];
+    return copy;
   }
 
   public static int getLastOffsetDelta(byte[] batch) {

@@ -36,6 +36,7 @@ import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -72,7 +73,6 @@ public final class ProduceHandler {
   private final ByteRateQuota quota;
   private final BatchValidator validator;
   private final ProducerRedirector redirector;
-  private final DisplacedBatches displacedBatches = new DisplacedBatches();
   private final SequenceConflicts sequenceConflicts;
   private final HeldRequests heldRequests;
   private final SecureRandom producerIdSource = new SecureRandom();
@@ -101,7 +101,7 @@ public final class ProduceHandler {
     this.refreshTrigger = refreshTrigger;
     this.quota = new ByteRateQuota(loop, view::getImage, QuotaType.PRODUCER_BYTE_RATE, tuning);
     this.validator = new BatchValidator(tuning.get(Settings.KAFKA_MAX_DECOMPRESSED_BYTES));
-    this.sequenceConflicts = new SequenceConflicts(partitions, displacedBatches);
+    this.sequenceConflicts = new SequenceConflicts(partitions);
     // The other half of the request buffer remains for available partitions.
     this.heldRequests = new HeldRequests(tuning.get(Settings.KAFKA_REQUEST_BUFFER_BYTES) / 2);
     this.redirector =
@@ -204,11 +204,11 @@ public final class ProduceHandler {
     return switch (error) {
       case NONE -> Errors.NONE;
       // These two make clients retry at the same broker, without refreshing metadata.
-      case UNAVAILABLE, OVERLOADED -> Errors.NOT_ENOUGH_REPLICAS;
+      case UNAVAILABLE, OVERLOADED, LOOKUP_REQUIRED -> Errors.NOT_ENOUGH_REPLICAS;
       case OUTCOME_UNKNOWN -> Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND;
       case UNKNOWN_PARTITION -> Errors.NOT_LEADER_OR_FOLLOWER;
       case OFFSET_OUT_OF_RANGE -> Errors.OFFSET_OUT_OF_RANGE;
-      case OUT_OF_ORDER_SEQUENCE -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+      case OUT_OF_ORDER_SEQUENCE, RENUMBERED_RETRY -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
       case DUPLICATE_SEQUENCE -> Errors.DUPLICATE_SEQUENCE_NUMBER;
       case INVALID_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
       case UNKNOWN_PRODUCER_ID -> Errors.UNKNOWN_PRODUCER_ID;
@@ -316,16 +316,12 @@ public final class ProduceHandler {
           return;
         }
         attempt.recordRefusal(e instanceof RetriableException);
-        refuseInvalidBatch(groupId, getBytes(partition), e, result);
+        pendingCount++;
+        new Batch(groupId, getBytes(partition), attempt, route.usesLogAppendTime(), result)
+            .refuseUnlessStored(e, validator.getRecordErrors());
         return;
       }
       sizeBytes += bytes.length;
-      if (mayReplaceBatches(bytes) && displacedBatches.removeRenumberedRetry(groupId, bytes)) {
-        hasRenumberedRetry = true;
-        result.setErrorMessage("These records are already stored with another sequence");
-        failBatch(result, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
-        return;
-      }
       pendingCount++;
       boolean needsRetryOrder = mayBeReorderedByRetry(bytes);
       hasReorderableBatch |= needsRetryOrder;
@@ -365,21 +361,6 @@ public final class ProduceHandler {
         batch.redirectsOnFailure = isForwardedFirstBatch;
         BatchHeader.setResumable(bytes, attempt.isResumable());
         appendBatch(groupId, bytes, batch);
-      }
-    }
-
-    private void refuseInvalidBatch(
-        long groupId, byte[] bytes, ApiException cause, PartitionProduceResponse result) {
-      result.setErrorMessage(cause.getMessage());
-      OldestBatches oldestBatches = findOldestBatches(bytes);
-      if (oldestBatches != null
-          && startsNewJavaEpoch(bytes, cause)
-          && !oldestBatches.isOldest(groupId, bytes)) {
-        oldestBatches.recordRetriableRefusal(groupId, bytes);
-        failBatch(result, Errors.NOT_ENOUGH_REPLICAS);
-      } else {
-        result.setRecordErrors(validator.getRecordErrors());
-        failBatch(result, Errors.forException(cause));
       }
     }
 
@@ -561,8 +542,45 @@ public final class ProduceHandler {
         onComplete(PartitionError.NONE, baseOffset);
       }
 
+      /** A stored batch can be invalid at its retry, by its age or after a limit was lowered. */
+      void refuseUnlessStored(ApiException cause, List<BatchIndexAndErrorMessage> recordErrors) {
+        OldestBatches oldestBatches = findOldestBatches(bytes);
+        AppendCallback onLookup =
+            (error, baseOffset) -> {
+              if (error == PartitionError.OUT_OF_ORDER_SEQUENCE) {
+                result.setErrorMessage(cause.getMessage()).setRecordErrors(recordErrors);
+                failBatch(result, Errors.forException(cause));
+                finishBatch();
+              } else {
+                handleResult(error, baseOffset);
+              }
+            };
+        if (oldestBatches == null || cause instanceof RetriableException) {
+          onLookup.onComplete(PartitionError.OUT_OF_ORDER_SEQUENCE, Partitions.UNKNOWN);
+        } else if (startsNewJavaEpoch(bytes, cause) && !oldestBatches.isOldest(groupId, bytes)) {
+          oldestBatches.recordRetriableRefusal(groupId, bytes);
+          result.setErrorMessage(cause.getMessage());
+          handleResult(PartitionError.UNAVAILABLE, Partitions.UNKNOWN);
+        } else {
+          partitions.findDuplicate(groupId, bytes, onLookup);
+        }
+      }
+
+      private void handleRenumberedRetry() {
+        if (getSequenceRefusals().detectResentRecords(groupId, bytes)) {
+          sequenceConflicts.appendResentRecords(groupId, bytes, this);
+          return;
+        }
+        hasRenumberedRetry = true;
+        result.setErrorMessage("These records are already stored with another sequence");
+        failBatch(result, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        finishBatch();
+      }
+
       private void handleVerdict(PartitionError error, long baseOffset) {
-        if (error == PartitionError.OUT_OF_ORDER_SEQUENCE && mayReplaceBatches(bytes)) {
+        if (error == PartitionError.RENUMBERED_RETRY) {
+          handleRenumberedRetry();
+        } else if (error == PartitionError.OUT_OF_ORDER_SEQUENCE && mayReplaceBatches(bytes)) {
           boolean isKnownToReuse = getSequenceRefusals().detectSequenceReuse(groupId, bytes);
           sequenceConflicts.resolveConflict(groupId, bytes, isKnownToReuse, this::handleResult);
         } else {

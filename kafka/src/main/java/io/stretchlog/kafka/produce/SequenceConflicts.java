@@ -24,11 +24,9 @@ final class SequenceConflicts {
   private static final int READ_WAIT_MILLIS = 1_000;
 
   private final Partitions partitions;
-  private final DisplacedBatches displacedBatches;
 
-  SequenceConflicts(Partitions partitions, DisplacedBatches displacedBatches) {
+  SequenceConflicts(Partitions partitions) {
     this.partitions = partitions;
-    this.displacedBatches = displacedBatches;
   }
 
   /**
@@ -41,6 +39,20 @@ final class SequenceConflicts {
   void resolveConflict(
       long groupId, byte[] batch, boolean isKnownToReuse, AppendCallback callback) {
     new Resolution(groupId, batch, isKnownToReuse, callback).findLastBatch();
+  }
+
+  /** Appends {@code batch}, whose records the application has sent again after RENUMBERED_RETRY. */
+  void appendResentRecords(long groupId, byte[] batch, AppendCallback callback) {
+    partitions.removeDisplacement(
+        groupId,
+        batch,
+        isRemoved -> {
+          if (isRemoved) {
+            partitions.append(groupId, batch, callback);
+          } else {
+            callback.onComplete(PartitionError.UNAVAILABLE, Partitions.UNKNOWN);
+          }
+        });
   }
 
   private final class Resolution {
@@ -90,28 +102,37 @@ final class SequenceConflicts {
       boolean isRetained =
           !result.batches().isEmpty()
               && result.batches().getFirst().baseOffset() == last.baseOffset();
-      if (!isRetained || tryDisplaceBatch(result.batches().getFirst())) {
+      if (!isRetained) {
         appendToSuccessor(last, true);
+      } else if (isDisplaced(result.batches().getFirst())) {
+        partitions.recordDisplacement(
+            groupId,
+            result.batches().getFirst().bytes(),
+            original,
+            isRecorded -> {
+              if (isRecorded) {
+                appendToSuccessor(last, true);
+              } else {
+                reportError(PartitionError.OUTCOME_UNKNOWN);
+              }
+            });
       } else {
         reportError(PartitionError.OUT_OF_ORDER_SEQUENCE);
       }
     }
 
     /** Returns false for a retry with more or fewer records, as sarama sends, which is no reuse. */
-    private boolean tryDisplaceBatch(StoredBatch stored) {
+    private boolean isDisplaced(StoredBatch stored) {
       int commonCount =
           1
               + Math.min(
                   BatchHeader.getLastOffsetDelta(stored.bytes()),
                   BatchHeader.getLastOffsetDelta(original));
       try {
-        if (!isKnownToReuse
-            && BatchRecords.computeContentHash(stored, commonCount)
-                == BatchRecords.computeContentHash(new StoredBatch(0, original), commonCount)) {
-          return false;
-        }
-        displacedBatches.recordDisplacement(groupId, stored, original);
-        return true;
+        long storedHash = BatchRecords.computeContentHash(stored, commonCount);
+        return isKnownToReuse
+            || storedHash
+                != BatchRecords.computeContentHash(new StoredBatch(0, original), commonCount);
       } catch (UncheckedIOException e) {
         // Without the stored records, a retry cannot be ruled out.
         return false;

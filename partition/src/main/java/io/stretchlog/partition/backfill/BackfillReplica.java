@@ -5,14 +5,15 @@ import io.stretchlog.storage.api.PartitionLog;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A local partition replica, as backfill sees it. */
+/** A log of a local partition replica, as backfill sees it. */
 public interface BackfillReplica {
-  long getGroupId();
+  /** Returns the id of the group, or of its auxiliary log. */
+  long getLogId();
 
   PartitionLog getLog();
 
   /** Returns the ascending committed ranges that this replica does not hold durably. */
-  List<OffsetRange> getGaps();
+  List<OffsetRange> getLogGaps();
 
   /** Returns the nodes of the group's other members. */
   List<Integer> getSourceNodeIds();

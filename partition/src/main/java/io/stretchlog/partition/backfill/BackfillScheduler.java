@@ -252,8 +252,8 @@ final class BackfillScheduler {
     for (CopyTask task : tasks) {
       request
           .addRangesBuilder()
-          .setGroupId(task.replica.getGroupId())
-          .setMinGeneration(generations.getGeneration(task.replica.getGroupId(), source.nodeId()))
+          .setGroupId(task.replica.getLogId())
+          .setMinGeneration(generations.getGeneration(task.replica.getLogId(), source.nodeId()))
           .setStartOffset(task.nextOffset)
           .setEndOffset(task.endOffset);
     }
@@ -341,7 +341,7 @@ final class BackfillScheduler {
       storeChunk(task, chunk);
       task.excludedNodeIds.clear();
     } catch (IllegalArgumentException e) {
-      LOG.warn("node {} sent invalid batches of group {}", nodeId, task.replica.getGroupId(), e);
+      LOG.warn("node {} sent invalid batches of group {}", nodeId, task.replica.getLogId(), e);
       task.excludedNodeIds.add(nodeId);
     }
   }

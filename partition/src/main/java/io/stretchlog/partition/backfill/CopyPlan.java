@@ -18,10 +18,10 @@ final class CopyPlan {
 
   /** Creates and returns tasks for the parts of the replica's gaps that no task owns. */
   List<CopyTask> createMissingTasks(BackfillReplica replica) {
-    List<CopyTask> owners = new ArrayList<>(getTasks(replica.getGroupId()));
+    List<CopyTask> owners = new ArrayList<>(getTasks(replica.getLogId()));
     owners.sort(Comparator.comparingLong(task -> task.startOffset));
     List<CopyTask> created = new ArrayList<>();
-    for (OffsetRange gap : replica.getGaps()) {
+    for (OffsetRange gap : replica.getLogGaps()) {
       long offset = gap.fromOffset();
       for (CopyTask owner : owners) {
         if (owner.endOffset > offset && owner.startOffset < gap.toOffset()) {
@@ -47,9 +47,9 @@ final class CopyPlan {
   }
 
   void removeTask(CopyTask task) {
-    List<CopyTask> tasks = tasksByGroupId.get(task.replica.getGroupId());
+    List<CopyTask> tasks = tasksByGroupId.get(task.replica.getLogId());
     if (tasks != null && tasks.remove(task) && tasks.isEmpty()) {
-      tasksByGroupId.remove(task.replica.getGroupId());
+      tasksByGroupId.remove(task.replica.getLogId());
     }
   }
 
@@ -75,7 +75,7 @@ final class CopyPlan {
 
   private CopyTask createTask(BackfillReplica replica, long startOffset, long endOffset) {
     CopyTask task = new CopyTask(++lastTaskId, replica, startOffset, endOffset);
-    tasksByGroupId.computeIfAbsent(replica.getGroupId(), unused -> new ArrayList<>(1)).add(task);
+    tasksByGroupId.computeIfAbsent(replica.getLogId(), unused -> new ArrayList<>(1)).add(task);
     return task;
   }
 }

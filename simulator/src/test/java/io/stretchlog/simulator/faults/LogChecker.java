@@ -5,9 +5,10 @@ import io.stretchlog.partition.AppendListener;
 import io.stretchlog.partition.PartitionHost;
 import io.stretchlog.partition.PartitionSettings;
 import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
+import io.stretchlog.partition.proto.PartitionProto.ProducerCommand;
 import io.stretchlog.raft.Entry;
 import io.stretchlog.raft.RaftNode;
-import io.stretchlog.storage.api.StoredBatch;
+import io.stretchlog.records.BatchHeader;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -66,10 +67,13 @@ final class LogChecker {
   /** Each entry is unapplied for at least one step of its leader. */
   private void recordEvictions(ModelLog log, RaftNode leader) {
     for (Entry entry : leader.getEntriesAfter(leader.getAppliedIndex())) {
-      if (entry.type() == Entry.Type.COMMAND
-          && entry.payload().length < StoredBatch.HEADER_BYTES
-          && log.evictProducersBelow(parseControlCommand(entry).getEvictProducers())) {
-        cluster.trace.recordEvent("producer-eviction", log.groupId);
+      if (entry.type() == Entry.Type.COMMAND && !BatchHeader.isBatch(entry.payload())) {
+        ProducerCommand command = parseControlCommand(entry).getProducerCommand();
+        if (command.hasArchiveBelow()) {
+          cluster.trace.recordEvent("producer-eviction", log.groupId);
+        } else if (!command.getRestore().getState().isEmpty()) {
+          cluster.trace.recordEvent("evicted-producer-restored", log.groupId);
+        }
       }
     }
   }

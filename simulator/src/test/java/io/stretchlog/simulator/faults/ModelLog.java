@@ -9,11 +9,9 @@ import io.stretchlog.storage.api.StoredBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
@@ -24,9 +22,6 @@ final class ModelLog {
 
   private final List<ModelBatch> batchesByOffset = new ArrayList<>();
   private final Map<ByteBuffer, Long> latestOffsetsByKey = new HashMap<>();
-  private final Map<Long, Long> lastBaseOffsetsByProducerId = new HashMap<>();
-  private final Set<Long> evictedProducerIds = new HashSet<>();
-  private long maxEvictionOffset;
   private boolean isDiscarded;
   private long startOffset;
   private long requestedStartOffset;
@@ -58,25 +53,9 @@ final class ModelLog {
     return isDiscarded;
   }
 
-  /** Records a proposed eviction, and returns whether it affects a further producer. */
-  boolean evictProducersBelow(long offset) {
-    maxEvictionOffset = Math.max(maxEvictionOffset, offset);
-    return evictedProducerIds.addAll(
-        lastBaseOffsetsByProducerId.keySet().stream()
-            .filter(id -> id >= 0 && lastBaseOffsetsByProducerId.get(id) < offset)
-            .toList());
-  }
-
-  boolean mayHaveEvicted(long producerId) {
-    return evictedProducerIds.contains(producerId);
-  }
-
-  /** Each copy needs its own unsafe retry, or an eviction after the preceding copy. */
-  private boolean mayStoreAgain(ModelBatch batch) {
-    List<Long> offsets = batch.duplicateOffsets;
-    long lastOffset = offsets.isEmpty() ? batch.baseOffset : offsets.getLast();
-    return offsets.size() < batch.unsafeRetryCount
-        || (mayHaveEvicted(batch.getProducerId()) && lastOffset < maxEvictionOffset);
+  /** Each copy needs its own unsafe retry. */
+  private static boolean mayStoreAgain(ModelBatch batch) {
+    return batch.duplicateOffsets.size() < batch.unsafeRetryCount;
   }
 
   void appendBatch(ModelBatch batch, long nowMillis) {
@@ -113,7 +92,6 @@ final class ModelLog {
   private void storeBatch(ModelBatch batch, long nowMillis) {
     batch.commitMillis = nowMillis;
     batch.baseOffset = getEndOffset();
-    lastBaseOffsetsByProducerId.put(batch.getProducerId(), batch.baseOffset);
     for (SimpleRecord record : batch.records) {
       latestOffsetsByKey.put(record.key(), getEndOffset());
       batchesByOffset.add(batch);

@@ -17,7 +17,7 @@ final class ModelProducer extends ModelClient {
   private record Response(PartitionError error, long baseOffset) {}
 
   private final BatchRegistry registry;
-  private long producerId;
+  private final long producerId;
   private final List<ModelBatch> unacknowledgedBatches = new ArrayList<>();
   private ModelBatch lastBatch;
   private int nextSequence;
@@ -105,8 +105,6 @@ final class ModelProducer extends ModelClient {
             recordSuccess(sendMillis);
             // An acknowledgement implies all earlier sequences.
             unacknowledgedBatches.removeIf(earlier -> earlier.id <= batch.id);
-          } else if (isSequenceError(response) && log.mayHaveEvicted(producerId)) {
-            restartSequence();
           } else if (producerId >= 0 || getPendingRequestCount() == 0) {
             disconnect();
           }
@@ -116,16 +114,6 @@ final class ModelProducer extends ModelClient {
   private static boolean isSequenceError(Response response) {
     return response.error() == PartitionError.OUT_OF_ORDER_SEQUENCE
         || response.error() == PartitionError.UNKNOWN_PRODUCER_ID;
-  }
-
-  /** Gives up the unacknowledged batches, and continues under a new id. */
-  private void restartSequence() {
-    cluster.trace.recordEvent("evicted-producer-restart", this);
-    producerId = cluster.random.nextLong(Long.MAX_VALUE);
-    nextSequence = 0;
-    lastBatch = null;
-    unacknowledgedBatches.clear();
-    disconnect();
   }
 
   /** A gateway answers a client's retry from this outcome, so it must be as final as a response. */
@@ -168,9 +156,7 @@ final class ModelProducer extends ModelClient {
               response);
       default ->
           Invariant.NO_FALSE_SEQUENCE_ERROR.check(
-              isSequenceError(response)
-                  && producerId >= 0
-                  && (!hadPredecessor || log.mayHaveEvicted(batch.getProducerId())),
+              isSequenceError(response) && producerId >= 0 && !hadPredecessor,
               "%s got %s",
               batch,
               response);

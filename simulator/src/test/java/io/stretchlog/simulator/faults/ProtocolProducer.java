@@ -181,17 +181,13 @@ final class ProtocolProducer extends ProtocolClient {
         queue.lastSuccessMillis = pending.sendMillis;
         acknowledgementListener.accept(pending.scheduledMillis);
       }
-      case OUT_OF_ORDER_SEQUENCE_NUMBER, UNKNOWN_PRODUCER_ID -> {
-        if (pending.hadPredecessor && queue.batches.contains(pending)) {
+      case OUT_OF_ORDER_SEQUENCE_NUMBER, UNKNOWN_PRODUCER_ID ->
           Invariant.NO_FALSE_SEQUENCE_ERROR.check(
-              queue.log.mayHaveEvicted(batch.getProducerId()),
+              !pending.hadPredecessor || !queue.batches.contains(pending),
               "%s got %s for %s",
               this,
               error,
               batch);
-          queue.restartSequence();
-        }
-      }
       case NOT_LEADER_OR_FOLLOWER, NOT_ENOUGH_REPLICAS -> prepareRetry(error);
       default -> {
         prepareRetry(error);
@@ -207,22 +203,14 @@ final class ProtocolProducer extends ProtocolClient {
     final List<PendingBatch> batches = new ArrayList<>();
     Node leader;
     long lastSuccessMillis;
-    private long producerId;
+    private final long producerId;
     private int nextSequence;
     private ModelBatch lastBatch;
 
     PartitionQueue(ModelLog log) {
       this.log = log;
       partition = cluster.getTopicPartition(log.groupId);
-      restartSequence();
-    }
-
-    /** Gives up the unacknowledged batches, and continues under a new producer id. */
-    void restartSequence() {
       producerId = isIdempotent ? cluster.random.nextLong(Long.MAX_VALUE) : -1;
-      nextSequence = 0;
-      lastBatch = null;
-      batches.clear();
     }
 
     boolean canSend(Node currentLeader) {

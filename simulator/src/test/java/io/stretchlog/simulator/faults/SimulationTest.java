@@ -45,7 +45,7 @@ final class SimulationTest {
             "chunked-snapshot",
             "large-snapshot",
             "producer-eviction",
-            "evicted-producer-restart",
+            "evicted-producer-restored",
             "topic-with-data-deleted",
             "single-copy-recovery",
             "single-copy-recovery-during-gap",

@@ -1,6 +1,9 @@
 package io.stretchlog.storage.api;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The Kafka offsets from {@code fromOffset} up to, and excluding, {@code toOffset}. */
 public record OffsetRange(long fromOffset, long toOffset) {
@@ -16,5 +19,24 @@ public record OffsetRange(long fromOffset, long toOffset) {
                         Math.min(range.toOffset, other.toOffset))))
         .filter(range -> range.fromOffset < range.toOffset)
         .toList();
+  }
+
+  /** Returns the ascending, non-adjacent ranges of the offsets that are in either list. */
+  public static List<OffsetRange> uniteRanges(
+      List<OffsetRange> ranges, List<OffsetRange> otherRanges) {
+    List<OffsetRange> united = new ArrayList<>();
+    for (OffsetRange range :
+        Stream.concat(ranges.stream(), otherRanges.stream())
+            .sorted(Comparator.comparingLong(OffsetRange::fromOffset))
+            .toList()) {
+      if (!united.isEmpty() && united.getLast().toOffset >= range.fromOffset) {
+        OffsetRange previous = united.removeLast();
+        united.add(
+            new OffsetRange(previous.fromOffset, Math.max(previous.toOffset, range.toOffset)));
+      } else {
+        united.add(range);
+      }
+    }
+    return united;
   }
 }

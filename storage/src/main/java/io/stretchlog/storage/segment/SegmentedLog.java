@@ -5,7 +5,6 @@ import io.stretchlog.storage.api.PartitionLog;
 import io.stretchlog.storage.api.ReadResult;
 import io.stretchlog.storage.api.StoredBatch;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -161,21 +160,9 @@ final class SegmentedLog implements PartitionLog {
 
   @Override
   public List<OffsetRange> getGaps(long toOffset) {
-    List<OffsetRange> ranges = map.findUncovered(0, toOffset);
-    ranges.addAll(unsyncedBackfills);
-    ranges.sort(Comparator.comparingLong(OffsetRange::fromOffset));
-    List<OffsetRange> gaps = new ArrayList<>();
-    for (OffsetRange range : ranges) {
-      long from = Math.max(range.fromOffset(), map.getStartOffset());
-      long to = Math.min(range.toOffset(), toOffset);
-      if (!gaps.isEmpty() && gaps.getLast().toOffset() >= from) {
-        OffsetRange previous = gaps.removeLast();
-        gaps.add(new OffsetRange(previous.fromOffset(), Math.max(previous.toOffset(), to)));
-      } else if (from < to) {
-        gaps.add(new OffsetRange(from, to));
-      }
-    }
-    return gaps;
+    return OffsetRange.intersectRanges(
+        OffsetRange.uniteRanges(map.findUncovered(0, toOffset), unsyncedBackfills),
+        List.of(new OffsetRange(map.getStartOffset(), toOffset)));
   }
 
   @Override

@@ -74,32 +74,37 @@ public final class Segments implements SegmentStore {
   }
 
   @Override
+  public boolean containsLog(long logId) {
+    return logs.containsKey(logId);
+  }
+
+  @Override
   public List<Long> getLogIds() {
     return List.copyOf(logs.keySet());
   }
 
-  /** Returns whether every change to the log, if it exists, is durable. */
-  private boolean isDurable(long logId) {
-    SegmentedLog log = logs.get(logId);
-    return log == null || log.getState().isDurable();
+  private Stream<LogState> streamLogsOfGroup(long groupId) {
+    return Stream.of(logs.get(groupId), logs.get(SegmentStore.getAuxiliaryLogId(groupId)))
+        .filter(Objects::nonNull)
+        .map(SegmentedLog::getState);
   }
 
-  /** Returns whether the log, if it exists, has batches that only the WAL holds durably. */
-  public boolean hasUnsyncedBatches(long logId) {
-    SegmentedLog log = logs.get(logId);
-    return log != null && log.getState().hasUnsyncedBatches();
+  /** Returns whether a log of the group has batches that only the WAL holds durably. */
+  public boolean hasUnsyncedBatches(long groupId) {
+    return streamLogsOfGroup(groupId).anyMatch(LogState::hasUnsyncedBatches);
   }
 
   /**
-   * Makes those of the logs durable that exist, and all deletions of logs. {@code onDurable} may
-   * run inside the call.
+   * Makes the logs of the groups durable, and all deletions of logs. {@code onDurable} may run
+   * inside the call.
    */
-  public void sync(List<Long> logIds, Runnable onDurable) {
+  public void sync(List<Long> groupIds, Runnable onDurable) {
     List<LogState> dirtyLogs =
         Stream.concat(
-                logIds.stream()
-                    .filter(id -> !isDurable(id))
-                    .map(id -> getOrCreateLog(id).getState()),
+                groupIds.stream()
+                    .flatMap(this::streamLogsOfGroup)
+                    .distinct()
+                    .filter(log -> !log.isDurable()),
                 Stream.ofNullable(lastDeletedLog))
             .toList();
     if (dirtyLogs.isEmpty()) {

@@ -1,7 +1,8 @@
-package io.stretchlog.partition;
+package io.stretchlog.partition.producer;
 
 import io.stretchlog.partition.proto.PartitionProto.Producer;
 import io.stretchlog.records.BatchHeader;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.kafka.common.utils.internals.ByteUtils;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * sequences are consecutive. A table stores each state as a few varints, and decodes one at a time
  * into a reused instance.
  */
-final class ProducerState {
+public final class ProducerState {
   /** The number of requests that an idempotent Kafka client keeps in flight. */
   private static final int MAX_BATCH_COUNT = 5;
 
@@ -29,6 +30,16 @@ final class ProducerState {
   /** Returns whether a result of {@link #encodeState} has a positive {@link #minStoredSequence}. */
   static boolean hasResumed(byte[] encoded) {
     return encoded[Byte.BYTES + Short.BYTES] != 0;
+  }
+
+  /** Returns whether {@link #decodeState} accepts {@code encoded}. */
+  public static boolean isDecodable(byte[] encoded) {
+    try {
+      new ProducerState().decodeState(encoded);
+      return true;
+    } catch (IllegalArgumentException | BufferUnderflowException e) {
+      return false;
+    }
   }
 
   /** Replaces the state by one without batches. */
@@ -60,15 +71,18 @@ final class ProducerState {
     return sequences[batchCount];
   }
 
-  ProducerBatch getLastBatch() {
-    return new ProducerBatch(PartitionError.NONE, sequences[batchCount - 1], getLastBaseOffset());
+  public int getLastFirstSequence() {
+    return sequences[batchCount - 1];
   }
 
-  long getLastBaseOffset() {
+  public long getLastBaseOffset() {
     return baseOffsets[batchCount - 1];
   }
 
-  /** Returns the {@link ApplyResult} of a batch that does not start at the next sequence. */
+  /**
+   * Returns the offset or the {@link BatchRefusal} of a batch that does not start at the next
+   * sequence.
+   */
   long classifyUnexpectedBatch(int firstSequence, int recordCount) {
     int lastSequence = BatchHeader.advanceSequence(firstSequence, recordCount - 1);
     for (int i = 0; i < batchCount; i++) {
@@ -81,8 +95,8 @@ final class ProducerState {
             && firstSequence <= lastSequence
             && lastSequence < sequences[0]
             && BatchHeader.isSequenceBefore(firstSequence, sequences[0]);
-    return ApplyResult.encodeError(
-        isStored ? PartitionError.DUPLICATE_SEQUENCE : PartitionError.OUT_OF_ORDER_SEQUENCE);
+    return (isStored ? BatchRefusal.DUPLICATE_SEQUENCE : BatchRefusal.OUT_OF_ORDER_SEQUENCE)
+        .encodeResult();
   }
 
   /**
@@ -105,7 +119,7 @@ final class ProducerState {
   }
 
   /** Replaces the state by a result of {@link #encodeState}, and returns this instance. */
-  ProducerState decodeState(byte[] bytes) {
+  public ProducerState decodeState(byte[] bytes) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     int encodedBatchCount = checkBatchCount(buffer.get());
     startEpoch(buffer.getShort(), ByteUtils.readUnsignedVarint(buffer));

@@ -1,4 +1,4 @@
-package io.stretchlog.partition;
+package io.stretchlog.partition.producer;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -6,7 +6,6 @@ import io.stretchlog.partition.proto.PartitionProto.PartitionSnapshot;
 import io.stretchlog.partition.proto.PartitionProto.Producer;
 import io.stretchlog.records.BatchHeader;
 import io.stretchlog.transport.FeatureLevel;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -15,17 +14,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The idempotent producers of one partition. Its contents depend only on the applied commands, so
- * every replica accepts and refuses the same batches. See journal/producer-state-bound.md.
+ * The idempotent producers of one partition that are in memory. Its contents depend only on the
+ * applied commands, so every replica accepts and refuses the same batches. See
+ * journal/producer-state-bound.md.
  */
-final class ProducerTable {
-  /** Bounds a snapshot. Replicas with different values would diverge. */
-  static final int MAX_PRODUCER_COUNT = 131_072;
-
-  static final int INITIAL_LEVEL_MAX_PRODUCER_COUNT = 16_384;
-
+public final class ProducerTable {
   /** How many evictions one scan of a full table prepares. */
   private static final int MAX_CANDIDATE_COUNT = 16_384;
 
@@ -41,20 +37,17 @@ final class ProducerTable {
   /** No producer's last batch starts below this offset. */
   private long minBaseOffset;
 
+  /** The last offset for which {@link #hasMostProducersBelow} has counted too few. */
+  private long minorityOffset;
+
   static ProducerTable parseSnapshot(PartitionSnapshot snapshot) {
     ProducerTable table = new ProducerTable();
     for (Producer producer : snapshot.getProducersList()) {
       table.state.parseProducer(producer);
       table.encodedStatesById.put(producer.getId(), table.state.encodeState(null));
     }
-    ByteBuffer packed = snapshot.getPackedProducers().asReadOnlyByteBuffer();
-    while (packed.hasRemaining()) {
-      long producerId = packed.getLong();
-      byte[] encoded = new byte[Byte.toUnsignedInt(packed.get())];
-      packed.get(encoded);
-      table.encodedStatesById.put(
-          producerId, table.state.decodeState(encoded).encodeState(encoded));
-    }
+    EncodedProducer.unpackProducers(snapshot.getPackedProducers().asReadOnlyByteBuffer())
+        .forEach(table::putProducer);
     return table;
   }
 
@@ -73,7 +66,7 @@ final class ProducerTable {
     }
   }
 
-  int getProducerCount() {
+  public int getProducerCount() {
     return encodedStatesById.size();
   }
 
@@ -82,7 +75,7 @@ final class ProducerTable {
    *
    * @param featureLevel the partition's level
    * @return {@code endOffset} if the batch must be appended, the lower offset of its earlier copy,
-   *     or an {@link ApplyResult} error
+   *     or a {@link BatchRefusal}
    */
   long admitBatch(byte[] batch, long endOffset, int featureLevel) {
     long producerId = BatchHeader.getProducerId(batch);
@@ -98,16 +91,16 @@ final class ProducerTable {
       // Accepting any sequence would reorder a producer whose preceding batch has failed.
       boolean resumes = !isInitialLevel && firstSequence > 0 && BatchHeader.isResumable(batch);
       if (firstSequence != 0 && !resumes) {
-        return ApplyResult.encodeError(PartitionError.UNKNOWN_PRODUCER_ID);
+        return BatchRefusal.UNKNOWN_PRODUCER_ID.encodeResult();
       }
       state.startEpoch(epoch, firstSequence);
     } else if (epoch > state.decodeState(encoded).getEpoch()) {
       if (firstSequence != 0) {
-        return ApplyResult.encodeError(PartitionError.OUT_OF_ORDER_SEQUENCE);
+        return BatchRefusal.OUT_OF_ORDER_SEQUENCE.encodeResult();
       }
       state.startEpoch(epoch, 0);
     } else if (epoch < state.getEpoch()) {
-      return ApplyResult.encodeError(PartitionError.INVALID_PRODUCER_EPOCH);
+      return BatchRefusal.INVALID_PRODUCER_EPOCH.encodeResult();
     } else if (firstSequence != state.getNextSequence()) {
       return state.classifyUnexpectedBatch(firstSequence, recordCount);
     }
@@ -116,28 +109,48 @@ final class ProducerTable {
     if (updated != encoded) {
       encodedStatesById.put(producerId, updated);
     }
-    if (getProducerCount()
-        > (isInitialLevel ? INITIAL_LEVEL_MAX_PRODUCER_COUNT : MAX_PRODUCER_COUNT)) {
-      evictOldestProducer();
-    }
     return endOffset;
   }
 
-  ProducerBatch findLastBatch(long producerId) {
-    byte[] encoded = encodedStatesById.get(producerId);
-    return encoded == null
-        ? ProducerBatch.createFailure(PartitionError.UNKNOWN_PRODUCER_ID)
-        : state.decodeState(encoded).getLastBatch();
+  /**
+   * As {@link #admitBatch}, but changes nothing and returns {@code endOffset} for any unstored
+   * batch.
+   */
+  long findDuplicate(byte[] batch, long endOffset) {
+    byte[] encoded = encodedStatesById.get(BatchHeader.getProducerId(batch));
+    if (encoded == null
+        || state.decodeState(encoded).getEpoch() != BatchHeader.getProducerEpoch(batch)) {
+      return endOffset;
+    }
+    long result =
+        state.classifyUnexpectedBatch(
+            BatchHeader.getFirstSequence(batch), BatchHeader.getLastOffsetDelta(batch) + 1);
+    return result == BatchRefusal.OUT_OF_ORDER_SEQUENCE.encodeResult() ? endOffset : result;
+  }
+
+  void putProducer(EncodedProducer producer) {
+    encodedStatesById.put(
+        producer.id, state.decodeState(producer.state).encodeState(producer.state));
+    minBaseOffset = Math.min(minBaseOffset, state.getLastBaseOffset());
+  }
+
+  boolean containsProducer(long producerId) {
+    return encodedStatesById.containsKey(producerId);
+  }
+
+  /** The next batch of {@code producerId} may overwrite the result. */
+  public byte @Nullable [] findEncodedState(long producerId) {
+    return encodedStatesById.get(producerId);
   }
 
   /** Returns whether the present epoch of {@code producerId} has resumed above sequence 0. */
-  boolean hasResumed(long producerId) {
+  public boolean hasResumed(long producerId) {
     byte[] encoded = encodedStatesById.get(producerId);
     return encoded != null && ProducerState.hasResumed(encoded);
   }
 
   /** Returns whether the last batch of some producer starts below {@code offset}. */
-  boolean hasProducerBelow(long offset) {
+  public boolean hasProducerBelow(long offset) {
     if (encodedStatesById.isEmpty() || offset <= minBaseOffset) {
       return false;
     }
@@ -149,52 +162,75 @@ final class ProducerTable {
   }
 
   /**
-   * Returns the offset for {@link #evictProducersBelow} that keeps {@code keptCount}, at least 1.
+   * Returns whether half of the producers, and {@code minCount}, last wrote below {@code offset}.
    */
-  long findEvictionOffset(long keptCount) {
-    return getProducerCount() <= keptCount
-        ? 0
-        : listOldestFirst().get(getProducerCount() - (int) keptCount).baseOffset();
+  public boolean hasMostProducersBelow(long offset, int minCount) {
+    if (getProducerCount() < minCount || offset <= minorityOffset) {
+      return false;
+    }
+    long count =
+        encodedStatesById.values().stream()
+            .filter(encoded -> getLastBaseOffset(encoded) < offset)
+            .count();
+    if (count < Math.max(minCount, getProducerCount() / 2)) {
+      minorityOffset = offset;
+    }
+    return offset > minorityOffset;
   }
 
-  /** Evicts the producers whose last batch starts below {@code offset}. */
-  void evictProducersBelow(long offset) {
-    encodedStatesById.values().removeIf(encoded -> getLastBaseOffset(encoded) < offset);
+  /**
+   * Returns the offset for {@link #removeProducersBelow} that keeps {@code keptCount}, at least 1.
+   */
+  public long findEvictionOffset(long keptCount) {
+    return getProducerCount() <= keptCount
+        ? 0
+        : listOldestFirst(Long.MAX_VALUE).get(getProducerCount() - (int) keptCount).baseOffset();
+  }
+
+  /**
+   * Removes and returns the producers whose last batch starts below {@code offset}, oldest first.
+   */
+  List<EncodedProducer> removeProducersBelow(long offset) {
+    List<EncodedProducer> removed = new ArrayList<>();
+    for (EvictionCandidate candidate : listOldestFirst(offset)) {
+      removed.add(
+          new EncodedProducer(candidate.producerId(), getEncodedState(candidate.producerId())));
+      encodedStatesById.remove(candidate.producerId());
+    }
     // A hash table does not shrink by itself.
     encodedStatesById.compact();
     candidates = Collections.emptyIterator();
+    return removed;
   }
 
-  private void evictOldestProducer() {
+  void evictOldestProducer() {
     EvictionCandidate candidate;
     do {
       if (!candidates.hasNext()) {
-        candidates = List.copyOf(listOldestFirst().subList(0, MAX_CANDIDATE_COUNT)).iterator();
+        candidates =
+            List.copyOf(listOldestFirst(Long.MAX_VALUE).subList(0, MAX_CANDIDATE_COUNT)).iterator();
       }
       candidate = candidates.next();
     } while (getLastBaseOffset(getEncodedState(candidate.producerId())) != candidate.baseOffset());
     encodedStatesById.remove(candidate.producerId());
   }
 
-  private List<EvictionCandidate> listOldestFirst() {
-    List<EvictionCandidate> producers = new ArrayList<>(getProducerCount());
-    encodedStatesById.forEachLong(
-        (id, encoded) -> producers.add(new EvictionCandidate(getLastBaseOffset(encoded), id)));
+  private List<EvictionCandidate> listOldestFirst(long limitOffset) {
+    List<EvictionCandidate> producers = new ArrayList<>();
+    encodedStatesById.forEachLong((id, encoded) -> {
+      long baseOffset = getLastBaseOffset(encoded);
+      if (baseOffset < limitOffset) {
+        producers.add(new EvictionCandidate(baseOffset, id));
+      }
+    });
     producers.sort(Comparator.comparingLong(EvictionCandidate::baseOffset));
     return producers;
   }
 
   private ByteString packProducers(long[] ids) {
-    int size = 0;
-    for (byte[] encoded : encodedStatesById.values()) {
-      size += Long.BYTES + Byte.BYTES + encoded.length;
-    }
-    ByteBuffer packed = ByteBuffer.allocate(size);
-    for (long id : ids) {
-      byte[] encoded = getEncodedState(id);
-      packed.putLong(id).put((byte) encoded.length).put(encoded);
-    }
-    return UnsafeByteOperations.unsafeWrap(packed.array());
+    List<EncodedProducer> producers =
+        Arrays.stream(ids).mapToObj(id -> new EncodedProducer(id, getEncodedState(id))).toList();
+    return UnsafeByteOperations.unsafeWrap(EncodedProducer.packProducers(0, producers));
   }
 
   private long getLastBaseOffset(byte[] encoded) {
