@@ -14,6 +14,6 @@ Script: `kafkajs-overlapping-retry-stored-twice`, which sends the client's reque
 
 A waiting send takes the sequence of a stored batch that has failed, and that batch's retry gets a later one. Only the gateway that stored the waiting send knows the displaced records. This case is new with the fix of the stall: before it, the waiting send failed.
 
-Refusing the waiting send is the stall, because no request shows whether the client has given the first one up. Keeping the hash in the partition's state would close the case, but changes `apply` and the snapshot. That was not tried.
+Refusing the waiting send is the stall, because no request shows whether the client has given the first one up. Keeping the hash in the partition's state would close the case, but changes `apply` and the snapshot. Feature level 2 [does that](producer-archive.md#two-related-duplicates).
 
 A new gateway could also read the displaced batch from the log, before a producer's first append. That was rejected by reasoning: it costs every producer of these libraries two lookups per partition and connection, and finds the batch only while it is still the last one of its producer id.
