@@ -2,11 +2,11 @@ package io.stretchlog.agent;
 
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.transport.FeatureLevel;
-import java.util.concurrent.CompletableFuture;
 
 /** The two ways in which a process stops without the gate. Thread-safe. */
 public final class StopControl {
-  private final CompletableFuture<Boolean> clusterStop = new CompletableFuture<>();
+  private Runnable clusterStopListener = () -> {};
+  private volatile boolean isClusterStopRequested;
   private volatile boolean isGateBypassed;
 
   StopControl() {}
@@ -24,20 +24,28 @@ public final class StopControl {
     isGateBypassed = true;
   }
 
-  /** Blocks until a controller has announced that the whole cluster stops. */
-  public void awaitClusterStop() {
-    clusterStop.join();
+  /**
+   * Runs {@code listener} once a controller has announced the cluster's stop. It must not block.
+   */
+  public synchronized void setClusterStopListener(Runnable listener) {
+    clusterStopListener = listener;
+    if (isClusterStopRequested) {
+      listener.run();
+    }
   }
 
   public boolean isClusterStopRequested() {
-    return clusterStop.isDone();
+    return isClusterStopRequested;
   }
 
   boolean isGateBypassed() {
     return isGateBypassed || isClusterStopRequested();
   }
 
-  void requestClusterStop() {
-    clusterStop.complete(true);
+  synchronized void requestClusterStop() {
+    if (!isClusterStopRequested) {
+      isClusterStopRequested = true;
+      clusterStopListener.run();
+    }
   }
 }

@@ -95,15 +95,16 @@ final class RunCommand {
       control.bypassGate();
       System.exit(0);
     });
-    Thread.ofPlatform()
-        .name("cluster-stop")
-        .daemon()
-        .start(() -> {
-          control.awaitClusterStop();
-          LOG.warn("Node {} stops, because an operator stops the whole cluster", nodeId);
-          notifySupervisor(config, config.getRegionOf(nodeId));
-          System.exit(CLUSTER_STOP_EXIT_CODE);
-        });
+    Thread clusterStop =
+        Thread.ofPlatform()
+            .name("cluster-stop")
+            .daemon()
+            .unstarted(() -> {
+              LOG.warn("Node {} stops, because an operator stops the whole cluster", nodeId);
+              notifySupervisor(config, config.getRegionOf(nodeId));
+              System.exit(CLUSTER_STOP_EXIT_CODE);
+            });
+    control.setClusterStopListener(clusterStop::start);
   }
 
   private static void notifySupervisor(ClusterConfig config, String region) {

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Writes whose outcome is unknown, against a controller that names topics only by name. */
+/** Writes whose outcome is unknown, on a topic that is then created again. */
 class ClusterAdminTest {
   private final AtomicInteger writeCount = new AtomicInteger();
   private AdminHttpServer server;
@@ -69,11 +69,16 @@ class ClusterAdminTest {
 
   /** The first write gets no result, and the topic has another id after it. */
   private Wire.ControllerResponse.Builder executeRequest(Wire.AdminRequest request) {
+    UUID topicId = new UUID(0, writeCount.get());
+    String body = request.getBody().toStringUtf8();
+    if (body.contains("\"topicId\":\"") && !body.contains(topicId.toString())) {
+      return MetadataCodec.encodeResult(
+          new ControllerResult(ControllerError.UNKNOWN_TOPIC_OR_PARTITION, "another id"));
+    }
     if (!request.getMethod().equals("GET") && writeCount.incrementAndGet() == 1) {
       return MetadataCodec.encodeResult(
           new ControllerResult(ControllerError.UNAVAILABLE, "no answer"));
     }
-    return AdminCall.encodeSuccess(
-        new TopicInfo("orders", new UUID(0, writeCount.get()), 1, Map.of(), List.of()));
+    return AdminCall.encodeSuccess(new TopicInfo("orders", topicId, 1, Map.of(), List.of()));
   }
 }
