@@ -65,7 +65,7 @@ The script used to show the false report only by chance. It now releases the sta
 | --- | --- | --- |
 | 0.2.1 | 7 of 17,000 | 7 |
 | With the flag | 0 of 12,131; five producers stopped | 5 |
-| Apache Kafka 4.4 | Not run | 9 |
+| Apache Kafka 4.4 | 39 of 17,000 | 9 |
 
 Without a stall, all ten resume, and every reported offset is right. `ResumedEpochTest` and two tests of `SequenceErrorTest` fail without the fix.
 
