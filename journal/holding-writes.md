@@ -31,12 +31,12 @@ One run each, on four overloaded cores; Kafka 4.4 with `--kafka`. Single runs gi
 | --- | --- | --- | --- |
 | Keyless KafkaJS, three isolations of 4 s: duplicates | Not run | 6 | 0 |
 | librdkafka with invalid records, the same | Not run | 32 | 0 |
-| KafkaJS commits, the same: decreases | 0 (empty topic) | 41 | 0 |
+| KafkaJS commits, the same: decreases | 0 | 41 | 0 in two runs |
 | librdkafka commits, the same | Not run | 0 | Not run |
 | Keyless KafkaJS, four kills: duplicates | 1 | Not run | 16 |
 | librdkafka with invalid records, four kills | 0 | Not run | 8 |
 | KafkaJS commits, four kills: decreases | 134, in 9 of 12 groups | Not run | 247, in all 12 |
-| librdkafka commits, four kills | 46 | Not run | Not finished |
+| librdkafka commits, four kills | 46, in all 12 groups | Not run | 3, in 3 groups |
 | Java splits a batch: inversions | 44 | Not run | 43 |
 | Streams is cut off past its session timeout: low counts | 20 of 40 | Not run | 20 of 40 |
 
@@ -45,6 +45,6 @@ One run each, on four overloaded cores; Kafka 4.4 with `--kafka`. Single runs gi
 
 ## Conclusions
 
-- **Client defects:** the split batch and Streams, whose counts match Kafka's.
+- **Client defects:** the split batch and Streams, whose counts match Kafka's, and librdkafka's late resend, which is rarer here. @platformatic/kafka was not run.
 - **Open:** keyless KafkaJS records, librdkafka with invalid records, and KafkaJS commits. Kills provoked each more often here than on Kafka. In an earlier experiment Kafka duplicated 22 of librdkafka's records at eight disconnections, but that is another fault, which `local` cannot inject.
 - **Untested explanation of the duplicates:** a write that a killed gateway has forwarded is still committed, whereas a killed Kafka leader's write survives only if a follower has fetched it. The two clusters also had different CPU load, which lengthens the interval in which a write is unanswered. Repeat the comparison on idle cores.
