@@ -41,11 +41,29 @@ public interface EventLoop extends Executor {
    * waits again. Callers keep their own "already scheduled" flag. A task may register further
    * tasks; they run in the same pass.
    */
-  void executeAfterBatch(Runnable task);
+  default void executeAfterBatch(Runnable task) {
+    executeAfterBatch(PublicationStage.LOCAL, task);
+  }
+
+  /** Like {@link #executeAfterBatch(Runnable)}, but waits for all tasks of earlier stages. */
+  void executeAfterBatch(PublicationStage stage, Runnable task);
+
+  /**
+   * Starts another loop of this process, with the same clocks. It ends with this loop, and a fatal
+   * error on either stops both. Tasks for it wait for its next poll, unless it is idle.
+   *
+   * @param pollIntervalNanos the least time between two batches of a loop that is not saturated
+   */
+  EventLoop startChildLoop(String name, long pollIntervalNanos);
 
   /** Returns the loop's random number generator, which is seeded under simulation. */
   RandomGenerator getRandom();
 
   /** Returns whether the caller is running on this loop. */
   boolean inEventLoop();
+
+  /** Guards state that this loop owns. It costs nothing unless the JVM enables assertions. */
+  default void assertInEventLoop() {
+    assert inEventLoop() : "called outside the loop that owns this state";
+  }
 }

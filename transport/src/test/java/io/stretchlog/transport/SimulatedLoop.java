@@ -2,7 +2,9 @@ package io.stretchlog.transport;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -15,10 +17,13 @@ public final class SimulatedLoop implements EventLoop {
   private final SimulatedScheduler scheduler;
   private final SplittableRandom random;
   private final List<SimulatedScheduler.Event> deferredEvents = new ArrayList<>();
-  private final ArrayDeque<Runnable> afterBatchTasks = new ArrayDeque<>();
+  private final AfterBatchQueue afterBatchTasks = new AfterBatchQueue();
   private final List<SimulatedLoop> childLoops = new ArrayList<>();
   private final List<Runnable> killListeners = new ArrayList<>();
   private final ArrayDeque<SimulatedScheduler.Event> backlog = new ArrayDeque<>();
+  private final Map<String, SimulatedLoop> childLoopsByName = new LinkedHashMap<>();
+  private long maxInboxDelayNanos;
+  private long inboxDueNanos;
   private long taskDurationNanos;
   private boolean isBusy;
   private long clockBaseNanos;
@@ -60,7 +65,6 @@ public final class SimulatedLoop implements EventLoop {
     if (!killed) {
       killed = true;
       deferredEvents.clear();
-      afterBatchTasks.clear();
       childLoops.forEach(SimulatedLoop::kill);
       killListeners.forEach(Runnable::run);
     }
@@ -98,9 +102,45 @@ public final class SimulatedLoop implements EventLoop {
     childLoops.forEach(loop -> loop.setWallClockOffsetMillis(offsetMillis));
   }
 
+  /** Sets the limit of the random time for which a task from another loop waits for this one. */
+  public void setMaxInboxDelayNanos(long delayNanos) {
+    maxInboxDelayNanos = delayNanos;
+  }
+
+  /** Returns the loops of {@link #startChildLoop} whose name starts with {@code prefix}. */
+  public List<SimulatedLoop> listChildLoops(String prefix) {
+    return childLoopsByName.entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(prefix))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /** Returns whether {@code loop} is this one, or one of {@link #startChildLoop}. */
+  public boolean isSelfOrParentOf(SimulatedLoop loop) {
+    return loop == this || childLoopsByName.containsValue(loop);
+  }
+
+  /** From now on, tasks between the loops wait for a random part of {@code pollIntervalNanos}. */
+  @Override
+  public SimulatedLoop startChildLoop(String name, long pollIntervalNanos) {
+    SimulatedLoop child = createChildLoop();
+    child.clockBaseNanos = clockBaseNanos;
+    child.clockBaseTrueNanos = clockBaseTrueNanos;
+    child.clockRate = clockRate;
+    child.wallClockOffsetMillis = wallClockOffsetMillis;
+    child.maxInboxDelayNanos = pollIntervalNanos;
+    maxInboxDelayNanos = Math.max(maxInboxDelayNanos, pollIntervalNanos);
+    childLoopsByName.put(name, child);
+    return child;
+  }
+
+  /** The inbox is one queue for all senders, as in production. */
   @Override
   public void execute(Runnable task) {
-    scheduleAt(scheduler.getNowNanos(), task);
+    long delayNanos =
+        maxInboxDelayNanos == 0 || inEventLoop() ? 0 : random.nextLong(maxInboxDelayNanos);
+    inboxDueNanos = Math.max(inboxDueNanos, scheduler.getNowNanos() + delayNanos);
+    scheduleAt(inboxDueNanos, task);
   }
 
   @Override
@@ -121,11 +161,11 @@ public final class SimulatedLoop implements EventLoop {
   }
 
   @Override
-  public void executeAfterBatch(Runnable task) {
-    afterBatchTasks.add(task);
+  public void executeAfterBatch(PublicationStage stage, Runnable task) {
+    afterBatchTasks.add(stage, task);
     if (!afterBatchScheduled) {
       afterBatchScheduled = true;
-      execute(this::runAfterBatchTasks);
+      scheduleAt(scheduler.getNowNanos(), this::runAfterBatchTasks);
     }
   }
 
@@ -183,7 +223,9 @@ public final class SimulatedLoop implements EventLoop {
   }
 
   private void runAfterBatchTasks() {
-    for (Runnable task = afterBatchTasks.poll(); task != null; task = afterBatchTasks.poll()) {
+    for (Runnable task = afterBatchTasks.poll();
+        task != null && !killed;
+        task = afterBatchTasks.poll()) {
       task.run();
     }
     afterBatchScheduled = false;

@@ -6,14 +6,13 @@ import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.storage.api.OffsetRange;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The Raft groups of one node, as the layers above use them. Every method must be called on the
  * node's event loop, and every callback runs there, possibly before the method returns.
  */
-public interface Groups {
+public interface Groups extends GroupClient {
   /** Value of a node id when no node is known. */
   int NO_NODE = -1;
 
@@ -59,25 +58,10 @@ public interface Groups {
   Set<Long> pollChangedGroupIds();
 
   /**
-   * Replicates {@code command} through the leader, wherever it is. The command is applied at most
-   * once, and commands that this node proposes to one group are applied in call order. While the
-   * group has no leader, the command is held for a bounded time; when that ends, it fails with all
-   * its successors. The group need not have a replica on this node; see {@link GroupLocator}.
-   */
-  void propose(long groupId, byte[] command, ProposalCallback callback);
-
-  /**
    * Appends {@code command} only if this replica leads {@code term}; it is never forwarded or
    * resent, so it is applied in that term's sequence or not at all.
    */
   void proposeAsLeader(long groupId, long term, byte[] command, ProposalCallback callback);
-
-  /**
-   * ReadIndex. Passes true once the local state machine reflects every command that any replica
-   * knew to be committed when this method was called, or false if that cannot be confirmed within a
-   * bounded time. Requires a local replica.
-   */
-  void confirmRead(long groupId, Consumer<Boolean> callback);
 
   /**
    * Returns whether the local replica receives no entries because it has left the group or has not

@@ -6,12 +6,17 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import io.stretchlog.transport.AfterBatchQueue;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.PublicationStage;
 import io.stretchlog.transport.Timer;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -29,10 +34,21 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final SingleThreadIoEventLoop loop;
   private final Consumer<Throwable> onFatalError;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-  private boolean failed;
+  private final AfterBatchQueue afterBatchTasks = new AfterBatchQueue();
+  private final Runnable afterBatchPass = this::runAfterBatchTasks;
+  private final List<NettyEventLoop> childLoops = new CopyOnWriteArrayList<>();
+
+  /** Shared with the parent and the child loops. */
+  private final AtomicBoolean failed;
+
+  private boolean isAfterBatchPassScheduled;
 
   private NettyEventLoop(
-      String name, IoHandlerFactory ioHandlers, Consumer<Throwable> onFatalError) {
+      String name,
+      IoHandlerFactory ioHandlers,
+      Consumer<Throwable> onFatalError,
+      AtomicBoolean failed) {
+    this.failed = failed;
     this.onFatalError = onFatalError;
     loop =
         new SingleThreadIoEventLoop(
@@ -50,7 +66,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * @param onFatalError runs on the loop, and should stop the process
    */
   public static NettyEventLoop start(String name, Consumer<Throwable> onFatalError) {
-    return new NettyEventLoop(name, NettyChannels.createIoHandlerFactory(), onFatalError);
+    return new NettyEventLoop(
+        name, NettyChannels.createIoHandlerFactory(), onFatalError, new AtomicBoolean());
   }
 
   /**
@@ -63,7 +80,17 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return new NettyEventLoop(
         name,
         NettyChannels.createPacedIoHandlerFactory(pollIntervalNanos, defersTasks),
-        onFatalError);
+        onFatalError,
+        new AtomicBoolean());
+  }
+
+  @Override
+  public NettyEventLoop startChildLoop(String name, long pollIntervalNanos) {
+    IoHandlerFactory ioHandlers =
+        NettyChannels.createPacedIoHandlerFactory(pollIntervalNanos, true);
+    NettyEventLoop child = new NettyEventLoop(name, ioHandlers, onFatalError, failed);
+    childLoops.add(child);
+    return child;
   }
 
   /** Creates another loop with the same fatal-error handler. */
@@ -81,7 +108,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * to call into the node's state, since Netty would merely pass the exception down the pipeline.
    */
   public void runGuarded(Runnable task) {
-    if (failed) {
+    if (failed.get()) {
       return;
     }
     try {
@@ -93,8 +120,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Stops running tasks and calls the fatal-error handler, once. Called on the loop. */
   public void reportFatalError(Throwable error) {
-    if (!failed) {
-      failed = true;
+    if (failed.compareAndSet(false, true)) {
       onFatalError.accept(error);
     }
   }
@@ -128,10 +154,19 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
-  public void executeAfterBatch(Runnable task) {
-    if (!loop.isShutdown()) {
-      loop.executeAfterEventLoopIteration(() -> runGuarded(task));
+  public void executeAfterBatch(PublicationStage stage, Runnable task) {
+    afterBatchTasks.add(stage, task);
+    if (!isAfterBatchPassScheduled && !loop.isShutdown()) {
+      isAfterBatchPassScheduled = true;
+      loop.executeAfterEventLoopIteration(afterBatchPass);
     }
+  }
+
+  private void runAfterBatchTasks() {
+    for (Runnable task = afterBatchTasks.poll(); task != null; task = afterBatchTasks.poll()) {
+      runGuarded(task);
+    }
+    isAfterBatchPassScheduled = false;
   }
 
   @Override
@@ -147,6 +182,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Closes the loop's channels and ends its thread; waits for that unless called on the loop. */
   @Override
   public void close() {
+    childLoops.forEach(NettyEventLoop::close);
     Future<?> termination = loop.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     if (!inEventLoop()) {
       termination.awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
