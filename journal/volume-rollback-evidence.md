@@ -23,6 +23,15 @@ Compared by reasoning; only the chosen ones were built.
 
 Evidence deletes `origin.marker`, which needs no space, survives restarts, and is understood by 0.2.1.
 
+## One line was not enough
+
+An independent model tester lost a record by starting on an empty disk and then on a snapshot (`empty-disk-erases-rollback-evidence`): the empty disk
+overwrote the only line. The evidence now has one line per disk, and no line ever decreases. One boot count across all disks was rejected, because it
+would also accuse the intact volume after a start without its mount, and so stop writes during an outage. The history grows by 60 bytes per disk.
+
+A directory without the file `origin`, as in a snapshot of 0.2.0, ignored all evidence, since deleting that file is the operator's override. New evidence
+now creates the file. The override still works, because the start that found the evidence has advanced the boot count.
+
 ## The remainder is undecidable
 
 Let a node's *inputs* be its volume, all outside evidence, its clock and its messages. Region b is down, and a and c hold log L.

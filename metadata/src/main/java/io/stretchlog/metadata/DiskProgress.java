@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
  * proves a later rollback. Any older value is a valid lower bound.
  */
 public record DiskProgress(long diskId, long bootCount, long walPosition) {
-  /** The environment variable that names a node's file with {@link #formatLine}. */
+  /** The environment variable that names a node's file with a {@link ProgressHistory}. */
   public static final String FILE_VARIABLE = "STRETCHLOG_PROGRESS_FILE";
 
   /**
@@ -25,7 +25,7 @@ public record DiskProgress(long diskId, long bootCount, long walPosition) {
   private static final String WAL_POSITION = "durableWalPosition";
 
   /** Parses the result of {@link #formatLine}, and returns nothing for other text. */
-  public static Optional<DiskProgress> parseLine(String text) {
+  static Optional<DiskProgress> parseLine(String text) {
     Matcher matcher = LINE.matcher(text.strip());
     try {
       return matcher.matches()

@@ -66,12 +66,15 @@ public final class DirectoryOrigin {
   }
 
   /**
-   * Makes {@link #detectCopy} report a copy until {@link #recordAsOriginal}, unless an operator has
-   * deleted the record. It needs no free space.
+   * Makes {@link #detectCopy} report a copy until {@link #recordAsOriginal}, or until an operator
+   * deletes the record. It needs free space only in a directory without a record.
    */
   public void recordAsCopy() throws IOException {
     disk.delete(MARKER_PATH);
     disk.syncDirectory("");
+    if (!disk.exists(RECORD_PATH)) {
+      AtomicFiles.replace(disk, RECORD_PATH, List.<byte[]>of().iterator());
+    }
   }
 
   public void recordAsOriginal() throws IOException {

@@ -7,17 +7,17 @@ import io.fabric8.kubernetes.client.KubernetesClient;
 import io.stretchlog.admin.ClusterStatus;
 import io.stretchlog.kubernetes.resource.Role;
 import io.stretchlog.metadata.DiskProgress;
+import io.stretchlog.metadata.ProgressHistory;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps each node's {@link DiskProgress} in a ConfigMap that the pods mount, so that a node detects
- * a rollback of its volume. Like the claims, the ConfigMap has no owner.
+ * Keeps each node's {@link ProgressHistory} in a ConfigMap that the pods mount, so that a node
+ * detects a rollback of its volume. Like the claims, the ConfigMap has no owner.
  */
 final class ProgressRecorder {
   static final String CONFIG_MAP_NAME = "stretchlog-progress";
@@ -64,27 +64,26 @@ final class ProgressRecorder {
       Role.parseNodeId(claim.getMetadata().getName())
           .ifPresent(nodeId -> recordClaim(data, nodeId, claim.getMetadata().getUid()));
     }
-    reportedByNodeId.forEach((nodeId, reported) -> {
-      if (findProgress(data, nodeId).filter(known -> known.isAfter(reported)).isEmpty()) {
-        data.put(nodeId.toString(), reported.formatLine());
-      }
-    });
+    reportedByNodeId.forEach((nodeId, reported) ->
+        data.put(nodeId.toString(), getHistory(data, nodeId).withProgress(reported).formatLines()));
     return data;
   }
 
-  /** A new claim that holds the known disk was made from a snapshot, however recent that is. */
+  /** A new claim that holds a known disk was made from a snapshot, however recent that is. */
   private static void recordClaim(Map<String, String> data, int nodeId, String claimUid) {
     String previousUid = data.put(nodeId + CLAIM_KEY_SUFFIX, claimUid);
     if (previousUid != null && !previousUid.equals(claimUid)) {
-      findProgress(data, nodeId)
-          .ifPresent(known ->
-              data.put(
-                  Integer.toString(nodeId), known.withWalPosition(Long.MAX_VALUE).formatLine()));
+      data.computeIfPresent(
+          Integer.toString(nodeId), (_, lines) -> replacePositions(lines, Long.MAX_VALUE));
     }
   }
 
-  private static Optional<DiskProgress> findProgress(Map<String, String> data, int nodeId) {
-    return DiskProgress.parseLine(data.getOrDefault(Integer.toString(nodeId), ""));
+  private static ProgressHistory getHistory(Map<String, String> data, int nodeId) {
+    return ProgressHistory.parseLines(data.getOrDefault(Integer.toString(nodeId), ""));
+  }
+
+  private static String replacePositions(String lines, long walPosition) {
+    return ProgressHistory.parseLines(lines).withWalPosition(walPosition).formatLines();
   }
 
   private static Map<Integer, DiskProgress> collectProgress(@Nullable ClusterStatus status) {
@@ -100,10 +99,8 @@ final class ProgressRecorder {
 
   private static Map<String, String> omitPositions(Map<String, String> data) {
     Map<String, String> result = new TreeMap<>(data);
-    result.replaceAll((_, value) ->
-        DiskProgress.parseLine(value)
-            .map(progress -> progress.withWalPosition(0).formatLine())
-            .orElse(value));
+    result.replaceAll(
+        (key, value) -> key.endsWith(CLAIM_KEY_SUFFIX) ? value : replacePositions(value, 0));
     return result;
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabric8.kubernetes.api.model.PersistentVolumeClaimBuilder;
 import io.stretchlog.metadata.DiskProgress;
+import io.stretchlog.metadata.ProgressHistory;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,19 @@ class ProgressRecorderTest {
     }
   }
 
+  @Test
+  void emptyDiskKeepsTheProgressOfItsPredecessor() {
+    recordProgress("first", Map.of(101, REPORTED));
+    recordProgress("second", Map.of(101, new DiskProgress(8, 1, 1)));
+
+    assertThat(getHistory().findLater(REPORTED)).isPresent();
+  }
+
+  private ProgressHistory getHistory() {
+    return ProgressHistory.parseLines(data.get("101"));
+  }
+
+  /** Returns the stored progress of the newest disk. */
   private DiskProgress recordProgress(String claimUid, Map<Integer, DiskProgress> reported) {
     var claim =
         new PersistentVolumeClaimBuilder()
@@ -44,6 +58,6 @@ class ProgressRecorderTest {
             .endMetadata()
             .build();
     data = ProgressRecorder.computeData(data, List.of(claim), reported);
-    return DiskProgress.parseLine(data.get("101")).orElseThrow();
+    return getHistory().disks().getLast();
   }
 }

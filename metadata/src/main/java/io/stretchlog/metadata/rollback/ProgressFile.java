@@ -1,7 +1,9 @@
 package io.stretchlog.metadata.rollback;
 
 import io.stretchlog.metadata.DiskProgress;
+import io.stretchlog.metadata.ProgressHistory;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
@@ -16,13 +18,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The file outside the volume that holds its {@link DiskProgress}. No failure of it stops a node.
+ * The file outside the volume that holds the node's {@link ProgressHistory}. No failure of it stops
+ * a node.
  */
 final class ProgressFile {
   private static final Logger LOG = LoggerFactory.getLogger(ProgressFile.class);
 
   private final Path file;
   private final boolean isReadOnly;
+  private final ProgressHistory initialHistory;
 
   /** Its own thread, so that a stall of the other file system delays nothing else. */
   private final Executor writer =
@@ -37,21 +41,32 @@ final class ProgressFile {
 
   private volatile boolean hasWriteFailed;
 
-  /** If {@code isReadOnly}, the scheduler updates {@code file} from the node's reports. */
+  /**
+   * Reads {@code file}. If {@code isReadOnly}, the scheduler updates it from the node's reports. A
+   * file that cannot be read is not overwritten either, because it may hold evidence.
+   */
   ProgressFile(Path file, boolean isReadOnly) {
     this.file = file;
-    this.isReadOnly = isReadOnly;
+    Optional<ProgressHistory> history = readHistory(file);
+    this.isReadOnly = isReadOnly || history.isEmpty();
+    initialHistory = history.orElse(ProgressHistory.EMPTY);
   }
 
-  Optional<DiskProgress> readProgress() {
+  /** Returns what the file held before this process wrote it. */
+  ProgressHistory getInitialHistory() {
+    return initialHistory;
+  }
+
+  private static Optional<ProgressHistory> readHistory(Path file) {
     try {
-      Optional<DiskProgress> progress = DiskProgress.parseLine(Files.readString(file));
-      if (progress.isEmpty()) {
-        LOG.warn("{} does not hold three numbers, so it cannot show a rollback", file);
+      String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+      ProgressHistory history = ProgressHistory.parseLines(text);
+      if (history.disks().isEmpty()) {
+        LOG.warn("{} has no line with three numbers, so it cannot show a rollback", file);
       }
-      return progress;
+      return Optional.of(history);
     } catch (NoSuchFileException e) {
-      return Optional.empty();
+      return Optional.of(ProgressHistory.EMPTY);
     } catch (IOException e) {
       LOG.warn("Cannot read {}, so it cannot show a rollback: {}", file, e.toString());
       return Optional.empty();
@@ -74,7 +89,7 @@ final class ProgressFile {
       return;
     }
     try {
-      Files.writeString(file, progress.formatLine(), options);
+      Files.writeString(file, initialHistory.withProgress(progress).formatLines(), options);
       hasWriteFailed = false;
     } catch (IOException e) {
       if (!hasWriteFailed) {

@@ -67,7 +67,9 @@ public final class RollbackCheck {
             .map(path -> new ProgressFile(path, isReadOnly))
             .orElse(null);
     DiskProgress external =
-        progressFile == null ? progress : progressFile.readProgress().orElse(progress);
+        progressFile == null
+            ? progress
+            : progressFile.getInitialHistory().findLater(progress).orElse(progress);
     if (external.isAfter(progress)) {
       findings.add("it is at %s, but had reached %s".formatted(progress, external));
       bootCount = external.bootCount();

@@ -43,6 +43,36 @@ class RollbackCheckTest {
   }
 
   @Test
+  void emptyDisksKeepTheEvidenceAgainstASnapshotOfTheirPredecessor() throws IOException {
+    addFile(DiskProgress.FILE_VARIABLE);
+    detectCopy(DISK_ID, 10);
+    byte[] snapshot = Files.readAllBytes(volume.resolve("last-boot"));
+    detectCopy(DISK_ID, 10);
+    byte[] original = Files.readAllBytes(volume.resolve("last-boot"));
+    for (long emptyDiskId : List.of(8L, 9L)) {
+      Files.delete(volume.resolve("last-boot"));
+      assertThat(detectCopy(emptyDiskId, 0)).isFalse();
+    }
+
+    Files.write(volume.resolve("last-boot"), original);
+    assertThat(detectCopy(DISK_ID, 10)).isFalse();
+    Files.write(volume.resolve("last-boot"), snapshot);
+    assertThat(detectCopy(DISK_ID, 10)).isTrue();
+  }
+
+  @Test
+  void snapshotWithoutAnOriginRecordIsACopy() throws IOException {
+    addFile(DiskProgress.FILE_VARIABLE);
+    detectCopy(DISK_ID, 10);
+    for (String name : List.of("last-boot", "origin", "origin.marker")) {
+      Files.delete(volume.resolve(name));
+    }
+
+    assertThat(detectCopy(DISK_ID, 10)).isTrue();
+    assertThat(detectCopy(DISK_ID, 10)).isTrue();
+  }
+
+  @Test
   @Timeout(60)
   void earlierWalPositionOfTheSameBootIsACopy() throws IOException, InterruptedException {
     Path file = addFile(DiskProgress.FILE_VARIABLE);
