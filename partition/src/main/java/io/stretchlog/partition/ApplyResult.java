@@ -32,6 +32,10 @@ final class ApplyResult {
           case UNKNOWN_PRODUCER_ID -> PartitionError.UNKNOWN_PRODUCER_ID;
           case LOOKUP_REQUIRED -> PartitionError.LOOKUP_REQUIRED;
           case RENUMBERED_RETRY -> PartitionError.RENUMBERED_RETRY;
+          case MARKER_PENDING -> PartitionError.MARKER_PENDING;
+          case STAMP_REQUIRED -> PartitionError.STAMP_REQUIRED;
+          case TOO_MANY_PRODUCERS -> PartitionError.OVERLOADED;
+          case TOO_MANY_ABORTS -> PartitionError.TOO_MANY_ABORTS;
         });
   }
 

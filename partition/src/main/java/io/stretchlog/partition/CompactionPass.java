@@ -1,6 +1,8 @@
 package io.stretchlog.partition;
 
 import io.stretchlog.partition.KeyOffsetMap.KeyDigest;
+import io.stretchlog.partition.transaction.AbortedRanges;
+import io.stretchlog.records.BatchHeader;
 import io.stretchlog.records.BatchRecords;
 import io.stretchlog.records.RecordCursor;
 import io.stretchlog.storage.api.PartitionLog;
@@ -15,7 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compacts one replica once: indexes the keys of the range that is not compacted yet, then rewrites
- * the log without superseded records and without tombstones below the replicated horizon.
+ * the log without superseded records, aborted batches, transaction markers, and tombstones below
+ * the replicated horizon.
  *
  * <p>Records are decoded on worker threads. The steps never overlap, and each hand-off goes through
  * an executor, so the fields need no lock.
@@ -38,6 +41,7 @@ final class CompactionPass {
   private final long limitOffset;
   private final long logEndOffset;
   private final long tombstoneHorizon;
+  private final AbortedRanges abortedRanges;
 
   /** The keys of the records from the compacted offset up to this one are indexed. */
   private long indexedOffset;
@@ -48,7 +52,7 @@ final class CompactionPass {
   /** Whether the settings changed during the rewrite, which then keeps all further records. */
   private boolean isCancelled;
 
-  /** {@code limitOffset} must not exceed the replica's gap-free offset. */
+  /** {@code limitOffset} must not exceed the replica's gap-free and last stable offsets. */
   CompactionPass(
       EventLoop loop,
       Executor worker,
@@ -66,6 +70,7 @@ final class CompactionPass {
     replica.getCompaction().startPass();
     logEndOffset = replica.getEndOffset();
     tombstoneHorizon = replica.getPurgeableOffset();
+    abortedRanges = replica.getState().getTransactionView().abortedRanges();
     indexedOffset = replica.getCompaction().getCompactedOffset();
   }
 
@@ -94,7 +99,9 @@ final class CompactionPass {
     try {
       for (StoredBatch batch : batches) {
         if (!isIndexFull) {
-          BatchRecords.forEachRecord(batch, this::indexRecord);
+          if (hasCommittedRecords(batch)) {
+            BatchRecords.forEachRecord(batch, this::indexRecord);
+          }
           indexedBytes += batch.bytes().length;
         }
       }
@@ -125,9 +132,18 @@ final class CompactionPass {
 
   private @Nullable StoredBatch filterBatch(StoredBatch batch) {
     isCancelled |= !replica.isOpenWith(settings);
-    return isCancelled || batch.baseOffset() >= indexedOffset
-        ? batch
-        : BatchRecords.filterRecords(batch, this::isRetained);
+    if (isCancelled || batch.baseOffset() >= indexedOffset) {
+      return batch;
+    }
+    if (hasCommittedRecords(batch)) {
+      return BatchRecords.filterRecords(batch, this::isRetained);
+    }
+    // The log's last batch stays. It is not an aborted one, because a marker follows that.
+    return batch.getEndOffset() >= logEndOffset ? batch : null;
+  }
+
+  private boolean hasCommittedRecords(StoredBatch batch) {
+    return !BatchHeader.isControlBatch(batch.bytes()) && !abortedRanges.isAborted(batch);
   }
 
   private boolean isRetained(long offset, RecordCursor cursor) throws IOException {

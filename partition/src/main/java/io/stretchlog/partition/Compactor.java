@@ -84,14 +84,15 @@ final class Compactor {
   /** Repeats the other replicas' passes, whatever {@code cleanup.policy} says by now. */
   private void requestMissedPass(PartitionReplica replica) {
     long limitOffset =
-        Math.min(replica.getState().getCleanup().getCompactionOffset(), replica.getGapFreeOffset());
+        Math.min(
+            replica.getState().getCleanup().getCompactionOffset(), getCompactableOffset(replica));
     CommittedPass pass = new CommittedPass(replica, replica.getSettings(), limitOffset);
     confirmer.runIfConfirmed(replica, pass.settings(), () -> addCommittedPass(pass));
   }
 
   private void requestNewPass(PartitionReplica replica, long confirmedTimeMillis) {
     long headOffset =
-        Math.min(findHeadOffset(replica, confirmedTimeMillis), replica.getGapFreeOffset());
+        Math.min(findHeadOffset(replica, confirmedTimeMillis), getCompactableOffset(replica));
     if (mayBeOverdue(replica, confirmedTimeMillis) || isPassNeeded(replica, headOffset)) {
       Candidate candidate =
           new Candidate(
@@ -128,6 +129,11 @@ final class Compactor {
    */
   private boolean canCompact(PartitionReplica replica) {
     return !replica.hasGaps() || isDiskFull.getAsBoolean();
+  }
+
+  /** A record of an open transaction may yet be aborted, and so supersedes none. */
+  private static long getCompactableOffset(PartitionReplica replica) {
+    return Math.min(replica.getGapFreeOffset(), replica.getLastStableOffset());
   }
 
   private static long getDirtyOffset(PartitionReplica replica) {
@@ -251,7 +257,7 @@ final class Compactor {
 
   private void startPass(Candidate candidate, long maxOffset, boolean isOverdue) {
     PartitionReplica replica = candidate.replica();
-    long limitOffset = Math.min(maxOffset, replica.getGapFreeOffset());
+    long limitOffset = Math.min(maxOffset, getCompactableOffset(replica));
     if (!isOverdue) {
       limitOffset = Math.min(limitOffset, candidate.headOffset());
     }
@@ -286,7 +292,7 @@ final class Compactor {
 
   private void runPass(CommittedPass pass) {
     PartitionReplica replica = pass.replica();
-    long limitOffset = Math.min(pass.limitOffset(), replica.getGapFreeOffset());
+    long limitOffset = Math.min(pass.limitOffset(), getCompactableOffset(replica));
     if (!replica.isOpenWith(pass.settings())
         || !canCompact(replica)
         || (limitOffset <= getDirtyOffset(replica)

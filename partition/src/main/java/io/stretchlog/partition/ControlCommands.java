@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.stretchlog.partition.producer.ProducerState;
 import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
 import io.stretchlog.partition.proto.PartitionProto.ProducerCommand;
+import io.stretchlog.partition.proto.PartitionProto.TransactionCommand;
 import io.stretchlog.transport.FeatureLevel;
 
 /** Encodes and checks the commands that take no offset. */
@@ -27,8 +28,13 @@ final class ControlCommands {
       case COMMAND_NOT_SET -> false;
       case RAISE_FEATURE_LEVEL -> command.getRaiseFeatureLevel() <= FeatureLevel.MAX_SUPPORTED;
       case PRODUCER_COMMAND -> isValid(command.getProducerCommand());
+      case TRANSACTION_COMMAND -> isValid(command.getTransactionCommand());
       default -> true;
     };
+  }
+
+  private static boolean isValid(TransactionCommand command) {
+    return command.getCommandCase() != TransactionCommand.CommandCase.COMMAND_NOT_SET;
   }
 
   private static boolean isValid(ProducerCommand command) {

@@ -23,5 +23,13 @@ public enum PartitionError {
   /** The producer may be archived. {@link Partitions#append} handles this, and never reports it. */
   LOOKUP_REQUIRED,
   /** The records are stored with another sequence; see {@link Partitions#recordDisplacement}. */
-  RENUMBERED_RETRY
+  RENUMBERED_RETRY,
+  /** Retriable: the batch has overtaken the marker of its producer's previous transaction. */
+  MARKER_PENDING,
+  /** Retriable: the batch may belong to an aborted transaction, and needs its number as a stamp. */
+  STAMP_REQUIRED,
+  /** The partition has too many aborted transactions to start another. */
+  TOO_MANY_ABORTS,
+  /** The batch is not part of its transactional producer's current transaction. */
+  NOT_IN_TRANSACTION
 }

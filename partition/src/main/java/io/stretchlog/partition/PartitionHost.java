@@ -236,7 +236,7 @@ public final class PartitionHost implements Partitions {
     }
     PartitionReplica replica = replicas.get(groupId);
     featureLevels.proposeIfNeeded(groupId, replica);
-    if (!BatchHeader.isIdempotent(command)) {
+    if (!BatchHeader.isIdempotent(command) || BatchHeader.isTransactional(command)) {
       groups.propose(groupId, command, new ProposalAdapter(callback));
     } else if (displacements.detectRenumberedRetry(groupId, command)) {
       callback.onComplete(PartitionError.RENUMBERED_RETRY, UNKNOWN);

@@ -90,11 +90,12 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     readLease = new ReadLease(services.loop(), services.groups(), groupId);
     log = openLog();
     compaction.addDirtyBytes(log.getSizeBytes());
-    state.getProducers().setArchiveWriter(this::appendArchiveBlock);
+    connectState();
   }
 
-  private void appendArchiveBlock(StoredBatch block) {
-    openArchive().appendBlock(block);
+  private void connectState() {
+    state.getProducers().setArchiveWriter(block -> openArchive().appendBlock(block));
+    state.setControlBatchWriter(batch -> appendBatch(batch.baseOffset(), batch.bytes()));
   }
 
   private ProducerArchive openArchive() {
@@ -142,11 +143,15 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     long baseOffset = state.getEndOffset();
     long result = state.applyBatch(command);
     if (result == baseOffset) {
-      storeBatch(baseOffset, state.orderAppendTime(command));
-      compaction.addDirtyBytes(command.length);
-      listeners.notifyListeners(groupId);
+      appendBatch(baseOffset, state.orderAppendTime(command));
     }
     return state.markResumedEpoch(command, result);
+  }
+
+  private void appendBatch(long baseOffset, byte[] batch) {
+    storeBatch(baseOffset, batch);
+    compaction.addDirtyBytes(batch.length);
+    listeners.notifyListeners(groupId);
   }
 
   /**
@@ -245,7 +250,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     state = new PartitionState(snapshot);
     timeline.restoreSamples(snapshot.getLocalProgress());
     log.deleteBefore(state.getLogStartOffset());
-    state.getProducers().setArchiveWriter(this::appendArchiveBlock);
+    connectState();
     if (state.getProducers().hasArchive()
         || services.segments().containsLog(SegmentStore.getAuxiliaryLogId(groupId))) {
       openArchive().deleteExpiredBlocks();
@@ -563,6 +568,11 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   long getEndOffset() {
     return Math.max(state.getEndOffset(), log.getStartOffset());
+  }
+
+  /** Returns the offset below which every transaction has ended. */
+  long getLastStableOffset() {
+    return state.getTransactionView().getLastStableOffset(getLogStartOffset(), getEndOffset());
   }
 
   /** Returns the term that this replica leads, or {@link #NO_TERM}. */

@@ -6,8 +6,14 @@ import io.stretchlog.partition.producer.ProducerRegistry;
 import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
 import io.stretchlog.partition.proto.PartitionProto.PartitionSnapshot;
 import io.stretchlog.partition.proto.PartitionProto.SizeRetention;
+import io.stretchlog.partition.proto.PartitionProto.TransactionSection;
+import io.stretchlog.partition.transaction.TransactionIndex;
+import io.stretchlog.partition.transaction.TransactionView;
 import io.stretchlog.records.BatchHeader;
+import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.transport.FeatureLevel;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of a partition apart from its records: a pure function of the applied
@@ -19,6 +25,11 @@ final class PartitionState {
 
   private final ProducerRegistry producers;
   private final CleanupState cleanup;
+
+  /** Null until the first transactional batch or command. */
+  private @Nullable TransactionIndex transactions;
+
+  private Consumer<StoredBatch> controlBatchWriter = batch -> {};
 
   /** Selects the rules by which commands are applied. */
   private int featureLevel;
@@ -45,6 +56,14 @@ final class PartitionState {
     endOffset = snapshot.getEndOffset();
     logStartOffset = snapshot.getLogStartOffset();
     cleanup = new CleanupState(snapshot);
+    if (snapshot.hasTransactionSection()) {
+      transactions = new TransactionIndex(snapshot.getTransactionSection());
+    }
+  }
+
+  /** Sets the receiver of the batches that end transactions, which are equal on every replica. */
+  void setControlBatchWriter(Consumer<StoredBatch> controlBatchWriter) {
+    this.controlBatchWriter = controlBatchWriter;
   }
 
   void checkInvariants() {
@@ -54,6 +73,9 @@ final class PartitionState {
     }
     producers.checkInvariants(endOffset);
     cleanup.checkInvariants(endOffset);
+    if (transactions != null) {
+      transactions.checkInvariants(endOffset);
+    }
   }
 
   PartitionSnapshot.Builder buildSnapshot() {
@@ -65,6 +87,9 @@ final class PartitionState {
             .setLogStartOffset(logStartOffset);
     cleanup.writeSnapshot(snapshot, featureLevel);
     producers.writeSnapshot(snapshot, featureLevel);
+    if (transactions != null) {
+      snapshot.setTransactionSection(transactions.buildSection());
+    }
     return snapshot;
   }
 
@@ -74,10 +99,19 @@ final class PartitionState {
    */
   long applyBatch(byte[] batch) {
     boolean isQuery = BatchHeader.isHeaderOnly(batch);
-    if (isQuery && featureLevel < FeatureLevel.LEVEL_2) {
+    boolean isTransactional = BatchHeader.isTransactional(batch);
+    if ((isQuery || isTransactional) && featureLevel < FeatureLevel.LEVEL_2) {
       return ApplyResult.encodeError(PartitionError.UNAVAILABLE);
     }
-    long result = producers.admitBatch(batch, endOffset, featureLevel);
+    if (isTransactional
+        ? isQuery || !BatchHeader.isIdempotent(batch)
+        : transactions != null && transactions.containsProducer(BatchHeader.getProducerId(batch))) {
+      return ApplyResult.encodeError(PartitionError.NOT_IN_TRANSACTION);
+    }
+    long result =
+        isTransactional
+            ? openTransactionIndex().admitBatch(batch, endOffset)
+            : producers.admitBatch(batch, endOffset, featureLevel);
     if (result < 0) {
       return ApplyResult.encodeRefusal(BatchRefusal.decodeResult(result));
     }
@@ -92,11 +126,15 @@ final class PartitionState {
 
   /** Returns the {@code result} of {@link #applyBatch} as the batch's gateway gets it. */
   long markResumedEpoch(byte[] batch, long result) {
-    return result >= 0
-            && featureLevel >= FeatureLevel.LEVEL_2
-            && producers.getTable().hasResumed(BatchHeader.getProducerId(batch))
-        ? ApplyResult.encodeResumedOffset(result)
-        : result;
+    if (result < 0 || featureLevel < FeatureLevel.LEVEL_2) {
+      return result;
+    }
+    long producerId = BatchHeader.getProducerId(batch);
+    boolean hasResumed =
+        transactions != null && BatchHeader.isTransactional(batch)
+            ? transactions.hasResumed(producerId)
+            : producers.getTable().hasResumed(producerId);
+    return hasResumed ? ApplyResult.encodeResumedOffset(result) : result;
   }
 
   /**
@@ -136,6 +174,13 @@ final class PartitionState {
         }
         producers.applyCommand(command.getProducerCommand(), endOffset);
       }
+      case TRANSACTION_COMMAND -> {
+        raiseFeatureLevel(FeatureLevel.LEVEL_2);
+        if (!openTransactionIndex()
+            .applyCommand(command.getTransactionCommand(), endOffset, this::appendControlBatch)) {
+          return ApplyResult.encodeError(PartitionError.MARKER_PENDING);
+        }
+      }
       case RAISE_FEATURE_LEVEL -> raiseFeatureLevel(command.getRaiseFeatureLevel());
       case NO_OP -> {
         return ApplyResult.encodeError(PartitionError.UNAVAILABLE);
@@ -143,7 +188,24 @@ final class PartitionState {
       // Skipping a command of a newer version would make this replica diverge.
       case COMMAND_NOT_SET -> throw new IllegalStateException("unknown command: " + command);
     }
+    if (transactions != null) {
+      // Every member has compacted the log below the horizon, which drops aborted batches.
+      transactions.removeAbortedRangesBelow(
+          Math.max(logStartOffset, cleanup.getTombstoneHorizon()));
+    }
     return logStartOffset;
+  }
+
+  private TransactionIndex openTransactionIndex() {
+    if (transactions == null) {
+      transactions = new TransactionIndex(TransactionSection.getDefaultInstance());
+    }
+    return transactions;
+  }
+
+  private void appendControlBatch(StoredBatch batch) {
+    endOffset = batch.getEndOffset();
+    controlBatchWriter.accept(batch);
   }
 
   private void deleteBySize(SizeRetention command) {
@@ -167,6 +229,14 @@ final class PartitionState {
 
   ProducerRegistry getProducers() {
     return producers;
+  }
+
+  @Nullable TransactionIndex findTransactionIndex() {
+    return transactions;
+  }
+
+  TransactionView getTransactionView() {
+    return transactions == null ? TransactionView.NONE : transactions.getView();
   }
 
   long getEndOffset() {

@@ -7,7 +7,10 @@ import io.stretchlog.replication.api.Groups;
 import io.stretchlog.transport.FeatureLevel;
 import java.util.function.BooleanSupplier;
 
-/** Advances a partition's log start by {@code retention.ms} and {@code retention.bytes}. */
+/**
+ * Advances a partition's log start by {@code retention.ms} and {@code retention.bytes}, but not
+ * into an open transaction.
+ */
 final class Retention {
   private final Groups groups;
   private final VoterSizePoll voterSizes;
@@ -55,7 +58,7 @@ final class Retention {
     }
     PartitionState state = replica.getState();
     CompactionProgress progress = replica.getCompaction();
-    long offset = replica.findOversizeOffset();
+    long offset = Math.min(replica.findOversizeOffset(), replica.getLastStableOffset());
     boolean countsUnrecordedRange =
         state.getFeatureLevel() < FeatureLevel.LEVEL_2
             || Math.max(offset, progress.getCompactedOffset())
@@ -111,7 +114,9 @@ final class Retention {
   }
 
   private void requestLogStart(PartitionReplica replica, PartitionSettings settings, long offset) {
-    long startOffset = Math.min(offset, replica.getState().getEndOffset());
+    long startOffset =
+        Math.min(
+            offset, Math.min(replica.getState().getEndOffset(), replica.getLastStableOffset()));
     if (startOffset > replica.getState().getLogStartOffset()) {
       confirmer.runIfConfirmed(replica, settings, () -> proposeLogStart(replica, startOffset));
     }

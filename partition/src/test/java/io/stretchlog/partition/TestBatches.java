@@ -44,6 +44,13 @@ public final class TestBatches {
             Compression.NONE, producerId, (short) epoch, firstSequence, records));
   }
 
+  public static byte[] createTransactionalBatch(
+      long producerId, int epoch, int firstSequence, SimpleRecord... records) {
+    return copyBytes(
+        MemoryRecords.withTransactionalRecords(
+            Compression.NONE, producerId, (short) epoch, firstSequence, records));
+  }
+
   public static List<DecodedRecord> decodeRecords(ReadResult result) {
     List<DecodedRecord> records = new ArrayList<>();
     for (StoredBatch batch : result.batches()) {

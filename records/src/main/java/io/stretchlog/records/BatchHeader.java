@@ -23,6 +23,8 @@ public final class BatchHeader {
   private static final int ATTRIBUTES_POSITION = 21;
   private static final int COMPRESSION_ATTRIBUTES = 0x07;
   private static final int LOG_APPEND_TIME_ATTRIBUTE = 0x08;
+  private static final int TRANSACTIONAL_ATTRIBUTE = 0x10;
+  private static final int CONTROL_ATTRIBUTE = 0x20;
   private static final int MAX_TIMESTAMP_POSITION = 35;
   private static final int LAST_OFFSET_DELTA_POSITION = 23;
   private static final int BASE_TIMESTAMP_POSITION = 27;
@@ -79,6 +81,30 @@ public final class BatchHeader {
     LONGS.set(copy, Records.OFFSET_OFFSET, offset);
     copy[RESUMABLE_FLAG_POSITION] = batch[RESUMABLE_FLAG_POSITION];
     return copy;
+  }
+
+  /**
+   * Returns the number of the transaction of {@code batch}, or 0. It has the position of the
+   * searched offset, because transactional producers are never archived.
+   */
+  public static long getTransactionStamp(byte[] batch) {
+    return getSearchedOffset(batch);
+  }
+
+  /**
+   * Returns {@code batch}, or a copy if {@link #getTransactionStamp} differs from {@code stamp}.
+   */
+  public static byte[] withTransactionStamp(byte[] batch, long stamp) {
+    return withSearchedOffset(batch, stamp);
+  }
+
+  public static boolean isTransactional(byte[] batch) {
+    return ((short) SHORTS.get(batch, ATTRIBUTES_POSITION) & TRANSACTIONAL_ATTRIBUTE) != 0;
+  }
+
+  /** Returns whether {@code batch} is the marker that ends a transaction. */
+  public static boolean isControlBatch(byte[] batch) {
+    return ((short) SHORTS.get(batch, ATTRIBUTES_POSITION) & CONTROL_ATTRIBUTE) != 0;
   }
 
   public static int getLastOffsetDelta(byte[] batch) {

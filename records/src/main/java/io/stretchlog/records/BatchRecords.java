@@ -10,8 +10,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LongSummaryStatistics;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** Looks inside a stored batch. Records are streamed, never allocated. Thread-safe. */
@@ -47,6 +51,21 @@ public final class BatchRecords {
         false,
         false);
     return new StoredBatch(offset, buffer.array());
+  }
+
+  /** Returns the marker that ends a transaction of {@code producerId}. It takes one offset. */
+  public static StoredBatch createControlBatch(
+      long offset, long producerId, short epoch, boolean isCommit, long timestamp) {
+    MemoryRecords records =
+        MemoryRecords.withEndTransactionMarker(
+            offset,
+            Math.max(0, timestamp),
+            RecordBatch.NO_PARTITION_LEADER_EPOCH,
+            producerId,
+            epoch,
+            new EndTransactionMarker(
+                isCommit ? ControlRecordType.COMMIT : ControlRecordType.ABORT, 0));
+    return new StoredBatch(offset, Utils.toArray(records.buffer()));
   }
 
   /**

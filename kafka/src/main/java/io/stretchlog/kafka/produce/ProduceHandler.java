@@ -204,7 +204,8 @@ public final class ProduceHandler {
     return switch (error) {
       case NONE -> Errors.NONE;
       // These two make clients retry at the same broker, without refreshing metadata.
-      case UNAVAILABLE, OVERLOADED, LOOKUP_REQUIRED -> Errors.NOT_ENOUGH_REPLICAS;
+      case UNAVAILABLE, OVERLOADED, LOOKUP_REQUIRED, MARKER_PENDING, STAMP_REQUIRED ->
+          Errors.NOT_ENOUGH_REPLICAS;
       case OUTCOME_UNKNOWN -> Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND;
       case UNKNOWN_PARTITION -> Errors.NOT_LEADER_OR_FOLLOWER;
       case OFFSET_OUT_OF_RANGE -> Errors.OFFSET_OUT_OF_RANGE;
@@ -212,6 +213,8 @@ public final class ProduceHandler {
       case DUPLICATE_SEQUENCE -> Errors.DUPLICATE_SEQUENCE_NUMBER;
       case INVALID_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
       case UNKNOWN_PRODUCER_ID -> Errors.UNKNOWN_PRODUCER_ID;
+      case TOO_MANY_ABORTS -> Errors.POLICY_VIOLATION;
+      case NOT_IN_TRANSACTION -> Errors.INVALID_TXN_STATE;
     };
   }
 

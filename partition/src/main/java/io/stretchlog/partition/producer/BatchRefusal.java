@@ -9,7 +9,11 @@ public enum BatchRefusal {
   INVALID_PRODUCER_EPOCH,
   UNKNOWN_PRODUCER_ID,
   LOOKUP_REQUIRED,
-  RENUMBERED_RETRY;
+  RENUMBERED_RETRY,
+  MARKER_PENDING,
+  STAMP_REQUIRED,
+  TOO_MANY_PRODUCERS,
+  TOO_MANY_ABORTS;
 
   private static final List<BatchRefusal> VALUES = List.of(values());
 
@@ -18,7 +22,7 @@ public enum BatchRefusal {
     return VALUES.get((int) ~result);
   }
 
-  long encodeResult() {
+  public long encodeResult() {
     return ~ordinal();
   }
 }

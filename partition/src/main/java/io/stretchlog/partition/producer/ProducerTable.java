@@ -77,7 +77,7 @@ public final class ProducerTable {
    * @return {@code endOffset} if the batch must be appended, the lower offset of its earlier copy,
    *     or a {@link BatchRefusal}
    */
-  long admitBatch(byte[] batch, long endOffset, int featureLevel) {
+  public long admitBatch(byte[] batch, long endOffset, int featureLevel) {
     long producerId = BatchHeader.getProducerId(batch);
     if (producerId < 0) {
       return endOffset;
@@ -132,6 +132,15 @@ public final class ProducerTable {
     encodedStatesById.put(
         producer.id, state.decodeState(producer.state).encodeState(producer.state));
     minBaseOffset = Math.min(minBaseOffset, state.getLastBaseOffset());
+  }
+
+  /** {@code encodedState} is a result of {@link #findEncodedState}. */
+  public void putEncodedState(long producerId, byte[] encodedState) {
+    putProducer(new EncodedProducer(producerId, encodedState));
+  }
+
+  public void removeProducer(long producerId) {
+    encodedStatesById.remove(producerId);
   }
 
   boolean containsProducer(long producerId) {
