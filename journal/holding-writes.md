@@ -46,5 +46,15 @@ One run each, on four overloaded cores; Kafka 4.4 with `--kafka`. Single runs gi
 ## Conclusions
 
 - **Client defects:** the split batch and Streams, whose counts match Kafka's, and librdkafka's late resend, which is rarer here. @platformatic/kafka was not run.
-- **Open:** keyless KafkaJS records, librdkafka with invalid records, and KafkaJS commits. Kills provoked each more often here than on Kafka. In an earlier experiment Kafka duplicated 22 of librdkafka's records at eight disconnections, but that is another fault, which `local` cannot inject.
-- **Untested explanation of the duplicates:** a write that a killed gateway has forwarded is still committed, whereas a killed Kafka leader's write survives only if a follower has fetched it. The two clusters also had different CPU load, which lengthens the interval in which a write is unanswered. Repeat the comparison on idle cores.
+- The single runs with kills were misleading. Three more each, side by side on a busy machine:
+
+| Client, four kills | Kafka | Stretchlog | Class |
+| --- | --- | --- | --- |
+| KafkaJS commits: decreases | 302, 326, 443 | 173, 219, 241 | Client defect |
+| librdkafka with invalid records: duplicates | 39, 53, 82 | 0, 2, 5 | Client defect |
+| Keyless KafkaJS: duplicates | 2, 2, 2 | 17, 17, 18 | |
+| The same, with new topics and producers before each kill | 4, 6, 8 | 8, 11, 12 | [Undecidable](kafkajs-retry-stored-twice.md) |
+
+The first keyless workload was unequal. After one kill, one Kafka broker led every partition, so at the later kills the sends ran out of retries and failed: 3 per
+producer, and none on Stretchlog. In the second, 12 sends are expected in flight at the killed brokers of either system. Nearly all of ours have already
+reached another region, and half of Kafka's still wait for the follower's next fetch, so Stretchlog does provoke this one more often.

@@ -1,12 +1,24 @@
 # An idempotent KafkaJS producer's retry is stored twice
 
-Scripts: `kafkajs-keyless-retry-stored-twice`, `kafkajs-overlapping-retry-stored-twice`. Both cases were found while fixing [its stall](kafkajs-stuck-after-failed-send.md). **Open.** KafkaJS builds and numbers the batches anew for each attempt, so a retry need not have its first attempt's partition or sequence.
+Scripts: `kafkajs-keyless-retry-stored-twice`, `kafkajs-overlapping-retry-stored-twice`. Both cases were found while fixing [its stall](kafkajs-stuck-after-failed-send.md). KafkaJS builds and numbers the batches anew for each attempt, so a retry need not have its first attempt's partition or sequence.
 
 ## Records without a key
 
 Script: `kafkajs-keyless-retry-stored-twice`. An isolation of 4 s duplicated 2 records of 6 producers, and none with keys.
 
-The round-robin partitioner runs again for the retry. The other partition gets a new batch with its expected sequence, exactly as for a second send of equal records, so no broker can discard it.
+Short outages [no longer cause it](holding-writes.md); a crash of the gateway does. `sendMessages` runs the partitioner and reads the clock again for a retry.
+
+**Claim:** no server can, for every KafkaJS application, store each record once without failing a valid send. Let a gateway store record r in partition P, write the response, and crash.
+
+1. The response is lost. The client retries r, and its partitioner selects Q.
+2. The response arrives. The application sends another record that equals r, and the partitioner selects Q.
+
+The crashed gateway cannot know which happened. In both histories the next broker gets a new connection, and r for Q with Q's next sequence and the current time. Storing it duplicates in the first, acknowledging
+it without storing loses a record in the second, and refusing it fails a valid send in the second. The histories differ only in the client's next sequence for P, which it reveals when it next writes to P. An application that awaits
+the send does that only after the answer. Retriable errors make the partitioner run again, but nothing obliges it to select P within the client's five retries: the default one visits all other partitions first.
+
+**Limit of the claim.** For the default partitioner alone, Metadata that falsely lists only P as available would steer a retry there. That fails the same producer's concurrent sends with keys, moves the records of history 2, and does
+not work for a partitioner that ignores availability. It was not built. The default stores the record, because a duplicate loses nothing.
 
 ## Overlapping sends
 

@@ -6,14 +6,20 @@ from collections.abc import Callable
 from lib.acceptance import Cluster
 
 Fault = Callable[[Cluster], None]
+# Each of the region's two brokers, twice.
+KILLED_NODE_IDS = (1, 2, 1, 2)
+
+
+def kill_broker(cluster: Cluster, node_id: int) -> None:
+    """The broker is restarted at once."""
+    cluster.run_command("local", "kill-node", node_id)
+    time.sleep(15)
+    cluster.wait_until_in_sync(120)
 
 
 def kill_brokers(cluster: Cluster) -> None:
-    """Kills each of the region's two brokers twice. Each is restarted at once."""
-    for node_id in 1, 2, 1, 2:
-        cluster.run_command("local", "kill-node", node_id)
-        time.sleep(15)
-        cluster.wait_until_in_sync(120)
+    for node_id in KILLED_NODE_IDS:
+        kill_broker(cluster, node_id)
 
 
 def isolate_briefly(cluster: Cluster) -> None:

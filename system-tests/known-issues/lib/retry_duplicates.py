@@ -68,16 +68,26 @@ def find_renumbered_duplicates(cluster: Cluster, inject_fault: Fault) -> str | N
     return describe_duplicates(cluster, "b", [TOPIC])
 
 
-def find_repartitioned_duplicates(cluster: Cluster, inject_fault: Fault) -> str | None:
-    """Runs KafkaJS producers that await each send. Records have a key only with --control."""
+def find_repartitioned_duplicates(cluster: Cluster, *faults: Fault) -> str | None:
+    """Runs KafkaJS producers that await each send. Records have a key only with --control.
+
+    Each fault gets new topics and producers, so that they are spread over both brokers.
+    """
     if isinstance(cluster, KafkaCluster):
         cluster.move_delay_to_replication()
-    producers = []
-    for index in range(6):
-        cluster.run_command("topic", "create", f"scans-{index}", "--partitions", 7)
-        producers.append(KafkaJsProducer(cluster, f"scans-{index}", True, 1, has_keys=IS_CONTROL))
+    topics = []
+    for fault_index, inject_fault in enumerate(faults):
+        new_topics = [f"scans-{fault_index}-{index}" for index in range(6)]
+        produce_during_fault(cluster, new_topics, inject_fault)
+        topics += new_topics
+    return describe_duplicates(cluster, "a", topics)
+
+
+def produce_during_fault(cluster: Cluster, topics: list[str], inject_fault: Fault) -> None:
+    for topic in topics:
+        cluster.run_command("topic", "create", topic, "--partitions", 7)
+    producers = [KafkaJsProducer(cluster, topic, True, 1, has_keys=IS_CONTROL) for topic in topics]
     wait_until(lambda: all(producer.has_sent() for producer in producers), 30, "sends complete")
     inject_fault(cluster)
     for producer in producers:
         producer.stop_and_read_sends()
-    return describe_duplicates(cluster, "a", [producer.topic for producer in producers])
