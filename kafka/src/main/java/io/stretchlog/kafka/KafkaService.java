@@ -32,7 +32,7 @@ import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.HostPort;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
-import io.stretchlog.partition.Partitions;
+import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.transport.EventLoop;
 import java.util.List;
@@ -51,7 +51,7 @@ public final class KafkaService {
       EventLoop loop,
       MetadataSource metadata,
       ControllerClient controller,
-      Partitions partitions,
+      PartitionClient partitions,
       CongestionMonitor congestion,
       HealthView health,
       OtherGateways otherGateways) {}

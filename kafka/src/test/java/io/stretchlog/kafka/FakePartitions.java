@@ -5,6 +5,7 @@ import io.stretchlog.partition.AppendListener;
 import io.stretchlog.partition.OffsetResult;
 import io.stretchlog.partition.PartitionError;
 import io.stretchlog.partition.PartitionSettings;
+import io.stretchlog.partition.PartitionView;
 import io.stretchlog.partition.Partitions;
 import io.stretchlog.partition.ProducerBatch;
 import io.stretchlog.partition.ReadResult;
@@ -211,6 +212,16 @@ final class FakePartitions implements Partitions {
   @Override
   public boolean hasReplica(long groupId) {
     return !remoteGroupIds.contains(groupId);
+  }
+
+  @Override
+  public PartitionView findView(long groupId) {
+    Log log = getLog(groupId);
+    boolean isReadable = !forwardingGroupIds.contains(groupId);
+    return hasReplica(groupId)
+        ? new PartitionView(
+            log.startOffset, log.endOffset, log.endOffset, isReadable, !isLeaderless)
+        : null;
   }
 
   @Override

@@ -368,6 +368,12 @@ public final class PartitionHost implements Partitions {
   }
 
   @Override
+  public @Nullable PartitionView findView(long groupId) {
+    PartitionReplica replica = replicas.get(groupId);
+    return replica == null ? null : replica.createView();
+  }
+
+  @Override
   public long getEndOffset(long groupId) {
     PartitionReplica replica = replicas.get(groupId);
     return replica == null ? UNKNOWN : replica.getEndOffset();

@@ -372,6 +372,16 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     return !isFullFollower() && services.groups().hasCaughtUpWithLeader(groupId);
   }
 
+  PartitionView createView() {
+    long endOffset = getEndOffset();
+    return new PartitionView(
+        getLogStartOffset(),
+        endOffset,
+        endOffset,
+        isTrusted() && !isFullFollower(),
+        isEndCurrent());
+  }
+
   long getGroupId() {
     return groupId;
   }

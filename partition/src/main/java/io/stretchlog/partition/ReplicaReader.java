@@ -76,13 +76,14 @@ final class ReplicaReader {
   }
 
   private static ReadResult createResult(PartitionReplica replica, List<StoredBatch> batches) {
-    long endOffset = replica.getEndOffset();
+    PartitionView view = replica.createView();
     boolean reachesOutdatedEnd =
         replica.isFullFollower()
             && !batches.isEmpty()
-            && batches.getLast().getEndOffset() >= endOffset;
-    return ReadResult.createForBatches(
-        replica.getLogStartOffset(), reachesOutdatedEnd ? Partitions.UNKNOWN : endOffset, batches);
+            && batches.getLast().getEndOffset() >= view.endOffset();
+    return reachesOutdatedEnd
+        ? ReadResult.createForBatches(view.logStartOffset(), Partitions.UNKNOWN, batches)
+        : view.createResult(batches);
   }
 
   /** One read. The replica may change during each asynchronous step, so each ends in a new step. */

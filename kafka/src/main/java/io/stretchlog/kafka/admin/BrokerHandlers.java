@@ -5,7 +5,7 @@ import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.kafka.security.AuthorizedOperations;
-import io.stretchlog.partition.Partitions;
+import io.stretchlog.partition.PartitionClient;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,10 +21,10 @@ import org.apache.kafka.common.requests.DescribeLogDirsRequest;
 /** DescribeLogDirs, which describes the answering broker. */
 public final class BrokerHandlers {
   private final ClusterView view;
-  private final Partitions partitions;
+  private final PartitionClient partitions;
   private final Path dataDirectory;
 
-  public BrokerHandlers(ClusterView view, Partitions partitions, Path dataDirectory) {
+  public BrokerHandlers(ClusterView view, PartitionClient partitions, Path dataDirectory) {
     this.view = view;
     this.partitions = partitions;
     this.dataDirectory = dataDirectory;
@@ -39,6 +39,9 @@ public final class BrokerHandlers {
     var filter = ((DescribeLogDirsRequest) request.getBody()).data().topics();
     DescribeLogDirsResult directory =
         new DescribeLogDirsResult().setLogDir(dataDirectory.toString());
+    ResponseAssembler assembler =
+        ResponseAssembler.createForPartitions(
+            request, new DescribeLogDirsResponseData().setResults(List.of(directory)));
     for (TopicRoute route : view.listTopics()) {
       DescribableLogDirTopic requested = filter == null ? null : filter.find(route.getName());
       if (filter != null && requested == null) {
@@ -48,20 +51,29 @@ public final class BrokerHandlers {
           requested == null
               ? IntStream.range(0, route.getTopic().getPartitionCount())
               : requested.partitions().stream().mapToInt(Integer::intValue).distinct();
-      List<DescribeLogDirsPartition> replicas =
-          indexes
-              .mapToObj(index ->
-                  new DescribeLogDirsPartition()
-                      .setPartitionIndex(index)
-                      .setPartitionSize(partitions.getSizeBytes(route.getGroupId(index))))
-              .filter(replica -> replica.partitionSize() != Partitions.UNKNOWN)
-              .toList();
-      if (!replicas.isEmpty()) {
-        directory
-            .topics()
-            .add(new DescribeLogDirsTopic().setName(route.getName()).setPartitions(replicas));
+      DescribeLogDirsTopic topic = new DescribeLogDirsTopic().setName(route.getName());
+      indexes
+          .filter(index -> partitions.findView(route.getGroupId(index)) != null)
+          .forEach(index -> {
+            var replica = new DescribeLogDirsPartition().setPartitionIndex(index);
+            topic.partitions().add(replica);
+            assembler.addPart(done -> fillSize(route.getGroupId(index), replica, done));
+          });
+      if (!topic.partitions().isEmpty()) {
+        directory.topics().add(topic);
       }
     }
-    request.respond(new DescribeLogDirsResponseData().setResults(List.of(directory)));
+    assembler.startParts();
+  }
+
+  private void fillSize(long groupId, DescribeLogDirsPartition replica, Runnable onDone) {
+    partitions.<Long>queryPartition(
+        groupId,
+        (owner, responder) -> responder.accept(owner.getSizeBytes(groupId)),
+        sizeBytes -> {
+          // The replica may have been deleted meanwhile.
+          replica.setPartitionSize(Math.max(0, sizeBytes));
+          onDone.run();
+        });
   }
 }

@@ -5,8 +5,8 @@ import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.metadata.TopicConfigKey;
+import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.partition.PartitionError;
-import io.stretchlog.partition.Partitions;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
@@ -38,9 +38,9 @@ public final class OffsetHandlers {
           ListOffsetsRequest.EARLIEST_PENDING_UPLOAD_TIMESTAMP, 11);
 
   private final ClusterView view;
-  private final Partitions partitions;
+  private final PartitionClient partitions;
 
-  public OffsetHandlers(ClusterView view, Partitions partitions) {
+  public OffsetHandlers(ClusterView view, PartitionClient partitions) {
     this.view = view;
     this.partitions = partitions;
   }
@@ -69,10 +69,10 @@ public final class OffsetHandlers {
         topicResult.partitions().add(result);
         long timestamp =
             partition.timestamp() == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP
-                ? Partitions.EARLIEST_TIMESTAMP
+                ? PartitionClient.EARLIEST_TIMESTAMP
                 : partition.timestamp();
         // The remaining queries concern tiered storage, and their answer is "no such offset".
-        if (route != null && error == Errors.NONE && timestamp >= Partitions.MAX_TIMESTAMP) {
+        if (route != null && error == Errors.NONE && timestamp >= PartitionClient.MAX_TIMESTAMP) {
           assembler.addPart(done -> listOffset(route.getGroupId(index), timestamp, result, done));
         }
       }
@@ -122,7 +122,7 @@ public final class OffsetHandlers {
             new DeleteRecordsPartitionResult()
                 .setPartitionIndex(index)
                 .setErrorCode(error.code())
-                .setLowWatermark(Partitions.UNKNOWN);
+                .setLowWatermark(PartitionClient.UNKNOWN);
         topicResult.partitions().add(result);
         if (route != null && error == Errors.NONE) {
           assembler.addPart(

@@ -3,7 +3,7 @@ package io.stretchlog.kafka.fetch;
 import io.stretchlog.kafka.api.TrafficSampler;
 import io.stretchlog.kafka.network.MemoryBudget;
 import io.stretchlog.kafka.routing.ClusterView;
-import io.stretchlog.partition.Partitions;
+import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.transport.EventLoop;
 
 /**
@@ -14,7 +14,7 @@ import io.stretchlog.transport.EventLoop;
 record FetchContext(
     EventLoop loop,
     ClusterView view,
-    Partitions partitions,
+    PartitionClient partitions,
     MemoryBudget budget,
     TrafficSampler traffic,
     int maxFetchBytes) {}

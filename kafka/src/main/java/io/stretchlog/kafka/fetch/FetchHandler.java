@@ -10,7 +10,7 @@ import io.stretchlog.kafka.security.ByteRateQuota;
 import io.stretchlog.kafka.security.QuotaType;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
-import io.stretchlog.partition.Partitions;
+import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -19,8 +19,8 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
- * Serves Fetch from the local committed log, or through {@link Partitions} from another replica.
- * Confined to the node's event loop.
+ * Serves Fetch from the local committed log, or through {@link PartitionClient} from another
+ * replica. Confined to the node's event loop.
  *
  * <p>Appends do not answer waiting requests directly: the affected sessions are woken at the end of
  * the loop batch, or when {@link FetchPacer} allows it.
@@ -46,7 +46,7 @@ public final class FetchHandler {
   public FetchHandler(
       EventLoop loop,
       ClusterView view,
-      Partitions partitions,
+      PartitionClient partitions,
       MemoryBudget budget,
       TrafficSampler traffic,
       Tuning tuning) {

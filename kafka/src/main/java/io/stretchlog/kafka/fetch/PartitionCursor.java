@@ -5,8 +5,9 @@ import io.stretchlog.kafka.network.ChunkRecords;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.partition.AppendListener;
+import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.partition.PartitionError;
-import io.stretchlog.partition.Partitions;
+import io.stretchlog.partition.PartitionView;
 import io.stretchlog.partition.ReadResult;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.acl.AclOperation;
@@ -41,10 +42,10 @@ final class PartitionCursor implements AppendListener {
   private boolean hasUnreadAppend;
 
   /** The client's position. {@link #fetchOffset} is past it during a read-ahead. */
-  private long requestedOffset = Partitions.UNKNOWN;
+  private long requestedOffset = PartitionClient.UNKNOWN;
 
-  private long fetchOffset = Partitions.UNKNOWN;
-  private long rereadOffset = Partitions.UNKNOWN;
+  private long fetchOffset = PartitionClient.UNKNOWN;
+  private long rereadOffset = PartitionClient.UNKNOWN;
   private int maxBytes;
 
   /** Records or an error for {@link #fetchOffset} that have not been sent. */
@@ -61,8 +62,8 @@ final class PartitionCursor implements AppendListener {
   /** The sequence of the request during which the last asynchronous read finished. */
   private int lastReadRequestSequence;
 
-  private long endOffset = Partitions.UNKNOWN;
-  private long logStartOffset = Partitions.UNKNOWN;
+  private long endOffset = PartitionClient.UNKNOWN;
+  private long logStartOffset = PartitionClient.UNKNOWN;
   private long sentEndOffset = Long.MIN_VALUE;
   private long sentLogStartOffset = Long.MIN_VALUE;
 
@@ -96,8 +97,8 @@ final class PartitionCursor implements AppendListener {
     if (newGroupId != groupId) {
       release();
       groupId = newGroupId;
-      endOffset = Partitions.UNKNOWN;
-      logStartOffset = Partitions.UNKNOWN;
+      endOffset = PartitionClient.UNKNOWN;
+      logStartOffset = PartitionClient.UNKNOWN;
     }
     owner.markStale(this);
   }
@@ -118,7 +119,8 @@ final class PartitionCursor implements AppendListener {
 
   /** Discards records that were read before the log start passed them. */
   void discardDeletedRecords() {
-    if (getResultBytes() > 0 && fetchOffset < context.partitions().getLogStartOffset(groupId)) {
+    PartitionView replica = getResultBytes() > 0 ? context.partitions().findView(groupId) : null;
+    if (replica != null && fetchOffset < replica.logStartOffset()) {
       reset();
     }
   }
@@ -131,7 +133,7 @@ final class PartitionCursor implements AppendListener {
     if (getResultBytes() > 0
         && !hasRecordsAfterResult()
         && rereadOffset != fetchOffset
-        && !updateLocalOffsets()) {
+        && updateLocalOffsets() == null) {
       rereadOffset = fetchOffset;
       reset();
     }
@@ -190,14 +192,17 @@ final class PartitionCursor implements AppendListener {
       return;
     }
     hasUnreadAppend = false;
-    Partitions partitions = context.partitions();
+    PartitionClient partitions = context.partitions();
     int limit = Math.max(1, Math.min(maxBytes, availableBytes + getResultBytes()));
+    // Before the read, because another thread may append between the two.
+    boolean wasListening = isListening;
+    isListening = wasListening || partitions.addAppendListener(groupId, this);
     ReadResult memoryResult = partitions.readFromMemory(groupId, fetchOffset, limit);
-    if (memoryResult == null) {
+    if (memoryResult == null && wasListening) {
       // The replica may have been deleted, which ends the registration.
       stopListening();
+      isListening = partitions.addAppendListener(groupId, this);
     }
-    isListening = isListening || partitions.addAppendListener(groupId, this);
     if (memoryResult != null) {
       abandonRead();
       if (!owner.hasMemory() && memoryResult.sizeBytes() > availableBytes + getResultBytes()) {
@@ -252,7 +257,7 @@ final class PartitionCursor implements AppendListener {
     isReading = false;
     acceptResult(readResult, false);
     wasLastReadEmpty = result == null;
-    if (readResult.endOffset() != Partitions.UNKNOWN) {
+    if (readResult.endOffset() != PartitionClient.UNKNOWN) {
       lastReadRequestSequence = owner.getRequestSequence();
     }
     if (getResultBytes() > 0) {
@@ -270,7 +275,7 @@ final class PartitionCursor implements AppendListener {
 
   private void acceptResult(ReadResult newResult, boolean isFromMemory) {
     boolean hasError = convertError(newResult.error()) != Errors.NONE;
-    if (hasError || newResult.endOffset() != Partitions.UNKNOWN) {
+    if (hasError || newResult.endOffset() != PartitionClient.UNKNOWN) {
       setOffsets(newResult);
     }
     isResultFromMemory = isFromMemory;
@@ -283,20 +288,16 @@ final class PartitionCursor implements AppendListener {
     logStartOffset = source.logStartOffset();
   }
 
-  /** Takes the offsets of the local replica, and returns false if there is no attached one. */
-  private boolean updateLocalOffsets() {
-    if (isFollowingEnd && !hasUnreadAppend) {
-      return true;
+  /** Takes the offsets of the local replica and returns its view, or null if it is unreadable. */
+  private @Nullable PartitionView updateLocalOffsets() {
+    PartitionView replica =
+        groupId == TopicRoute.NO_GROUP ? null : context.partitions().findView(groupId);
+    if (replica == null || !replica.isReadable()) {
+      return null;
     }
-    Partitions partitions = context.partitions();
-    ReadResult end =
-        groupId == TopicRoute.NO_GROUP
-            ? null
-            : partitions.readFromMemory(groupId, partitions.getEndOffset(groupId), 1);
-    if (end != null) {
-      setOffsets(end);
-    }
-    return end != null;
+    endOffset = replica.endOffset();
+    logStartOffset = replica.logStartOffset();
+    return replica;
   }
 
   /**
@@ -305,19 +306,19 @@ final class PartitionCursor implements AppendListener {
    * unknown instead.
    */
   private long getHighWatermark(long nextOffset) {
-    boolean isLocal = updateLocalOffsets();
+    PartitionView replica = updateLocalOffsets();
     boolean isCurrent =
-        isLocal
-            ? context.partitions().isEndCurrent(groupId)
+        replica != null
+            ? replica.isEndCurrent()
             : lastReadRequestSequence == owner.getRequestSequence();
-    if (isLocal && !isCurrent) {
+    if (replica != null && !isCurrent) {
       // No append may follow the leader's return, and a fetch session must still learn the end.
       isFollowingEnd = false;
       owner.markStale(this);
     }
     return endOffset > nextOffset || (isCurrent && endOffset == nextOffset)
         ? endOffset
-        : Partitions.UNKNOWN;
+        : PartitionClient.UNKNOWN;
   }
 
   private void setResult(@Nullable ReadResult newResult) {
@@ -368,7 +369,7 @@ final class PartitionCursor implements AppendListener {
       context.traffic().recordRead(request, groupId, taken.sizeBytes());
       if (!isResultFromMemory
           && hasRecordsAfterResult()
-          && context.partitions().hasReplica(groupId)) {
+          && context.partitions().findView(groupId) != null) {
         fetchOffset = nextOffset;
         owner.markAdvanced(this);
       }

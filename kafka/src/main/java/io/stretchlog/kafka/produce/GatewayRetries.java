@@ -5,8 +5,8 @@ import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.metadata.ControllerClient;
 import io.stretchlog.partition.AppendCallback;
+import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.partition.PartitionError;
-import io.stretchlog.partition.Partitions;
 import io.stretchlog.replication.api.OutcomeQuery;
 import io.stretchlog.transport.EventLoop;
 import java.util.HashSet;
@@ -44,11 +44,11 @@ final class GatewayRetries implements Connection.Attachment {
   private static final long REFRESH_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final CompletableFuture<Long> NOT_STORED =
-      CompletableFuture.completedFuture(Partitions.UNKNOWN);
+      CompletableFuture.completedFuture(PartitionClient.UNKNOWN);
 
   private final EventLoop loop;
   private final ClusterView view;
-  private final Partitions partitions;
+  private final PartitionClient partitions;
   private final HeldRequests heldRequests;
   private final Connection connection;
   private final NavigableMap<Long, Batch> failedBatchesByIndex = new TreeMap<>();
@@ -70,7 +70,7 @@ final class GatewayRetries implements Connection.Attachment {
   GatewayRetries(
       EventLoop loop,
       ClusterView view,
-      Partitions partitions,
+      PartitionClient partitions,
       HeldRequests heldRequests,
       Connection connection) {
     this.loop = loop;
@@ -83,7 +83,7 @@ final class GatewayRetries implements Connection.Attachment {
   }
 
   /**
-   * Like {@link Partitions#append}.
+   * Like {@link PartitionClient#append}.
    *
    * @param needsRetryOrder whether later requests would overtake the client's own retry; if so, the
    *     connection is closed after a retriable error
@@ -94,8 +94,8 @@ final class GatewayRetries implements Connection.Attachment {
       byte[] bytes,
       boolean needsRetryOrder,
       AppendCallback callback) {
-    partitions.append(
-        groupId, bytes, new Batch(request, groupId, bytes, needsRetryOrder, callback));
+    partitions.appendInOrder(
+        this, groupId, bytes, new Batch(request, groupId, bytes, needsRetryOrder, callback));
   }
 
   /**
@@ -285,21 +285,21 @@ final class GatewayRetries implements Connection.Attachment {
     }
 
     void retryOrComplete() {
-      long encodedOffset = storedOffset.getNow(Partitions.UNKNOWN);
-      if (encodedOffset != Partitions.UNKNOWN) {
+      long encodedOffset = storedOffset.getNow(PartitionClient.UNKNOWN);
+      if (encodedOffset != PartitionClient.UNKNOWN) {
         callback.onApplied(encodedOffset);
       } else if (!storedOffset.isDone()) {
         reportFailure(PartitionError.OUTCOME_UNKNOWN);
       } else if (isRetryCancelled || isClosing) {
         reportFailure(PartitionError.UNAVAILABLE);
       } else {
-        partitions.append(groupId, bytes, this);
+        partitions.appendInOrder(GatewayRetries.this, groupId, bytes, this);
       }
     }
 
     private void reportFailure(PartitionError error) {
       nextRefusalHoldNanos = loop.nanoTime() + REFUSAL_HOLD_BACKOFF_NANOS;
-      callback.onComplete(error, Partitions.UNKNOWN);
+      callback.onComplete(error, PartitionClient.UNKNOWN);
     }
 
     /** A drain releases only the clients that keep their order by themselves. */

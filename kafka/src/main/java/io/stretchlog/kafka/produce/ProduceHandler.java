@@ -17,8 +17,9 @@ import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.partition.AppendCallback;
+import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.partition.PartitionError;
-import io.stretchlog.partition.Partitions;
+import io.stretchlog.partition.PartitionView;
 import io.stretchlog.records.BatchHeader;
 import io.stretchlog.transport.EventLoop;
 import java.security.SecureRandom;
@@ -66,7 +67,7 @@ public final class ProduceHandler {
 
   private final EventLoop loop;
   private final ClusterView view;
-  private final Partitions partitions;
+  private final PartitionClient partitions;
   private final TrafficSampler traffic;
   private final ControllerClient controller;
   private final MetadataRefreshTrigger refreshTrigger;
@@ -88,7 +89,7 @@ public final class ProduceHandler {
   public ProduceHandler(
       EventLoop loop,
       ClusterView view,
-      Partitions partitions,
+      PartitionClient partitions,
       ControllerClient controller,
       MetadataRefreshTrigger refreshTrigger,
       TrafficSampler traffic,
@@ -349,10 +350,10 @@ public final class ProduceHandler {
               ? refreshTrigger.removeWithheldOffset(request.getConnection(), groupId, bytes)
               : null;
       if (isRefused) {
-        batch.onComplete(PartitionError.UNKNOWN_PARTITION, Partitions.UNKNOWN);
+        batch.onComplete(PartitionError.UNKNOWN_PARTITION, PartitionClient.UNKNOWN);
       } else if (view.mayHaveDeletedQuorum(groupId)) {
         // The records would be deleted once a controller returns.
-        batch.onComplete(PartitionError.UNAVAILABLE, Partitions.UNKNOWN);
+        batch.onComplete(PartitionError.UNAVAILABLE, PartitionClient.UNKNOWN);
         if (needsRetryOrder) {
           request.getConnection().closeWhenIdle();
         }
@@ -444,7 +445,7 @@ public final class ProduceHandler {
     private void failBatch(PartitionProduceResponse result, Errors error) {
       result
           .setErrorCode(error.code())
-          .setBaseOffset(Partitions.UNKNOWN)
+          .setBaseOffset(PartitionClient.UNKNOWN)
           .setLogAppendTimeMs(RecordBatch.NO_TIMESTAMP);
       lastError = error;
       failedBatchCount++;
@@ -559,11 +560,11 @@ public final class ProduceHandler {
               }
             };
         if (oldestBatches == null || cause instanceof RetriableException) {
-          onLookup.onComplete(PartitionError.OUT_OF_ORDER_SEQUENCE, Partitions.UNKNOWN);
+          onLookup.onComplete(PartitionError.OUT_OF_ORDER_SEQUENCE, PartitionClient.UNKNOWN);
         } else if (startsNewJavaEpoch(bytes, cause) && !oldestBatches.isOldest(groupId, bytes)) {
           oldestBatches.recordRetriableRefusal(groupId, bytes);
           result.setErrorMessage(cause.getMessage());
-          handleResult(PartitionError.UNAVAILABLE, Partitions.UNKNOWN);
+          handleResult(PartitionError.UNAVAILABLE, PartitionClient.UNKNOWN);
         } else {
           partitions.findDuplicate(groupId, bytes, onLookup);
         }
@@ -641,7 +642,8 @@ public final class ProduceHandler {
 
       private void finishBatch() {
         // With UNKNOWN_PRODUCER_ID and a negative log start, the Java client retries forever.
-        result.setLogStartOffset(Math.max(0, partitions.getLogStartOffset(groupId)));
+        PartitionView replica = partitions.findView(groupId);
+        result.setLogStartOffset(replica == null ? 0 : replica.logStartOffset());
         finishPart();
       }
     }

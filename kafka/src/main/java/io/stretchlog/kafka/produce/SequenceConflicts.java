@@ -1,8 +1,8 @@
 package io.stretchlog.kafka.produce;
 
 import io.stretchlog.partition.AppendCallback;
+import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.partition.PartitionError;
-import io.stretchlog.partition.Partitions;
 import io.stretchlog.partition.ProducerBatch;
 import io.stretchlog.partition.ReadResult;
 import io.stretchlog.records.BatchHeader;
@@ -23,9 +23,9 @@ final class SequenceConflicts {
 
   private static final int READ_WAIT_MILLIS = 1_000;
 
-  private final Partitions partitions;
+  private final PartitionClient partitions;
 
-  SequenceConflicts(Partitions partitions) {
+  SequenceConflicts(PartitionClient partitions) {
     this.partitions = partitions;
   }
 
@@ -50,7 +50,7 @@ final class SequenceConflicts {
           if (isRemoved) {
             partitions.append(groupId, batch, callback);
           } else {
-            callback.onComplete(PartitionError.UNAVAILABLE, Partitions.UNKNOWN);
+            callback.onComplete(PartitionError.UNAVAILABLE, PartitionClient.UNKNOWN);
           }
         });
   }
@@ -169,7 +169,7 @@ final class SequenceConflicts {
     }
 
     private void reportError(PartitionError error) {
-      callback.onComplete(error, Partitions.UNKNOWN);
+      callback.onComplete(error, PartitionClient.UNKNOWN);
     }
   }
 }
