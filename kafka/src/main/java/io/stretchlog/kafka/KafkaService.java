@@ -20,6 +20,7 @@ import io.stretchlog.kafka.network.ListenerLimits;
 import io.stretchlog.kafka.network.MemoryBudget;
 import io.stretchlog.kafka.network.OtherGateways;
 import io.stretchlog.kafka.produce.ProduceHandler;
+import io.stretchlog.kafka.produce.ProducerIdHandler;
 import io.stretchlog.kafka.routing.BrokerAliases;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.LeaseBarrier;
@@ -124,6 +125,7 @@ public final class KafkaService {
             traffic,
             tuning);
     produceHandler.registerHandlers(registry);
+    new ProducerIdHandler().registerHandlers(registry);
     fetchHandler =
         new FetchHandler(loop, view, backend.partitions(), responseBudget, traffic, tuning);
     fetchHandler.registerHandlers(registry);
