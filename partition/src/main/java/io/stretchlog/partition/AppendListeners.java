@@ -6,17 +6,17 @@ import java.util.Arrays;
  * The listeners of one replica, in registration order. The array is copied on change, so that
  * notifying allocates nothing and a listener may add or remove listeners.
  */
-final class AppendListeners {
+public final class AppendListeners {
   private static final AppendListener[] NONE = {};
 
   private AppendListener[] listeners = NONE;
 
-  void addListener(AppendListener listener) {
+  public void addListener(AppendListener listener) {
     listeners = Arrays.copyOf(listeners, listeners.length + 1);
     listeners[listeners.length - 1] = listener;
   }
 
-  void removeListener(AppendListener listener) {
+  public void removeListener(AppendListener listener) {
     int index = findListener(listener);
     if (index >= 0) {
       AppendListener[] remaining = Arrays.copyOf(listeners, listeners.length - 1);
@@ -26,13 +26,17 @@ final class AppendListeners {
   }
 
   /** Calls each listener, except one that an earlier call has removed. */
-  void notifyListeners(long groupId) {
+  public void notifyListeners(long groupId) {
     AppendListener[] notified = listeners;
     for (AppendListener listener : notified) {
       if (notified == listeners || findListener(listener) >= 0) {
         listener.onAppend(groupId);
       }
     }
+  }
+
+  public boolean isEmpty() {
+    return listeners.length == 0;
   }
 
   private int findListener(AppendListener listener) {

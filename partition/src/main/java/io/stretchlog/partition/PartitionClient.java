@@ -1,5 +1,6 @@
 package io.stretchlog.partition;
 
+import io.stretchlog.transport.AgreedTime;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * bounded time, and possibly before the method returns. Calls for one partition reach its owner in
  * call order.
  */
-public interface PartitionClient {
+public interface PartitionClient extends AgreedTime {
   /** Value of an offset or timestamp that is not known or does not exist. */
   long UNKNOWN = -1;
 
@@ -42,7 +43,7 @@ public interface PartitionClient {
    * fails with a retriable error, so does each batch for that partition that {@code sender} has
    * passed after it and before its callback.
    *
-   * @param sender compared by identity
+   * @param sender compared with {@code equals}, on any thread
    */
   void appendInOrder(Object sender, long groupId, byte[] batch, AppendCallback callback);
 
@@ -51,15 +52,6 @@ public interface PartitionClient {
 
   /** Runs {@code query} on the loop that owns the partition, and passes its answer. */
   <T> void queryPartition(long groupId, PartitionQuery<T> query, Consumer<T> callback);
-
-  /** Returns the time with which to stamp and check batches. */
-  long getTimeMillis();
-
-  /**
-   * Returns whether the regions agree on the time, and {@code timeMillis} is that time. Otherwise
-   * {@link #getTimeMillis} may have returned one region's wrong clock.
-   */
-  boolean isAgreedTime(long timeMillis);
 
   /**
    * Passes the LogAppendTime with which the batch at {@code baseOffset} is stored, or {@link

@@ -93,6 +93,7 @@ public final class PartitionHost implements Partitions {
             groups,
             storage.getSegments(),
             backfill,
+            new PublishedReplicas(),
             new LookupQueue(loop),
             new ProducerArchive.Services(
                 logsById,
@@ -148,6 +149,23 @@ public final class PartitionHost implements Partitions {
     return generation;
   }
 
+  /** Thread-safe. */
+  public PublishedReplicas getPublishedReplicas() {
+    return services.published();
+  }
+
+  public ClusterClock getClock() {
+    return clock;
+  }
+
+  /** Starts to renew the replica's read lease if that is due. */
+  public void renewReadLease(long groupId) {
+    PartitionReplica replica = replicas.get(groupId);
+    if (replica != null) {
+      replica.needsReadLease();
+    }
+  }
+
   /** Returns the ids of all partition logs on this disk, whether or not they are open. */
   public List<Long> listStoredPartitionIds() {
     return services.segments().getLogIds().stream()
@@ -185,6 +203,7 @@ public final class PartitionHost implements Partitions {
     logsById.put(groupId, replica);
     groups.openGroup(groupId, self, initialVoters, preferredLeaderNodeId, replica);
     replica.discardInheritedLogIfUnsafe();
+    replica.startPublishing();
   }
 
   @Override
@@ -284,8 +303,7 @@ public final class PartitionHost implements Partitions {
 
   @Override
   public boolean isAgreedTime(long timeMillis) {
-    return clock.isTimeAgreed()
-        && ClusterClock.isWithinTolerance(timeMillis, clock.getTimeMillis());
+    return clock.isAgreedTime(timeMillis);
   }
 
   @Override

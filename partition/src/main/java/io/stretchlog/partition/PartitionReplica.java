@@ -44,6 +44,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
       Groups groups,
       SegmentStore segments,
       Backfill backfill,
+      PublishedReplicas published,
       LookupQueue lookups,
       ProducerArchive.Services archives,
       BooleanSupplier isUnverifiedCopy,
@@ -56,6 +57,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   private final CompactionProgress compaction = new CompactionProgress();
   private final AppendTimeline timeline = new AppendTimeline();
   private final ReadLease readLease;
+  private final PublishedReplica published;
   private PartitionLog log;
 
   /** Null until the partition archives a producer. */
@@ -89,6 +91,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     this.services = services;
     readLease = new ReadLease(services.loop(), services.groups(), groupId);
     log = openLog();
+    published = new PublishedReplica(readLease, log);
     compaction.addDirtyBytes(log.getSizeBytes());
     connectState();
   }
@@ -126,6 +129,12 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   @Override
   public long apply(long index, byte[] command) {
+    long result = applyCommand(index, command);
+    publishView();
+    return result;
+  }
+
+  private long applyCommand(long index, byte[] command) {
     if (!BatchHeader.isBatch(command)) {
       long result =
           state.applyControlCommand(index, parseMessage(ControlCommand.parser(), command));
@@ -231,6 +240,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     }
     loadSnapshot(parseMessage(PartitionSnapshot.parser(), snapshot));
     discardInheritedLogIfUnsafe();
+    publishView();
     listeners.notifyListeners(groupId);
   }
 
@@ -241,6 +251,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     long startOffset = parseMessage(PartitionSnapshot.parser(), snapshot).getLogStartOffset();
     log.deleteBefore(Math.min(startOffset, state.getEndOffset()));
     updateGapFreeIndex();
+    publishView();
     return log.syncBatches() && (archive == null || archive.getLog().syncBatches());
   }
 
@@ -347,6 +358,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   public void onLeadershipGained(long term) {
     leaderTerm = term;
     lowerLogStartToStateEnd();
+    publishView();
   }
 
   @Override
@@ -362,6 +374,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   /** Makes the readers that wait at the end of a full follower continue on another replica. */
   void notifyIfFullFollower() {
+    publishView();
     if (isFullFollower()) {
       listeners.notifyListeners(groupId);
     }
@@ -370,6 +383,23 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   /** See {@link Partitions#isEndCurrent}. */
   boolean isEndCurrent() {
     return !isFullFollower() && services.groups().hasCaughtUpWithLeader(groupId);
+  }
+
+  @Override
+  public void onStatusChanged() {
+    publishView();
+  }
+
+  /** Lets other loops find this replica. Call it once its group is open. */
+  void startPublishing() {
+    publishView();
+    services.published().addReplica(groupId, published);
+  }
+
+  private void publishView() {
+    long subscriberMask =
+        published.publishState(isDeleted ? null : createView(), log, isLeaseRequired());
+    services.published().notifySubscribers(groupId, subscriberMask);
   }
 
   PartitionView createView() {
@@ -469,12 +499,15 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   /** Readers that wait at the end must continue on another replica. */
   @Override
   public void onDetached() {
+    publishView();
     listeners.notifyListeners(groupId);
   }
 
   /** Deletes the log and wakes the listeners for the last time. */
   void deleteReplica() {
     isDeleted = true;
+    services.published().removeReplica(groupId);
+    publishView();
     leaderTerm = NO_TERM;
     services.backfill().cancelGaps(groupId);
     log.delete();
@@ -505,7 +538,11 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   @Override
   public boolean needsReadLease() {
-    return (mayBeCompacted() || mayPredateCompaction()) && !readLease.tryUse();
+    return isLeaseRequired() && !readLease.tryUse();
+  }
+
+  private boolean isLeaseRequired() {
+    return mayBeCompacted() || mayPredateCompaction();
   }
 
   /** No tombstone mark waits for a backup, whose settings and state can be of any age. */
@@ -626,6 +663,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   void setSettings(PartitionSettings settings) {
     this.settings = settings;
     log.setSegmentBytes(settings.getSegmentFileBytes());
+    publishView();
   }
 
   private <M> M parseMessage(Parser<M> parser, byte[] bytes) {

@@ -22,7 +22,7 @@ final class ReadLease {
   private final Groups groups;
   private final long groupId;
   private final List<Consumer<Boolean>> callbacks = new ArrayList<>();
-  private long expiryNanos;
+  private volatile long expiryNanos;
 
   ReadLease(EventLoop loop, Groups groups, long groupId) {
     this.loop = loop;
@@ -33,11 +33,20 @@ final class ReadLease {
 
   /** Returns whether the lease is held, and renews it if half of its duration has passed. */
   boolean tryUse() {
-    long remainingNanos = expiryNanos - loop.nanoTime();
-    if (remainingNanos < DURATION_NANOS / 2 && callbacks.isEmpty()) {
+    if (callbacks.isEmpty() && isRenewalDue()) {
       renewLease(_ -> {});
     }
-    return remainingNanos > 0;
+    return isHeld();
+  }
+
+  /** Thread-safe. */
+  boolean isHeld() {
+    return expiryNanos - loop.nanoTime() > 0;
+  }
+
+  /** Thread-safe. */
+  boolean isRenewalDue() {
+    return expiryNanos - loop.nanoTime() < DURATION_NANOS / 2;
   }
 
   /** Passes whether the lease is held after the running or a new renewal; never inside the call. */
@@ -57,7 +66,7 @@ final class ReadLease {
           if (isConfirmed) {
             expiryNanos = startNanos + DURATION_NANOS;
           }
-          boolean isHeld = expiryNanos - loop.nanoTime() > 0;
+          boolean isHeld = isHeld();
           List<Consumer<Boolean>> completedCallbacks = List.copyOf(callbacks);
           callbacks.clear();
           completedCallbacks.forEach(callback -> callback.accept(isHeld));

@@ -10,9 +10,10 @@ import java.util.Map;
 /**
  * Wall-clock time that the wrong clocks of one region cannot move. Each region has one vote: this
  * node's clock for its own, and the median of the connected peers for another. Confined to the core
- * loop. See journal/cluster-clock.md.
+ * loop, except that any thread may read the times after {@link #keepRefreshed}. See
+ * journal/cluster-clock.md.
  */
-public final class ClusterClock {
+public final class ClusterClock implements AgreedTime {
   /** A time that is not known. */
   public static final long UNKNOWN = -1;
 
@@ -21,18 +22,28 @@ public final class ClusterClock {
 
   private static final long REFRESH_INTERVAL_MILLIS = 100;
 
+  /** Immutable. */
+  private static final class Votes {
+    /** The values of {@code offsetsByRegion}, ascending. */
+    final long[] sortedOffsets;
+
+    /** The clocks of the connected other regions, ascending. */
+    final long[] reportedMillis;
+
+    Votes(long[] sortedOffsets, long[] reportedMillis) {
+      this.sortedOffsets = sortedOffsets;
+      this.reportedMillis = reportedMillis;
+    }
+  }
+
   private final EventLoop loop;
   private final Transport transport;
 
   /** Each other region's last known clock, minus the local monotonic clock. */
   private final Map<String, Long> offsetsByRegion = new HashMap<>();
 
-  /** The values of {@code offsetsByRegion}, ascending. */
-  private long[] sortedOffsets = {};
-
-  /** The clocks of the connected other regions, ascending. */
-  private long[] reportedMillis = {};
-
+  private volatile Votes votes = new Votes(new long[0], new long[0]);
+  private boolean isKeptRefreshed;
   private Map<String, Long> restoredSkewsByRegion = Map.of();
   private long nextRefreshMillis = Long.MIN_VALUE;
 
@@ -46,8 +57,10 @@ public final class ClusterClock {
    * otherwise that median. Of two clocks the later one counts, since an early timestamp expires
    * early. A disconnected region keeps its vote.
    */
+  @Override
   public long getTimeMillis() {
     long monotonicMillis = refreshIfDue();
+    long[] sortedOffsets = votes.sortedOffsets;
     long localMillis = loop.currentTimeMillis();
     if (sortedOffsets.length == 0) {
       return localMillis;
@@ -63,9 +76,29 @@ public final class ClusterClock {
    */
   public boolean isTimeAgreed() {
     refreshIfDue();
-    return reportedMillis.length > 0
-        && (sortedOffsets.length > 1
-            || isWithinTolerance(reportedMillis[0], loop.currentTimeMillis()));
+    Votes current = votes;
+    return current.reportedMillis.length > 0
+        && (current.sortedOffsets.length > 1
+            || isWithinTolerance(current.reportedMillis[0], loop.currentTimeMillis()));
+  }
+
+  @Override
+  public boolean isAgreedTime(long timeMillis) {
+    return isTimeAgreed() && isWithinTolerance(timeMillis, getTimeMillis());
+  }
+
+  /** Reads the peers' clocks on a timer from now on, because other loops cannot do so on demand. */
+  public void keepRefreshed() {
+    if (!isKeptRefreshed) {
+      isKeptRefreshed = true;
+      refreshPeriodically();
+    }
+  }
+
+  private void refreshPeriodically() {
+    nextRefreshMillis = Long.MIN_VALUE;
+    refreshIfDue();
+    loop.scheduleAligned(REFRESH_INTERVAL_MILLIS, this::refreshPeriodically);
   }
 
   public static boolean isWithinTolerance(long firstMillis, long secondMillis) {
@@ -112,6 +145,7 @@ public final class ClusterClock {
   public long getConfirmedTimeMillis() {
     refreshIfDue();
     long localMillis = loop.currentTimeMillis();
+    long[] reportedMillis = votes.reportedMillis;
     return switch (reportedMillis.length) {
       case 0 -> UNKNOWN;
       case 1 -> Math.min(localMillis, reportedMillis[0]);
@@ -128,7 +162,7 @@ public final class ClusterClock {
   /** Returns the monotonic clock in milliseconds. */
   private long refreshIfDue() {
     long monotonicMillis = NANOSECONDS.toMillis(loop.nanoTime());
-    if (monotonicMillis >= nextRefreshMillis) {
+    if (loop.inEventLoop() && monotonicMillis >= nextRefreshMillis) {
       nextRefreshMillis = monotonicMillis + REFRESH_INTERVAL_MILLIS;
       Map<String, Long> clocksByRegion = readRegionClocks();
       clocksByRegion.forEach(
@@ -136,8 +170,7 @@ public final class ClusterClock {
       if (!clocksByRegion.isEmpty() && !restoredSkewsByRegion.isEmpty()) {
         applyRestoredSkews(clocksByRegion, monotonicMillis);
       }
-      reportedMillis = sortValues(clocksByRegion);
-      sortedOffsets = sortValues(offsetsByRegion);
+      votes = new Votes(sortValues(offsetsByRegion), sortValues(clocksByRegion));
     }
     return monotonicMillis;
   }

@@ -76,6 +76,12 @@ public interface StateMachine {
   /** {@link Groups#isDetached} has become true, so no command may follow for a long time. */
   default void onDetached() {}
 
+  /**
+   * The membership, or whether the replica has caught up, may have changed. It is not called while
+   * the replica stays caught up with a leader.
+   */
+  default void onStatusChanged() {}
+
   /** This replica leads {@code term} and has applied every entry of earlier terms. */
   default void onLeadershipGained(long term) {}
 

@@ -61,6 +61,10 @@ public final class Replica implements RaftHost {
   private long commitHint;
   private long appliedSessionVersion;
   private boolean hasAppliedLeaderLog;
+
+  /** Whether the last flush found this replica caught up with a leader. */
+  private boolean wasCaughtUp;
+
   private boolean hasChangedGaps;
   private boolean isDirty;
   private boolean isClosed;
@@ -428,7 +432,12 @@ public final class Replica implements RaftHost {
       raft.onGapsChanged();
     }
     raft.flush();
-    hasAppliedLeaderLog |= raft.hasCaughtUpWithLeader();
+    boolean isCaughtUp = raft.hasCaughtUpWithLeader() && !raft.isStopped();
+    hasAppliedLeaderLog |= isCaughtUp;
+    if (!isCaughtUp || !wasCaughtUp) {
+      wasCaughtUp = isCaughtUp;
+      applier.getState().getStateMachine().onStatusChanged();
+    }
     snapshotSender.releaseEntries();
     if (messenger.pollWithheldAppend()) {
       // The full follower then gets snapshots, whose log start lets it free space.

@@ -57,6 +57,13 @@ public interface PartitionLog {
   @Nullable ReadResult readTail(long offset, long toOffset, int maxBytes);
 
   /**
+   * Like {@link #readTail}, on any thread, but ignores the start offset. The log's loop must have
+   * published {@code toOffset} to that thread after appending it. Only the result's batches are
+   * valid.
+   */
+  @Nullable ReadResult readPublishedTail(long offset, long toOffset, int maxBytes);
+
+  /**
    * Reads consecutive batches from the one that holds {@code offset}, up to {@code maxBytes} but at
    * least one, and none that starts at or after {@code toOffset}. May return less than is
    * available. Checksums are verified.

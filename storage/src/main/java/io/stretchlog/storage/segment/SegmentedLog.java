@@ -21,7 +21,7 @@ final class SegmentedLog implements PartitionLog {
   /** Backfilled ranges that are covered, but that no WAL record or sync protects yet. */
   private final List<OffsetRange> unsyncedBackfills = new ArrayList<>();
 
-  private TailCache.@Nullable Chunk tail;
+  private volatile TailCache.@Nullable Chunk tail;
   private Runnable damageListener = () -> {};
 
   SegmentedLog(SegmentContext context, long logId, Runnable onDelete) {
@@ -54,7 +54,10 @@ final class SegmentedLog implements PartitionLog {
     }
     if (baseOffset >= map.getEndOffset()) {
       addBatch(baseOffset, batch);
-      tail = context.tailCache.add(tail, batch);
+      TailCache.Chunk newest = context.tailCache.add(tail, batch);
+      if (newest != tail) {
+        tail = newest;
+      }
     } else {
       coverRange(baseOffset, batch.getEndOffset(), List.of(batch));
     }
@@ -177,10 +180,13 @@ final class SegmentedLog implements PartitionLog {
 
   @Override
   public @Nullable ReadResult readTail(long offset, long toOffset, int maxBytes) {
-    if (tail == null || offset < map.getStartOffset() || offset >= toOffset) {
-      return null;
-    }
-    return tail.read(offset, toOffset, maxBytes);
+    return offset < map.getStartOffset() ? null : readPublishedTail(offset, toOffset, maxBytes);
+  }
+
+  @Override
+  public @Nullable ReadResult readPublishedTail(long offset, long toOffset, int maxBytes) {
+    TailCache.Chunk newest = tail;
+    return newest == null ? null : newest.read(offset, toOffset, maxBytes);
   }
 
   @Override

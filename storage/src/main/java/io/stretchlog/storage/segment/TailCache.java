@@ -3,14 +3,13 @@ package io.stretchlog.storage.segment;
 import io.stretchlog.storage.api.ReadResult;
 import io.stretchlog.storage.api.StoredBatch;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The most recently appended batches of all logs. Each log has a linked list of small chunks, which
  * are evicted whole and in creation order, so an append and a read at the end touch only the newest
- * chunk. See journal/cpu-per-message.md. Loop-owned.
+ * chunk. See journal/cpu-per-message.md. Loop-owned, except for {@link Chunk#read}.
  */
 final class TailCache {
   /** Object headers and references of one cached batch. */
@@ -44,7 +43,7 @@ final class TailCache {
     Chunk previous = newest != null && newest.isContinuedBy(batch) ? newest : null;
     Chunk target = previous != null && canGrow(previous) ? previous : createChunk(previous, batch);
     int batchBytes = batch.bytes().length + BATCH_OVERHEAD_BYTES;
-    target.batches.add(batch);
+    Objects.requireNonNull(target.batches)[target.batchCount++] = batch;
     target.endOffset = batch.getEndOffset();
     target.byteCount += batchBytes;
     addedBytes += batchBytes;
@@ -60,7 +59,7 @@ final class TailCache {
   }
 
   private boolean canGrow(Chunk chunk) {
-    return chunk.batches.size() < CHUNK_BATCH_COUNT
+    return chunk.batchCount < CHUNK_BATCH_COUNT
         && addedBytes < chunk.closingAddedBytes
         && addedCount < chunk.closingAddedCount;
   }
@@ -81,15 +80,21 @@ final class TailCache {
 
   private void evict(Chunk chunk) {
     evictedBytes += chunk.byteCount;
-    evictedCount += chunk.batches.size();
-    chunk.batches = List.of();
+    evictedCount += chunk.batchCount;
+    chunk.batches = null;
     if (chunk.next != null) {
       chunk.next.previous = null;
       chunk.next = null;
     }
   }
 
-  /** Cached batches of one log. Linked chunks have consecutive offsets; an evicted one is empty. */
+  /**
+   * Cached batches of one log. Linked chunks have consecutive offsets.
+   *
+   * <p>Other threads read without synchronization, but only below an offset that the owner has
+   * published after adding it. Each field that they need was written before that, and changes only
+   * by growing or by becoming null, so they load it once and treat null as the end.
+   */
   static final class Chunk {
     private final long baseOffset;
 
@@ -97,7 +102,11 @@ final class TailCache {
     private final long closingAddedBytes;
 
     private final long closingAddedCount;
-    private List<StoredBatch> batches = new ArrayList<>(CHUNK_BATCH_COUNT);
+
+    /** Filled from index 0; null after the eviction. */
+    private StoredBatch @Nullable [] batches = new StoredBatch[CHUNK_BATCH_COUNT];
+
+    private int batchCount;
     private @Nullable Chunk previous;
     private @Nullable Chunk next;
     private long endOffset;
@@ -110,7 +119,7 @@ final class TailCache {
     }
 
     private boolean isContinuedBy(StoredBatch batch) {
-      return endOffset == batch.baseOffset() && !batches.isEmpty();
+      return endOffset == batch.baseOffset() && batches != null;
     }
 
     /** Reads from this chunk, which is its log's newest, and its predecessors; null on a miss. */
@@ -119,26 +128,39 @@ final class TailCache {
       while (chunk != null && offset < chunk.baseOffset) {
         chunk = chunk.previous;
       }
-      if (chunk == null || chunk.batches.isEmpty() || offset >= endOffset) {
+      StoredBatch[] chunkBatches = chunk == null ? null : chunk.batches;
+      long limitOffset = Math.min(toOffset, endOffset);
+      if (chunk == null || chunkBatches == null || offset >= limitOffset) {
         return null;
       }
-      int index = chunk.batches.size() - 1;
-      while (chunk.batches.get(index).baseOffset() > offset) {
+      int index = chunk.batchCount - 1;
+      while (startsAfter(chunkBatches[index], offset)) {
         index--;
       }
-      BatchCollector collector =
-          new BatchCollector(offset, Math.min(toOffset, endOffset), maxBytes);
-      while (chunk != null && chunk.offerBatches(index, collector)) {
+      BatchCollector collector = new BatchCollector(offset, limitOffset, maxBytes);
+      while (chunk != null
+          && chunkBatches != null
+          && offerBatches(chunkBatches, index, collector)) {
         chunk = chunk.next;
+        chunkBatches = chunk == null ? null : chunk.batches;
         index = 0;
       }
       return collector.toResult();
     }
 
+    /** A batch that is counted but not yet visible to this thread is beyond the read. */
+    private static boolean startsAfter(@Nullable StoredBatch batch, long offset) {
+      return batch == null || batch.baseOffset() > offset;
+    }
+
     /** Returns whether {@code collector} has admitted every batch from {@code fromIndex} on. */
-    private boolean offerBatches(int fromIndex, BatchCollector collector) {
-      for (int index = fromIndex; index < batches.size(); index++) {
-        StoredBatch batch = batches.get(index);
+    private static boolean offerBatches(
+        StoredBatch[] batches, int fromIndex, BatchCollector collector) {
+      for (int index = fromIndex; index < batches.length; index++) {
+        StoredBatch batch = batches[index];
+        if (batch == null) {
+          return true;
+        }
         if (!collector.admit(batch.baseOffset(), batch.bytes().length)) {
           return false;
         }
