@@ -58,6 +58,14 @@ final class RestoreCommand implements Callable<Integer> {
     ClusterIdentity identity =
         config.getIdentity().withConfirmedControllers(config.hashControllerAddresses());
     if (mode.instanceId != null) {
+      if (mode.instanceId.equals(identity.getInstanceId())
+          && !mode.instanceId.isEmpty()
+          && !identity.equals(config.getIdentity())) {
+        throw new CommandException(
+            "'%s' is already the id of the cluster at the previous addresses, which a copy would join:"
+                    .formatted(mode.instanceId)
+                + " choose another id, or use --same-cluster");
+      }
       identity =
           identity.withInstanceId(
               mode.instanceId.isEmpty() ? UUID.randomUUID().toString() : mode.instanceId);

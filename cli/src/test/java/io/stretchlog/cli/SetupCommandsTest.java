@@ -91,6 +91,9 @@ class SetupCommandsTest {
     assertThat(config.getIdentity().instanceIds()).hasSize(2);
     assertThat(TransportConfigs.create(config, 1, 1).clusterId()).isEqualTo("x/007");
     assertThat(Files.readString(file)).endsWith(example);
+
+    Files.writeString(file, Files.readString(file).replace(".0.10", ".9.10"));
+    run("restore", "--config", file, "--new-cluster", "007").assertFailure(1, "a copy would join");
   }
 
   @Test
