@@ -7,7 +7,7 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>stretchlog-coordinator</artifactId>
-  <description>Consumer groups and committed offsets</description>
+  <description>Consumer groups, committed offsets and the transaction coordinator</description>
 
   <dependencies>
     <dependency><groupId>io.stretchlog</groupId><artifactId>stretchlog-kafka</artifactId><version>${project.version}</version></dependency>
@@ -20,6 +20,7 @@
     <dependency><groupId>org.apache.kafka</groupId><artifactId>kafka-group-coordinator-api</artifactId><version>${kafka.version}</version></dependency>
     <dependency><groupId>org.apache.kafka</groupId><artifactId>kafka-coordinator-common</artifactId><version>${kafka.version}</version></dependency>
     <dependency><groupId>org.apache.kafka</groupId><artifactId>kafka-server-common</artifactId><version>${kafka.version}</version></dependency>
+    <dependency><groupId>com.google.re2j</groupId><artifactId>re2j</artifactId><version>1.8</version></dependency>
     <dependency><groupId>com.yammer.metrics</groupId><artifactId>metrics-core</artifactId><version>2.2.0</version></dependency>
     <dependency><groupId>io.stretchlog</groupId><artifactId>stretchlog-storage</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
     <dependency><groupId>io.stretchlog</groupId><artifactId>stretchlog-transport</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>

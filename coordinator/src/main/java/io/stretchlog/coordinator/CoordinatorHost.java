@@ -1,9 +1,11 @@
 package io.stretchlog.coordinator;
 
+import io.stretchlog.coordinator.proto.Decision;
 import io.stretchlog.coordinator.proto.OffsetsCommand;
 import io.stretchlog.coordinator.proto.ShardRequest;
 import io.stretchlog.coordinator.proto.ShardResponse;
 import io.stretchlog.coordinator.proto.ShardStatus;
+import io.stretchlog.coordinator.transaction.TransactionTable;
 import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.MetadataSource;
@@ -26,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs the coordinators of the offsets shards that this node leads. Confined to the event loop. */
-final class CoordinatorHost implements Leadership.Listener {
+final class CoordinatorHost implements OffsetsStateMachine.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorHost.class);
   private static final long RELOAD_DELAY_MILLIS = 100;
   private static final long REFRESH_TIMEOUT_MILLIS = 30_000;
@@ -39,6 +41,7 @@ final class CoordinatorHost implements Leadership.Listener {
   private final ImpairedRegions regions;
   private final ReplicaQuotas quotas;
   private final MetadataRefresher refresher;
+  private final TransactionHost transactions;
   private final ResponseBudget responseBudget = new ResponseBudget();
   private final Map<Long, Leadership> leaderships = new HashMap<>();
 
@@ -58,7 +61,9 @@ final class CoordinatorHost implements Leadership.Listener {
       CoordinatorLibrary library,
       ImpairedRegions regions,
       ReplicaQuotas quotas,
-      MetadataRefresher refresher) {
+      MetadataRefresher refresher,
+      TransactionHost transactions) {
+    this.transactions = transactions;
     this.quotas = quotas;
     this.refresher = refresher;
     this.loop = loop;
@@ -73,12 +78,19 @@ final class CoordinatorHost implements Leadership.Listener {
   public void onLeadershipGained(Leadership leadership) {
     if (!isClosed) {
       leaderships.put(leadership.raftGroupId(), leadership);
+      transactions.onLeadershipGained(leadership);
       load(leadership);
     }
   }
 
   @Override
+  public void onDecision(TransactionTable table, String id, Decision decision, String region) {
+    transactions.onDecision(table, id, decision, region);
+  }
+
+  @Override
   public void onLeadershipLost(long raftGroupId) {
+    transactions.onLeadershipLost(raftGroupId);
     leaderships.remove(raftGroupId);
     unload(raftGroupId);
   }
@@ -167,6 +179,7 @@ final class CoordinatorHost implements Leadership.Listener {
   void close() {
     isClosed = true;
     tickTimer.cancel();
+    transactions.close();
     List.copyOf(leaderships.keySet()).forEach(this::onLeadershipLost);
   }
 
@@ -198,6 +211,13 @@ final class CoordinatorHost implements Leadership.Listener {
       case CONSUMER_GROUP_DESCRIBE -> AdminOperations.describeConsumerGroups(runtime, call);
       case LIST_GROUPS -> AdminOperations.listGroups(runtime, call);
       case DELETE_GROUPS -> AdminOperations.deleteGroups(runtime, call);
+      case INIT_PRODUCER_ID -> transactions.initProducer(call);
+      case TXN_OFFSET_COMMIT ->
+          TransactionalOffsets.commitOffsets(runtime, call, new TopicCatalog(metadata.getImage()));
+      case WRITE_TXN_MARKERS -> TransactionalOffsets.applyMarker(runtime, call);
+      case DESCRIBE_TRANSACTIONS ->
+          TransactionQueries.describeTransactions(runtime, call, metadata.getImage());
+      case LIST_TRANSACTIONS -> TransactionQueries.listTransactions(runtime, call);
       default -> throw new UnsupportedVersionException("the coordinator does not serve " + api);
     }
   }
@@ -211,6 +231,7 @@ final class CoordinatorHost implements Leadership.Listener {
             regions,
             quotas,
             responseBudget,
+            transactions.getClient(),
             leadership,
             reason -> discardRuntime(leadership, reason));
     runtimes.put(leadership.raftGroupId(), runtime);
@@ -310,6 +331,7 @@ final class CoordinatorHost implements Leadership.Listener {
       evictedMemberCount += runtime.getMemberRegions().takeEvictedCount();
       if (isSweepDue) {
         runtime.sweep();
+        TransactionalOffsets.sweepTransactions(runtime, transactions.getClient());
         deleteOffsetsOfDeletedTopics(runtime);
       }
     });

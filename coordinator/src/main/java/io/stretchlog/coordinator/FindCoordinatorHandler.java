@@ -1,8 +1,10 @@
 package io.stretchlog.coordinator;
 
+import io.stretchlog.coordinator.transaction.TransactionClient;
 import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
+import io.stretchlog.partition.transaction.CoordinatorClient;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.acl.AclOperation;
@@ -16,13 +18,16 @@ import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
-/** Names a broker of the client's region as a group's coordinator; that broker forwards. */
+/** Names a broker of the client's region as a coordinator; that broker forwards. */
 final class FindCoordinatorHandler implements RequestHandler {
   private final GroupGateway gateway;
+  private final CoordinatorClient transactions;
   private final BooleanSupplier isIsolated;
 
   /** {@code isIsolated} tells whether this broker is cut off from both other regions. */
-  FindCoordinatorHandler(GroupGateway gateway, BooleanSupplier isIsolated) {
+  FindCoordinatorHandler(
+      GroupGateway gateway, CoordinatorClient transactions, BooleanSupplier isIsolated) {
+    this.transactions = transactions;
     this.isIsolated = isIsolated;
     this.gateway = gateway;
   }
@@ -50,7 +55,9 @@ final class FindCoordinatorHandler implements RequestHandler {
   }
 
   private Coordinator findCoordinator(KafkaRequest client, byte keyType, String key) {
-    if (keyType == CoordinatorType.TRANSACTION.id()) {
+    boolean isTransaction = keyType == CoordinatorType.TRANSACTION.id();
+    // A broker without the offsets topic may not know the cluster's feature level yet.
+    if (isTransaction && !transactions.isEnabled() && !gateway.listShards().isEmpty()) {
       // librdkafka, which uses older versions, retries any error but this one until a timeout.
       // The Java client stops at both, but shows the message only with UNSUPPORTED_VERSION.
       return createError(
@@ -58,14 +65,22 @@ final class FindCoordinatorHandler implements RequestHandler {
           client.getVersion() >= FindCoordinatorRequest.MIN_BATCHED_VERSION
               ? Errors.UNSUPPORTED_VERSION
               : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
-          "Stretchlog does not support transactions: remove transactional.id");
+          TransactionClient.isSwitchedOn()
+              ? "Transactions need feature level 2: run `stretchlog upgrade finalize`"
+              : "Stretchlog does not support transactions: remove transactional.id");
     }
-    if (keyType != CoordinatorType.GROUP.id()) {
+    if (!isTransaction && keyType != CoordinatorType.GROUP.id()) {
       return createError(
           key, Errors.INVALID_REQUEST, "coordinator type " + keyType + " is not supported");
     }
-    if (!client.isAuthorized(AclOperation.DESCRIBE, ResourceType.GROUP, key)) {
-      return createError(key, Errors.GROUP_AUTHORIZATION_FAILED, null);
+    ResourceType type = isTransaction ? ResourceType.TRANSACTIONAL_ID : ResourceType.GROUP;
+    if (!client.isAuthorized(AclOperation.DESCRIBE, type, key)) {
+      return createError(
+          key,
+          isTransaction
+              ? Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED
+              : Errors.GROUP_AUTHORIZATION_FAILED,
+          null);
     }
     Node node =
         gateway.listShards().isEmpty() || mustWithholdCoordinator(client)

@@ -1,6 +1,7 @@
 package io.stretchlog.coordinator;
 
 import io.stretchlog.agent.ReplicaHost;
+import io.stretchlog.coordinator.transaction.TransactionClient;
 import io.stretchlog.health.NodeStatus;
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.RoutingView;
@@ -25,9 +26,9 @@ import org.apache.kafka.server.authorizer.Authorizer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A broker's consumer groups: the gateway for its clients' group requests, the replicas of the
- * offsets shards placed on it, and the coordinators of the shards that it leads. Construct and use
- * it on the node's event loop.
+ * A broker's consumer groups and transaction coordinator: the gateway for its clients' group
+ * requests, the replicas of the offsets shards placed on it, and the coordinators of the shards
+ * that it leads. Construct and use it on the node's event loop.
  */
 public final class GroupService implements ReplicaHost, AutoCloseable {
   /**
@@ -56,10 +57,13 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
   private final ShardRouter router;
   private final CommitQueue commits;
   private final GroupGateway gateway;
-  private final StateQuota.Pair quotas;
+  private final StateQuota.Quotas quotas;
   private final Map<Long, OffsetsStateMachine> statesByGroupId = new HashMap<>();
   private final ReplicaQuotas replicaQuotas;
   private final ListedShards listedShards;
+  private final TransactionGateway transactionGateway;
+  private final int maxTransactionTimeoutMillis;
+  private final long incarnation;
   private Timer pollTimer;
 
   /**
@@ -82,22 +86,37 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
       @Nullable Authorizer regexAuthorizer) {
     this.loop = loop;
     this.groups = groups;
-    quotas = StateQuota.Pair.readFrom(tuning);
+    quotas = StateQuota.Quotas.readFrom(tuning);
     this.metadata = metadata;
     nodeId = transport.getLocalNode().nodeId();
-    library =
-        new CoordinatorLibrary(
-            loop, worker, new ClusterClock(loop, transport), tuning, regexAuthorizer);
+    incarnation = transport.getLocalNode().incarnation();
+    maxTransactionTimeoutMillis = tuning.get(Settings.TRANSACTIONS_MAX_TIMEOUT_MS);
+    ClusterClock clock = new ClusterClock(loop, transport);
+    library = new CoordinatorLibrary(loop, worker, clock, tuning, regexAuthorizer);
     regions =
         new ImpairedRegions(
             groups.getHealth(), transport, tuning.get(Settings.GROUPS_REGION_EVICTION_TIMEOUT_MS));
     replicaQuotas = new ReplicaQuotas(nodeId, metadata, quotas, statesByGroupId);
-    host = new CoordinatorHost(loop, groups, metadata, library, regions, replicaQuotas, refresher);
-    router = new ShardRouter(loop, transport, groups, metadata, routing, host);
-    commits = new CommitQueue(loop, router, routing, transport.getLocalNode().incarnation());
+    router = new ShardRouter(loop, transport, groups, metadata, routing);
+    String region = transport.getLocalNode().region();
+    var client = new TransactionClient(groups, metadata::getImage, clock::getTimeMillis, region);
+    var transactions =
+        new TransactionHost(
+            loop,
+            clock,
+            client,
+            new MarkerSender(loop, groups, metadata, router, client, clock),
+            new ProducerInitializer(
+                loop, groups, metadata, client, replicaQuotas, maxTransactionTimeoutMillis),
+            region);
+    host =
+        new CoordinatorHost(
+            loop, groups, metadata, library, regions, replicaQuotas, refresher, transactions);
+    commits = new CommitQueue(loop, router, routing, incarnation);
     gateway = new GroupGateway(metadata, routing, router);
+    transactionGateway = new TransactionGateway(loop, gateway, client);
     listedShards = new ListedShards(gateway, routing, router, transport.getLocalNode(), loop);
-    router.servePeers(listedShards::handleRankRequest);
+    router.serveRequests(host, listedShards::handleRankRequest);
     pollTimer = loop.scheduleAligned(POLL_INTERVAL_MILLIS, this::pollPeers);
     metadata.addListener(host::updateTopics);
     var reporter =
@@ -105,12 +124,12 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     groups.getHealth().addListener(() -> loop.execute(reporter::reportSilentBrokers));
   }
 
-  /** Registers FindCoordinator and every group and offset API. */
+  /** Registers FindCoordinator and every group, offset and transaction API. */
   public void registerHandlers(ApiRegistry registry) {
     registry.register(
         ApiKeys.FIND_COORDINATOR,
         ApiRegistry.Ordering.DEFERRED,
-        new FindCoordinatorHandler(gateway, this::isIsolated));
+        new FindCoordinatorHandler(gateway, transactionGateway.coordinator(), this::isIsolated));
     MembershipHandlers membership =
         new MembershipHandlers(
             loop, () -> new HeartbeatLongPoll(loop, router, regions), gateway, library);
@@ -130,6 +149,30 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     registry.register(ApiKeys.LIST_GROUPS, admin::listGroups);
     registry.register(ApiKeys.DELETE_GROUPS, admin::deleteGroups);
     registry.register(ApiKeys.OFFSET_DELETE, admin::deleteOffsets);
+    if (TransactionClient.isSwitchedOn()) {
+      registerTransactionHandlers(registry);
+    }
+  }
+
+  /** They are advertised at every feature level, because clients cache the versions. */
+  private void registerTransactionHandlers(ApiRegistry registry) {
+    var handlers = new TransactionHandlers(transactionGateway, maxTransactionTimeoutMillis);
+    registry.setTransactionalInitHandler(handlers::initProducer);
+    // Later versions are for brokers.
+    registry.register(
+        ApiKeys.ADD_PARTITIONS_TO_TXN,
+        0,
+        3,
+        ApiRegistry.Ordering.EXCLUSIVE,
+        handlers::addPartitions);
+    registry.register(ApiKeys.ADD_OFFSETS_TO_TXN, handlers::addOffsets);
+    registry.register(ApiKeys.END_TXN, handlers::endTransaction);
+    registry.register(
+        ApiKeys.TXN_OFFSET_COMMIT,
+        new TxnOffsetCommitHandler(transactionGateway, router, incarnation));
+    var admin = new TransactionAdminHandlers(transactionGateway, listedShards);
+    registry.register(ApiKeys.DESCRIBE_TRANSACTIONS, admin::describeTransactions);
+    registry.register(ApiKeys.LIST_TRANSACTIONS, admin::listTransactions);
   }
 
   @Override

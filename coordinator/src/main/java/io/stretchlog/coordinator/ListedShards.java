@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -119,6 +120,9 @@ final class ListedShards {
 
   /** Most versions of sarama and kafka-python name themselves only in their default client ids. */
   private static boolean removesDuplicates(KafkaRequest client) {
+    if (client.getHeader().apiKey() == ApiKeys.LIST_TRANSACTIONS) {
+      return false;
+    }
     String clientId = Objects.requireNonNullElse(client.getHeader().clientId(), "");
     return ClientSoftware.isJavaClient(client.getConnection())
         || clientId.equals("sarama")
@@ -141,7 +145,8 @@ final class ListedShards {
       this.drainingIds = drainingIds;
       clientDigest = computeClientDigest(client);
       mayBeSequential =
-          client.getVersion() == KAFKAJS_VERSION
+          client.getHeader().apiKey() == ApiKeys.LIST_GROUPS
+              && client.getVersion() == KAFKAJS_VERSION
               && ClientSoftware.of(client.getConnection()).getLibrary() == Library.OTHER;
     }
 

@@ -25,6 +25,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +53,7 @@ final class MemberRegions {
   private final ImpairedRegions regions;
   private final RebalanceWatches watches;
   private final StoredMembers storedMembers;
+  private final MemberFencer fencer;
   private final Consumer<CoordinatorResult<?, CoordinatorRecord>> resultWriter;
   private final Map<MemberKey, MemberRecord> members = new LinkedHashMap<>();
 
@@ -79,7 +81,9 @@ final class MemberRegions {
       Consumer<CoordinatorResult<?, CoordinatorRecord>> resultWriter,
       ImpairedRegions regions,
       RebalanceWatches watches,
-      StoredMembers storedMembers) {
+      StoredMembers storedMembers,
+      MemberFencer fencer) {
+    this.fencer = fencer;
     this.storedMembers = storedMembers;
     this.regions = regions;
     this.watches = watches;
@@ -102,8 +106,9 @@ final class MemberRegions {
     disconnectedMembers.remove(key);
     String region = call.getGatewayRegion();
     String clientRegion = call.getRequest().getClientRegion();
+    MemberRecord known = findPresentMember(key);
     MemberRecord record =
-        createRecord(key, MemberState.MEMBER_STATE_PRESENT)
+        (known == null ? createRecord(key, MemberState.MEMBER_STATE_PRESENT) : known.toBuilder())
             .setRegion(region)
             .setClientRegion(clientRegion.equals(region) ? "" : clientRegion)
             .setMaySkipRecordsInRebalance(call.getRequest().getMaySkipRecordsInRebalance())
@@ -113,6 +118,26 @@ final class MemberRegions {
       putMember(record);
     }
     recordActivity(groupId, memberId, call);
+  }
+
+  /** Records the producer that {@link MemberFencer} fences before the member's eviction. */
+  void recordTransaction(MemberKey key, String transactionalId, long number) {
+    MemberRecord known = findPresentMember(key);
+    if (known != null) {
+      putMember(
+          known.toBuilder()
+              .setTransactionalId(transactionalId)
+              .setTransactionNumber(number)
+              .build());
+    }
+  }
+
+  void recordCommitWithoutTransaction(MemberKey key) {
+    MemberRecord known =
+        storedMembers.isStreamsGroup(key.groupId()) ? findPresentMember(key) : null;
+    if (known != null && !known.getCommitsWithoutTransaction()) {
+      putMember(known.toBuilder().setCommitsWithoutTransaction(true).build());
+    }
   }
 
   void recordActivity(String groupId, String memberId, ShardCall call) {
@@ -243,24 +268,49 @@ final class MemberRegions {
 
   /**
    * Returns whether members may be removed before their session timeout. An evicted instance of
-   * Kafka Streams still writes its changelogs, over those of its successor: see
-   * journal/streams-counts-regress.md. An evicted Connect worker keeps running its tasks: see
-   * journal/isolated-connect-worker-keeps-task.md.
+   * Kafka Streams still writes its changelogs, over those of its successor, unless it can be
+   * fenced: see journal/streams-counts-regress.md. An evicted Connect worker keeps running its
+   * tasks: see journal/isolated-connect-worker-keeps-task.md.
    */
   private boolean isEvictionSafe(String groupId) {
-    return !storedMembers.isStreamsGroup(groupId)
+    return (!storedMembers.isStreamsGroup(groupId) || commitsOnlyInTransactions(groupId))
         && !storedMembers.isConnectGroup(groupId)
         && !maySkipRecordsInRebalance(groupId);
   }
 
+  private boolean commitsOnlyInTransactions(String groupId) {
+    List<MemberRecord> present = listPresentMembers(groupId);
+    return present.stream().anyMatch(member -> !member.getTransactionalId().isEmpty())
+        && present.stream().noneMatch(MemberRecord::getCommitsWithoutTransaction);
+  }
+
   /** The remaining members skip records too: see journal/batch-consume-skips-at-eviction.md. */
   private boolean maySkipRecordsInRebalance(String groupId) {
+    return listPresentMembers(groupId).stream()
+        .anyMatch(MemberRecord::getMaySkipRecordsInRebalance);
+  }
+
+  private List<MemberRecord> listPresentMembers(String groupId) {
     return listMemberIds(groupId).stream()
-        .map(memberId -> members.get(new MemberKey(groupId, memberId)))
-        .anyMatch(member -> member != null && member.getMaySkipRecordsInRebalance());
+        .map(memberId -> findPresentMember(new MemberKey(groupId, memberId)))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private @Nullable MemberRecord findPresentMember(MemberKey key) {
+    MemberRecord member = members.get(key);
+    return member != null && isPresent(member) ? member : null;
   }
 
   private void evictFromGroup(String groupId, List<String> memberIds, String reason) {
+    fencer.fenceMembers(
+        memberIds.stream().map(memberId -> new MemberKey(groupId, memberId)).toList(),
+        this::findPresentMember,
+        storedMembers.isStreamsGroup(groupId),
+        fencedIds -> evictFencedMembers(groupId, fencedIds, reason));
+  }
+
+  private void evictFencedMembers(String groupId, List<String> memberIds, String reason) {
     LOG.info("Evicting {} members of group {}: {}", memberIds.size(), groupId, reason);
     evictedCount += removeFromGroup(groupId, memberIds, reason);
     memberIds.forEach(memberId -> recordDeparture(groupId, memberId));

@@ -14,6 +14,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves and authorizes the topics of an OffsetCommit, and queues the accepted partitions. */
 final class OffsetCommitHandler implements RequestHandler {
@@ -49,14 +50,13 @@ final class OffsetCommitHandler implements RequestHandler {
     for (OffsetCommitRequestTopic topic : request.topics()) {
       TopicCatalog.Item known =
           usesTopicIds ? catalog.findTopic(topic.topicId()) : catalog.findTopic(topic.name());
-      Errors topicError =
-          checkTopic(client, known == null ? topic.name() : known.name(), known != null);
+      Errors topicError = checkTopic(client, topic.name(), known, usesTopicIds);
       List<OffsetCommitRequestPartition> accepted = new ArrayList<>();
       for (OffsetCommitRequestPartition partition : topic.partitions()) {
         Errors error =
             known == null || topicError != Errors.NONE
                 ? topicError
-                : checkPartition(known, partition);
+                : checkPartition(known, partition.partitionIndex(), partition.committedMetadata());
         if (error == Errors.NONE) {
           accepted.add(partition);
         } else {
@@ -90,22 +90,26 @@ final class OffsetCommitHandler implements RequestHandler {
     }
   }
 
-  private static Errors checkTopic(KafkaRequest client, String name, boolean exists) {
-    if (!exists && OffsetCommitResponse.useTopicIds(client.getVersion())) {
+  static Errors checkTopic(
+      KafkaRequest client,
+      String requestedName,
+      TopicCatalog.@Nullable Item known,
+      boolean usesTopicIds) {
+    if (known == null && usesTopicIds) {
       return Errors.UNKNOWN_TOPIC_ID;
     }
+    String name = known == null ? requestedName : known.name();
     if (!client.isAuthorized(AclOperation.READ, ResourceType.TOPIC, name)) {
       return Errors.TOPIC_AUTHORIZATION_FAILED;
     }
-    return exists ? Errors.NONE : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+    return known != null ? Errors.NONE : Errors.UNKNOWN_TOPIC_OR_PARTITION;
   }
 
-  private static Errors checkPartition(
-      TopicCatalog.Item topic, OffsetCommitRequestPartition partition) {
-    if (!topic.hasPartition(partition.partitionIndex())) {
+  static Errors checkPartition(
+      TopicCatalog.Item topic, int partitionIndex, @Nullable String metadata) {
+    if (!topic.hasPartition(partitionIndex)) {
       return Errors.UNKNOWN_TOPIC_OR_PARTITION;
     }
-    String metadata = partition.committedMetadata();
     boolean isTooLarge =
         metadata != null && metadata.length() > CoordinatorLibrary.MAX_OFFSET_METADATA_LENGTH;
     return isTooLarge ? Errors.OFFSET_METADATA_TOO_LARGE : Errors.NONE;

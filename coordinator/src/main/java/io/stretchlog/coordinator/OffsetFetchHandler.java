@@ -156,7 +156,9 @@ final class OffsetFetchHandler implements RequestHandler {
         GroupGateway.createRequest(
             client,
             gateway.getShard(group.groupId()),
-            new OffsetFetchRequestData().setGroups(List.of(forwarded)),
+            new OffsetFetchRequestData()
+                .setGroups(List.of(forwarded))
+                .setRequireStable(((OffsetFetchRequest) client.getBody()).requireStable()),
             BODY_VERSION);
     if (!isFetchAll) {
       forwarded.topics().forEach(topic -> request.addTopicIds(topic.topicId().toString()));

@@ -98,6 +98,9 @@ final class OffsetOperations {
       return;
     }
     runtime.write(result, order::createNextOrigin);
+    runtime
+        .getMemberRegions()
+        .recordCommitWithoutTransaction(new MemberKey(request.groupId(), request.memberId()));
     runtime.respondAfterCommit(call, result.response());
     for (CommitOrigin replaced : storedOrigins) {
       if (replaced != null && !order.isOfSameConnection(replaced)) {
@@ -107,8 +110,8 @@ final class OffsetOperations {
   }
 
   static void fetchOffsets(ShardRuntime runtime, ShardCall call, TopicCatalog catalog) {
-    OffsetFetchRequestGroup request =
-        call.decodeBody(new OffsetFetchRequestData()).groups().getFirst();
+    OffsetFetchRequestData body = call.decodeBody(new OffsetFetchRequestData());
+    OffsetFetchRequestGroup request = body.groups().getFirst();
     // A read needs no fencing, and UNKNOWN_MEMBER_ID would make an evicted consumer's poll throw.
     request.setMemberId(null).setMemberEpoch(-1);
     OffsetFetchResponseGroup response;
@@ -121,6 +124,9 @@ final class OffsetOperations {
           .forEach(topic -> topic.setTopicId(parseTopicId(topic.name(), topicIds.next(), catalog)));
       response = readOffsets(runtime, request);
     }
+    if (body.requireStable()) {
+      TransactionalOffsets.hideUnstableOffsets(runtime.getPendingOffsets(), response);
+    }
     runtime.respondToRead(call, new OffsetFetchResponseData().setGroups(List.of(response)));
   }
 
@@ -128,7 +134,7 @@ final class OffsetOperations {
    * Parses the id that the gateway has for topic {@code name}. If the topic was recreated and only
    * one of the two brokers knows it, the old id would hide or overwrite the new topic's offsets.
    */
-  private static Uuid parseTopicId(String name, String gatewayTopicId, TopicCatalog catalog) {
+  static Uuid parseTopicId(String name, String gatewayTopicId, TopicCatalog catalog) {
     Uuid topicId = Uuid.fromString(gatewayTopicId);
     TopicCatalog.Item known = catalog.findTopic(name);
     if (known != null && !topicId.equals(Uuid.ZERO_UUID) && !topicId.equals(known.id())) {

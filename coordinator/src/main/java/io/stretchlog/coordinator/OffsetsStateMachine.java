@@ -2,11 +2,13 @@ package io.stretchlog.coordinator;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.stretchlog.coordinator.proto.Decision;
 import io.stretchlog.coordinator.proto.MemberRecord;
 import io.stretchlog.coordinator.proto.MemberState;
 import io.stretchlog.coordinator.proto.OffsetsCommand;
 import io.stretchlog.coordinator.proto.OffsetsRecord;
 import io.stretchlog.coordinator.proto.OffsetsSnapshot;
+import io.stretchlog.coordinator.transaction.TransactionTable;
 import io.stretchlog.replication.api.StateMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,15 +22,25 @@ import org.apache.kafka.coordinator.group.generated.CoordinatorRecordType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state of one offsets shard: the latest value of each coordinator record, and the
- * region of each member. A snapshot is the full state, so a replica never has a gap. The records
- * are opaque here; only the leader's {@link ShardRuntime} interprets them.
+ * The replicated state of one offsets shard: the latest value of each coordinator record, the
+ * region of each member, and the transactional ids. A snapshot is the full state, so a replica
+ * never has a gap. The records are opaque here; only the leader's {@link ShardRuntime} interprets
+ * them.
  */
 final class OffsetsStateMachine implements StateMachine {
+  /** Observes the leaderships of shards, and the transactions that end in them. */
+  interface Listener extends Leadership.Listener {
+    void onDecision(
+        TransactionTable table, String transactionalId, Decision decision, String region);
+  }
+
   /** Result of a command that does not directly follow the state's version. */
   static final long REJECTED = -1;
 
   private static final int FORMAT_VERSION = 1;
+
+  /** Used only if a shard has transactional ids, which requires feature level 2. */
+  private static final int TRANSACTIONS_FORMAT_VERSION = 2;
 
   private static final ByteString OFFSET_KEY_PREFIX =
       ByteString.copyFrom(new byte[] {0, (byte) CoordinatorRecordType.OFFSET_COMMIT.id()});
@@ -37,8 +49,9 @@ final class OffsetsStateMachine implements StateMachine {
   private static final int RECORD_OVERHEAD_BYTES = 32;
 
   private final long raftGroupId;
-  private final Leadership.Listener listener;
-  private final StateQuota.Pair quotas;
+  private final Listener listener;
+  private final TransactionTable transactions;
+  private final StateQuota.Quotas quotas;
 
   /** In the order of last writes, as in a compacted log, which the library can replay. */
   private final Map<ByteString, OffsetsRecord> records = new LinkedHashMap<>();
@@ -50,10 +63,18 @@ final class OffsetsStateMachine implements StateMachine {
   /** The number of commands that have changed the state. */
   private long version;
 
-  OffsetsStateMachine(long raftGroupId, Leadership.Listener listener, StateQuota.Pair quotas) {
+  OffsetsStateMachine(long raftGroupId, Listener listener, StateQuota.Quotas quotas) {
     this.quotas = quotas;
     this.raftGroupId = raftGroupId;
     this.listener = listener;
+    transactions =
+        new TransactionTable(
+            byteCount -> addBytes(quotas.transactionalIds(), byteCount),
+            (id, decision, region) -> listener.onDecision(getTransactions(), id, decision, region));
+  }
+
+  TransactionTable getTransactions() {
+    return transactions;
   }
 
   long getVersion() {
@@ -77,7 +98,7 @@ final class OffsetsStateMachine implements StateMachine {
     return usedBytesByQuota.getOrDefault(quota, 0L);
   }
 
-  StateQuota.Pair getQuotas() {
+  StateQuota.Quotas getQuotas() {
     return quotas;
   }
 
@@ -88,13 +109,17 @@ final class OffsetsStateMachine implements StateMachine {
 
   /** Removes all state, and returns its bytes to the quotas. */
   void clear() {
+    transactions.replaceRecords(List.of());
     usedBytesByQuota.forEach((quota, byteCount) -> quota.addBytes(-byteCount));
     usedBytesByQuota.clear();
     records.clear();
     members.clear();
   }
 
-  /** Returns the state's version after the command, or {@link #REJECTED}. */
+  /**
+   * Returns the state's version after the command, {@link #REJECTED}, or the result of a
+   * transaction command.
+   */
   @Override
   public long apply(long index, byte[] bytes) {
     OffsetsCommand command;
@@ -103,6 +128,9 @@ final class OffsetsStateMachine implements StateMachine {
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(
           "malformed command at index " + index + " of offsets group " + raftGroupId, e);
+    }
+    if (command.hasTransaction()) {
+      return transactions.applyCommand(command.getTransaction());
     }
     if (command.getRecordsCount() == 0 && command.getMembersCount() == 0) {
       return version;
@@ -127,7 +155,9 @@ final class OffsetsStateMachine implements StateMachine {
   @Override
   public byte[] takeSnapshot() {
     return OffsetsSnapshot.newBuilder()
-        .setFormatVersion(FORMAT_VERSION)
+        .setFormatVersion(
+            transactions.getRecords().isEmpty() ? FORMAT_VERSION : TRANSACTIONS_FORMAT_VERSION)
+        .addAllTransactionalIds(transactions.getRecords())
         .setVersion(version)
         .addAllRecords(records.values())
         .addAllMembers(members.values())
@@ -144,13 +174,15 @@ final class OffsetsStateMachine implements StateMachine {
       throw new UncheckedIOException(
           "malformed snapshot at index " + index + " of offsets group " + raftGroupId, e);
     }
-    if (snapshot.getFormatVersion() != FORMAT_VERSION) {
+    if (snapshot.getFormatVersion() != FORMAT_VERSION
+        && snapshot.getFormatVersion() != TRANSACTIONS_FORMAT_VERSION) {
       throw new IllegalStateException(
-          "snapshot of offsets group %d has format version %d, expected %d"
-              .formatted(raftGroupId, snapshot.getFormatVersion(), FORMAT_VERSION));
+          "snapshot of offsets group %d has format version %d, expected at most %d"
+              .formatted(raftGroupId, snapshot.getFormatVersion(), TRANSACTIONS_FORMAT_VERSION));
     }
     clear();
     putAll(snapshot.getRecordsList(), snapshot.getMembersList());
+    transactions.replaceRecords(snapshot.getTransactionalIdsList());
     version = snapshot.getVersion();
   }
 
@@ -192,7 +224,9 @@ final class OffsetsStateMachine implements StateMachine {
   }
 
   private StateQuota getQuota(OffsetsRecord record) {
-    return isOffset(record) ? quotas.offsets() : quotas.members();
+    return isOffset(record) || PendingOffsets.isOwnRecord(record)
+        ? quotas.offsets()
+        : quotas.members();
   }
 
   /** A key starts with its 16-bit record type. */

@@ -26,7 +26,7 @@ final class ReplicaQuotas {
 
   private final int localNodeId;
   private final MetadataSource metadata;
-  private final StateQuota.Pair quotas;
+  private final StateQuota.Quotas quotas;
   private final Map<Long, OffsetsStateMachine> statesByGroupId;
   private final Map<Integer, QuotaReport> reportsByNodeId = new HashMap<>();
 
@@ -34,7 +34,7 @@ final class ReplicaQuotas {
   ReplicaQuotas(
       int localNodeId,
       MetadataSource metadata,
-      StateQuota.Pair quotas,
+      StateQuota.Quotas quotas,
       Map<Long, OffsetsStateMachine> statesByGroupId) {
     this.localNodeId = localNodeId;
     this.metadata = metadata;
@@ -47,6 +47,7 @@ final class ReplicaQuotas {
     return QuotaReport.newBuilder()
         .setOffsets(getUnsharedUsage(nodeId, quotas.offsets()))
         .setMembers(getUnsharedUsage(nodeId, quotas.members()))
+        .setTransactionalIds(getUnsharedUsage(nodeId, quotas.transactionalIds()))
         .build();
   }
 
@@ -80,6 +81,11 @@ final class ReplicaQuotas {
     checkGrowth(raftGroupId, growthBytes, quotas.members(), QuotaReport::getMembers);
   }
 
+  void checkTransactionalIdGrowth(long raftGroupId, long growthBytes) {
+    checkGrowth(
+        raftGroupId, growthBytes, quotas.transactionalIds(), QuotaReport::getTransactionalIds);
+  }
+
   private void checkGrowth(
       long raftGroupId,
       long growthBytes,
@@ -91,7 +97,8 @@ final class ReplicaQuotas {
     quota.checkGrowth(growthBytes, localNodeId, quota.getUsage());
     for (int nodeId : listPeers(raftGroupId)) {
       QuotaReport report = reportsByNodeId.get(nodeId);
-      if (report != null) {
+      // The last report from before an upgrade lacks the newer kinds of state.
+      if (report != null && usageGetter.apply(report).getMaxBytes() > 0) {
         // The peer may lag or be down, but will hold what it shares with this broker.
         QuotaUsage usage = usageGetter.apply(report);
         long usedBytes = usage.getUsedBytes() + sumSharedBytes(nodeId, quota);

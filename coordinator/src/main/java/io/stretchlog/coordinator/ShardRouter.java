@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +29,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers requests to the leader of an offsets shard, on this node or another, and holds them for
@@ -57,7 +59,6 @@ final class ShardRouter {
   private final Groups groups;
   private final MetadataSource metadata;
   private final RoutingView routing;
-  private final CoordinatorHost host;
   private final Rpc<ShardRequest, ShardResponse> rpc;
   private final NodeInfo localNode;
 
@@ -66,6 +67,7 @@ final class ShardRouter {
 
   private final Set<RemoteCall> remoteCalls = new LinkedHashSet<>();
   private final OnDemandSessions sessions;
+  private @Nullable CoordinatorHost host;
   private boolean isLeaderCheckScheduled;
 
   private long resentRequestCount;
@@ -76,14 +78,12 @@ final class ShardRouter {
       Transport transport,
       Groups groups,
       MetadataSource metadata,
-      RoutingView routing,
-      CoordinatorHost host) {
+      RoutingView routing) {
     this.loop = loop;
     this.transport = transport;
     this.groups = groups;
     this.metadata = metadata;
     this.routing = routing;
-    this.host = host;
     localNode = transport.getLocalNode();
     sessions =
         new OnDemandSessions(
@@ -101,8 +101,10 @@ final class ShardRouter {
             ShardResponse.parser());
   }
 
-  /** Starts to answer the requests of other brokers. */
-  void servePeers(Function<ShardRequest, ShardResponse> listingRankReporter) {
+  /** Starts to execute the requests of this and other brokers. Precedes every other call. */
+  void serveRequests(
+      CoordinatorHost host, Function<ShardRequest, ShardResponse> listingRankReporter) {
+    this.host = host;
     rpc.setHandler((peer, request, responder) -> {
       if (request.getRequestsListingRank()) {
         responder.accept(listingRankReporter.apply(request));
@@ -298,8 +300,9 @@ final class ShardRouter {
         loop.execute(this::scheduleRetry);
       } else if (targetNodeId == localNode.nodeId()) {
         // The response gets its own task, so that its receiver never re-enters the library.
-        host.execute(
-            request, localNode.region(), response -> loop.execute(() -> onResponse(response)));
+        Objects.requireNonNull(host)
+            .execute(
+                request, localNode.region(), response -> loop.execute(() -> onResponse(response)));
       } else {
         boolean awaitsRebalance = api == ApiKeys.JOIN_GROUP || api == ApiKeys.SYNC_GROUP;
         RemoteCall call = new RemoteCall(this);

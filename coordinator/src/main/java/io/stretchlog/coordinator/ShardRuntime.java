@@ -6,6 +6,8 @@ import io.stretchlog.coordinator.proto.OffsetsRecord;
 import io.stretchlog.coordinator.proto.ShardRequest;
 import io.stretchlog.coordinator.proto.ShardResponse;
 import io.stretchlog.coordinator.proto.ShardStatus;
+import io.stretchlog.coordinator.transaction.TransactionClient;
+import io.stretchlog.coordinator.transaction.TransactionTable;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
@@ -68,6 +70,7 @@ final class ShardRuntime {
   private final ResponseBudget responseBudget;
   private final StoredMembers storedMembers = new StoredMembers();
   private final OffsetRenewal offsetRenewal;
+  private final PendingOffsets pendingOffsets = new PendingOffsets();
 
   /** The topics that have had offsets here, until their deletion has been applied. */
   private final Set<DeletedTopic> committedTopics = new LinkedHashSet<>();
@@ -84,6 +87,7 @@ final class ShardRuntime {
       ImpairedRegions regions,
       ReplicaQuotas quotas,
       ResponseBudget responseBudget,
+      TransactionClient transactions,
       Leadership leadership,
       Consumer<String> failureHandler) {
     this.loop = loop;
@@ -101,7 +105,14 @@ final class ShardRuntime {
     shard = library.createShard(leadership.raftGroupId(), timers);
     memberRegions =
         new MemberRegions(
-            loop, shard, writer, this::write, regions, rebalanceWatches, storedMembers);
+            loop,
+            shard,
+            writer,
+            this::write,
+            regions,
+            rebalanceWatches,
+            storedMembers,
+            new MemberFencer(transactions, this::isClosed));
     offsetRenewal = new OffsetRenewal(shard, writer, clock);
     joinSizes = new JoinSizes(leadership.state().getQuotas().members());
     unusedMemberIds = new UnusedMemberIds(loop, memberRegions::removeUnusedId);
@@ -110,6 +121,10 @@ final class ShardRuntime {
   /** Replays the replicated state, which must not have commands in flight. */
   void load(TopicCatalog catalog) {
     for (OffsetsRecord record : leadership.state().getRecords()) {
+      if (PendingOffsets.isOwnRecord(record)) {
+        pendingOffsets.applyRecord(record);
+        continue;
+      }
       CoordinatorRecord decoded = RecordCodec.deserialize(record);
       replay(decoded);
       storedMembers.applyRecords(List.of(decoded));
@@ -146,6 +161,26 @@ final class ShardRuntime {
     return suspendedCommitters;
   }
 
+  PendingOffsets getPendingOffsets() {
+    return pendingOffsets;
+  }
+
+  TransactionTable getTransactions() {
+    return leadership.state().getTransactions();
+  }
+
+  long getRaftGroupId() {
+    return leadership.raftGroupId();
+  }
+
+  long getTimeMillis() {
+    return clock.getTimeMillis();
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
   CommitOrder createCommitOrder(ShardCall call, OffsetCommitRequestData body, long waitNanos) {
     long ageMillis = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - loadNanos);
     return CommitOrder.of(call.getRequest(), body, waitNanos, clock.getTimeMillis(), ageMillis);
@@ -161,6 +196,13 @@ final class ShardRuntime {
   /** Throws GROUP_MAX_SIZE_REACHED unless every replica has space for more member state. */
   void checkMemberGrowth(long growthBytes) {
     quotas.checkMemberGrowth(leadership.raftGroupId(), growthBytes);
+  }
+
+  /** Throws INVALID_COMMIT_OFFSET_SIZE unless every replica has space for {@code records}. */
+  void checkOffsetGrowth(List<OffsetsRecord> records) {
+    quotas.checkOffsetGrowth(
+        leadership.raftGroupId(),
+        records.stream().mapToLong(leadership.state()::getGrowthBytes).sum());
   }
 
   /** Returns whether a further call must wait for earlier ones. */
@@ -213,6 +255,24 @@ final class ShardRuntime {
     if (appendFuture != null) {
       writer.runAfterCommit(() -> appendFuture.complete(null));
     }
+  }
+
+  /** Applies and atomically replicates committed offsets and records of {@link PendingOffsets}. */
+  void writeSerialized(List<OffsetsRecord> records) {
+    for (OffsetsRecord record : records) {
+      if (PendingOffsets.isOwnRecord(record)) {
+        pendingOffsets.applyRecord(record);
+      } else {
+        replay(RecordCodec.deserialize(record));
+      }
+    }
+    if (!records.isEmpty()) {
+      writer.appendRecords(records);
+    }
+  }
+
+  void runAfterCommit(Runnable action) {
+    writer.runAfterCommit(action);
   }
 
   /** Answers once the state from which {@code response} was computed has been committed. */
@@ -320,10 +380,25 @@ final class ShardRuntime {
     }
     // Ahead of the members' records, so that no coordinator loads their departure without these.
     storedMembers.applyRecords(result.records()).forEach(this::renewOffsets);
+    supersedePendingOffsets(records);
     if (!result.isAtomic()) {
       records.forEach(record -> writer.appendRecords(List.of(record)));
     } else if (!records.isEmpty()) {
       writer.appendRecords(records);
+    }
+  }
+
+  /** Adds tombstones, so that no transaction replaces one of {@code records} by an older offset. */
+  private void supersedePendingOffsets(List<OffsetsRecord> records) {
+    if (pendingOffsets.isEmpty()) {
+      return;
+    }
+    for (OffsetsRecord record : List.copyOf(records)) {
+      if (record.hasValue()) {
+        List<OffsetsRecord> tombstones = pendingOffsets.listSuperseded(record.getKey(), null);
+        tombstones.forEach(pendingOffsets::applyRecord);
+        records.addAll(tombstones);
+      }
     }
   }
 

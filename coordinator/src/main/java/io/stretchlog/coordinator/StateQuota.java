@@ -10,16 +10,17 @@ import org.slf4j.LoggerFactory;
 /** Limits one kind of group state over all shards on this broker, in serialized bytes. */
 final class StateQuota {
   /** Separate quotas, so that groups can still rebalance when the offsets are at their limit. */
-  record Pair(StateQuota offsets, StateQuota members) {
-    static Pair readFrom(Tuning tuning) {
+  record Quotas(StateQuota offsets, StateQuota members, StateQuota transactionalIds) {
+    static Quotas readFrom(Tuning tuning) {
       long configuredMib = tuning.get(Settings.GROUPS_MAX_STATE_MIB);
       long maxBytes =
           configuredMib > 0
               ? configuredMib << 20
               : Math.min(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, MAX_DEFAULT_BYTES);
-      return new Pair(
+      return new Quotas(
           new StateQuota("committed offsets", maxBytes, Errors.INVALID_COMMIT_OFFSET_SIZE),
-          new StateQuota("group members", maxBytes, Errors.GROUP_MAX_SIZE_REACHED));
+          new StateQuota("group members", maxBytes, Errors.GROUP_MAX_SIZE_REACHED),
+          new StateQuota("transactional ids", maxBytes, Errors.COORDINATOR_NOT_AVAILABLE));
     }
   }
 

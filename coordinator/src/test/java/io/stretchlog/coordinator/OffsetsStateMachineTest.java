@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** The replicated key-value state of an offsets shard. */
 class OffsetsStateMachineTest {
   private final OffsetsStateMachine state =
-      new OffsetsStateMachine(1, null, StateQuota.Pair.readFrom(Tuning.DEFAULTS));
+      new OffsetsStateMachine(1, null, StateQuota.Quotas.readFrom(Tuning.DEFAULTS));
 
   @Test
   void keepsTheLatestValuesInTheOrderOfTheirLastWrites() {

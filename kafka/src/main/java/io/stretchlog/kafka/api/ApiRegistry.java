@@ -36,6 +36,7 @@ public final class ApiRegistry {
 
   private final Map<ApiKeys, Api> apis = new EnumMap<>(ApiKeys.class);
   private final List<UnaryOperator<RequestHandler>> commonDecorators = new ArrayList<>();
+  private @Nullable RequestHandler transactionalInitHandler;
 
   /** Registers every stable version of an {@link Ordering#EXCLUSIVE} API. */
   public void register(ApiKeys key, RequestHandler handler) {
@@ -73,6 +74,15 @@ public final class ApiRegistry {
             api.maxVersion(),
             api.ordering(),
             decorator.apply(api.handler())));
+  }
+
+  /** Sets the handler of those InitProducerId requests that have a transactional id. */
+  public void setTransactionalInitHandler(RequestHandler handler) {
+    transactionalInitHandler = handler;
+  }
+
+  public @Nullable RequestHandler findTransactionalInitHandler() {
+    return transactionalInitHandler;
   }
 
   public @Nullable Api findApi(ApiKeys key) {

@@ -7,6 +7,8 @@ import io.stretchlog.kafka.api.RequestHandler;
 import io.stretchlog.transport.EventLoop;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.ApiVersionsResponseData.FinalizedFeatureKey;
+import org.apache.kafka.common.message.ApiVersionsResponseData.SupportedFeatureKey;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
@@ -14,6 +16,8 @@ import org.apache.kafka.common.requests.ApiVersionsRequest;
 /** Advertises the registered APIs. */
 record ApiVersionsHandler(EventLoop loop, ApiRegistry registry, String clusterId)
     implements RequestHandler {
+  private static final String TRANSACTION_FEATURE = "transaction.version";
+  private static final short TRANSACTION_VERSION = 2;
 
   @Override
   public void handle(KafkaRequest request) {
@@ -39,7 +43,29 @@ record ApiVersionsHandler(EventLoop loop, ApiRegistry registry, String clusterId
       short minVersion = api.key() == ApiKeys.PRODUCE ? 0 : api.minVersion();
       response.apiKeys().add(describeApi(api.key(), minVersion, api.maxVersion()));
     }
+    if (registry.findApi(ApiKeys.END_TXN) != null) {
+      addTransactionFeature(response);
+    }
     request.respond(response);
+  }
+
+  /** Makes clients use version 2 of the transaction protocol, which needs fewer round trips. */
+  private static void addTransactionFeature(ApiVersionsResponseData response) {
+    response.setFinalizedFeaturesEpoch(1);
+    response
+        .supportedFeatures()
+        .add(
+            new SupportedFeatureKey()
+                .setName(TRANSACTION_FEATURE)
+                .setMinVersion(TRANSACTION_VERSION)
+                .setMaxVersion(TRANSACTION_VERSION));
+    response
+        .finalizedFeatures()
+        .add(
+            new FinalizedFeatureKey()
+                .setName(TRANSACTION_FEATURE)
+                .setMinVersionLevel(TRANSACTION_VERSION)
+                .setMaxVersionLevel(TRANSACTION_VERSION));
   }
 
   /** Returns the version 0 response that tells a newer client which version to retry with. */

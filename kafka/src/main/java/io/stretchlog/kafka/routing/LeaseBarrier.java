@@ -113,7 +113,7 @@ public final class LeaseBarrier {
       }
       case FIND_COORDINATOR -> {
         // The answer only names a local broker, and a refusal stops a KafkaJS consumer for good.
-        if (mayDescribeGroups(request)) {
+        if (mayDescribeKeys(request)) {
           handler.handle(request);
         } else {
           closeConnection(request);
@@ -125,17 +125,24 @@ public final class LeaseBarrier {
           LEAVE_GROUP,
           CONSUMER_GROUP_HEARTBEAT,
           OFFSET_COMMIT,
+          ADD_PARTITIONS_TO_TXN,
+          ADD_OFFSETS_TO_TXN,
+          TXN_OFFSET_COMMIT,
+          END_TXN,
           INIT_PRODUCER_ID ->
           request.respondWithError(Errors.COORDINATOR_NOT_AVAILABLE);
       default -> closeConnection(request);
     }
   }
 
-  private static boolean mayDescribeGroups(KafkaRequest request) {
+  private static boolean mayDescribeKeys(KafkaRequest request) {
     FindCoordinatorRequestData body = ((FindCoordinatorRequest) request.getBody()).data();
+    ResourceType type =
+        body.keyType() == FindCoordinatorRequest.CoordinatorType.TRANSACTION.id()
+            ? ResourceType.TRANSACTIONAL_ID
+            : ResourceType.GROUP;
     return (body.coordinatorKeys().isEmpty() ? List.of(body.key()) : body.coordinatorKeys())
-        .stream()
-            .allMatch(key -> request.isAuthorized(AclOperation.DESCRIBE, ResourceType.GROUP, key));
+        .stream().allMatch(key -> request.isAuthorized(AclOperation.DESCRIBE, type, key));
   }
 
   /** Every client retries after a disconnection, while many APIs have no error that all retry. */

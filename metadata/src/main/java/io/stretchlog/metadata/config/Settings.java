@@ -340,6 +340,17 @@ public final class Settings {
               5_256_000,
               "Time for which committed offsets are kept once their group no longer uses them."));
 
+  // Section: transactions
+
+  public static final Setting<Integer> TRANSACTIONS_MAX_TIMEOUT_MS =
+      register(
+          Setting.ofInt(
+              "transactions.max_timeout_ms",
+              3_600_000,
+              1_000,
+              86_400_000,
+              "Limit on a producer's transaction.timeout.ms."));
+
   // Section: controller
   public static final Setting<Boolean> CONTROLLER_ADMIN_TLS =
       register(

@@ -1,0 +1,143 @@
+package io.stretchlog.coordinator;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import io.stretchlog.kafka.api.KafkaRequest;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.message.ListTransactionsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.ResourceType;
+
+/** Serves DescribeTransactions and ListTransactions. */
+record TransactionAdminHandlers(TransactionGateway gateway, ListedShards listedShards) {
+  /** The request is copied for every shard. */
+  private static final int MAX_LIST_REQUEST_BYTES = 64 << 10;
+
+  void describeTransactions(KafkaRequest client) {
+    var request = (DescribeTransactionsRequestData) client.getBody().data();
+    GroupGateway groups = gateway.groups();
+    var response = new DescribeTransactionsResponseData();
+    Map<Long, List<String>> idsByShard = new LinkedHashMap<>();
+    for (String id : new LinkedHashSet<>(request.transactionalIds())) {
+      Errors error = gateway.checkAccess(client, AclOperation.DESCRIBE, id);
+      if (error == Errors.NONE) {
+        idsByShard.computeIfAbsent(groups.getShard(id), _ -> new ArrayList<>()).add(id);
+      } else {
+        response.transactionStates().addAll(createFailure(List.of(id), error).transactionStates());
+      }
+    }
+    var parts =
+        idsByShard.entrySet().stream()
+            .map(entry ->
+                groups
+                    .forward(
+                        client,
+                        entry.getKey(),
+                        new DescribeTransactionsRequestData().setTransactionalIds(entry.getValue()),
+                        new DescribeTransactionsResponseData(),
+                        error -> createFailure(entry.getValue(), error.error()))
+                    .thenApply(DescribeTransactionsResponseData::transactionStates))
+            .toList();
+    GroupGateway.respondWhenDone(
+        client,
+        GroupGateway.concatenate(parts)
+            .thenApply(states -> {
+              for (var state : states) {
+                state
+                    .topics()
+                    .removeIf(topic -> !mayDescribe(client, ResourceType.TOPIC, topic.topic()));
+                response.transactionStates().add(state);
+              }
+              return response;
+            }));
+  }
+
+  void listTransactions(KafkaRequest client) {
+    var request = (ListTransactionsRequestData) client.getBody().data();
+    if (MessageCodec.encode(request, client.getVersion()).size() > MAX_LIST_REQUEST_BYTES) {
+      throw Errors.INVALID_REQUEST.exception(
+          "the filters of ListTransactions exceed " + MAX_LIST_REQUEST_BYTES + " bytes");
+    }
+    checkPattern(Objects.requireNonNullElse(request.transactionalIdPattern(), ""));
+    CompletableFuture<List<Long>> shards =
+        gateway.coordinator().isEnabled()
+            ? listedShards.selectShards(client)
+            : CompletableFuture.completedFuture(List.of());
+    GroupGateway.respondWhenDone(
+        client,
+        shards
+            .thenCompose(selected -> listShards(client, request, selected))
+            // The Java client repeats the request only after this error.
+            .exceptionally(_ ->
+                new ListTransactionsResponseData()
+                    .setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code())));
+  }
+
+  private CompletableFuture<ListTransactionsResponseData> listShards(
+      KafkaRequest client, ListTransactionsRequestData request, List<Long> shards) {
+    var parts =
+        shards.stream()
+            .map(shard ->
+                gateway
+                    .groups()
+                    .forward(
+                        client,
+                        shard,
+                        request,
+                        new ListTransactionsResponseData(),
+                        error -> {
+                          throw error.exception();
+                        })
+                    .thenApply(ListTransactionsResponseData::transactionStates))
+            .toList();
+    return GroupGateway.concatenate(parts)
+        .thenApply(states ->
+            new ListTransactionsResponseData()
+                .setUnknownStateFilters(
+                    request.stateFilters().stream()
+                        .filter(name -> TransactionState.parse(name) == TransactionState.UNKNOWN)
+                        .toList())
+                .setTransactionStates(
+                    states.stream()
+                        .filter(state ->
+                            mayDescribe(
+                                client, ResourceType.TRANSACTIONAL_ID, state.transactionalId()))
+                        .toList()));
+  }
+
+  private static void checkPattern(String regex) {
+    RegexLimits.checkRegex(regex, Set.of());
+    try {
+      Pattern.compile(regex);
+    } catch (PatternSyntaxException e) {
+      throw Errors.INVALID_REGULAR_EXPRESSION.exception(e.getMessage());
+    }
+  }
+
+  private static boolean mayDescribe(KafkaRequest client, ResourceType type, String name) {
+    return client.isAuthorized(AclOperation.DESCRIBE, type, name);
+  }
+
+  private static DescribeTransactionsResponseData createFailure(List<String> ids, Errors error) {
+    return new DescribeTransactionsResponseData()
+        .setTransactionStates(
+            ids.stream()
+                .map(id ->
+                    new DescribeTransactionsResponseData.TransactionState()
+                        .setTransactionalId(id)
+                        .setErrorCode(error.code()))
+                .toList());
+  }
+}

@@ -1,0 +1,123 @@
+package io.stretchlog.coordinator;
+
+import io.stretchlog.coordinator.MarkerSender.TransactionKey;
+import io.stretchlog.coordinator.proto.Decision;
+import io.stretchlog.coordinator.proto.TransactionCommand;
+import io.stretchlog.coordinator.proto.TransactionalIdRecord;
+import io.stretchlog.coordinator.transaction.TransactionClient;
+import io.stretchlog.coordinator.transaction.TransactionTable;
+import io.stretchlog.transport.ClusterClock;
+import io.stretchlog.transport.EventLoop;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The timers of a shard's leader: transaction timeouts, lost markers and the expiry of ids. */
+final class TransactionSweeper {
+  static final int INTERVAL_MILLIS = 500;
+  static final long ID_RETENTION_MILLIS = TimeUnit.DAYS.toMillis(7);
+
+  private static final Logger LOG = LoggerFactory.getLogger(TransactionSweeper.class);
+  private static final int MAX_EXPIRED_ID_COUNT = 100;
+
+  private final EventLoop loop;
+  private final ClusterClock clock;
+  private final TransactionClient client;
+  private final MarkerSender markers;
+  private final TransactionTable table;
+  private final BooleanSupplier isLeader;
+
+  /** The ids with a proposal in flight. */
+  private final Set<String> proposingIds = new HashSet<>();
+
+  /** When this leader first saw each transaction that was open at the last sweep. */
+  private Map<TransactionKey, Long> firstSeenNanosByKey = Map.of();
+
+  private Set<TransactionKey> pendingKeys = Set.of();
+
+  TransactionSweeper(
+      EventLoop loop,
+      ClusterClock clock,
+      TransactionClient client,
+      MarkerSender markers,
+      TransactionTable table,
+      BooleanSupplier isLeader) {
+    this.loop = loop;
+    this.clock = clock;
+    this.client = client;
+    this.markers = markers;
+    this.table = table;
+    this.isLeader = isLeader;
+  }
+
+  void sweepTransactions() {
+    Map<TransactionKey, Long> previousNanosByKey = firstSeenNanosByKey;
+    Set<TransactionKey> previousKeys = pendingKeys;
+    firstSeenNanosByKey = new HashMap<>();
+    pendingKeys = new HashSet<>();
+    for (TransactionalIdRecord record : table.listActiveRecords()) {
+      if (record.hasOpen()) {
+        TransactionKey key = new TransactionKey(record.getProducerId(), record.getNumber());
+        long firstSeenNanos = previousNanosByKey.getOrDefault(key, loop.nanoTime());
+        firstSeenNanosByKey.put(key, firstSeenNanos);
+        abortIfTimedOut(record, firstSeenNanos);
+      }
+      for (Decision decision : record.getPendingDecisionsList()) {
+        TransactionKey key = new TransactionKey(decision.getProducerId(), decision.getNumber());
+        pendingKeys.add(key);
+        if (previousKeys.contains(key)) {
+          markers.sendDecision(table, record.getTransactionalId(), decision, isLeader);
+        }
+      }
+    }
+    expireIds(ID_RETENTION_MILLIS);
+  }
+
+  /** Deletes some of the ids that have been idle for {@code minIdleMillis}, the oldest first. */
+  void expireIds(long minIdleMillis) {
+    long nowMillis = clock.getConfirmedTimeMillis();
+    if (nowMillis == ClusterClock.UNKNOWN) {
+      return;
+    }
+    table.getRecords().stream()
+        .filter(record -> !TransactionTable.isActive(record))
+        .limit(MAX_EXPIRED_ID_COUNT)
+        .takeWhile(record -> nowMillis - record.getUpdateMillis() >= minIdleMillis)
+        .toList()
+        .forEach(record ->
+            proposeOnce(
+                TransactionClient.createCommand(record.getTransactionalId())
+                    .setExpiredUpdateMillis(record.getUpdateMillis())));
+  }
+
+  /** The monotonic clock covers a start time in the future, and a cluster without agreed time. */
+  private void abortIfTimedOut(TransactionalIdRecord record, long firstSeenNanos) {
+    long ageMillis =
+        Math.max(
+            clock.getConfirmedTimeMillis() - record.getOpen().getStartMillis(),
+            TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - firstSeenNanos));
+    if (ageMillis > record.getTimeoutMillis()
+        && proposeOnce(
+            TransactionClient.createCommand(record.getTransactionalId())
+                .setTimedOutNumber(record.getNumber()))) {
+      LOG.info(
+          "Aborting the transaction of producer {} after its timeout of {} ms",
+          record.getProducerId(),
+          record.getTimeoutMillis());
+    }
+  }
+
+  private boolean proposeOnce(TransactionCommand.Builder command) {
+    String transactionalId = command.getTransactionalId();
+    boolean isNew = proposingIds.add(transactionalId);
+    if (isNew) {
+      client.proposeCommand(command, _ -> proposingIds.remove(transactionalId));
+    }
+    return isNew;
+  }
+}

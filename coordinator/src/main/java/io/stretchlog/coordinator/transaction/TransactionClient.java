@@ -1,0 +1,144 @@
+package io.stretchlog.coordinator.transaction;
+
+import io.stretchlog.coordinator.proto.OffsetsCommand;
+import io.stretchlog.coordinator.proto.TransactionCommand;
+import io.stretchlog.metadata.MetadataImage;
+import io.stretchlog.metadata.Topic;
+import io.stretchlog.partition.transaction.CoordinatorClient;
+import io.stretchlog.partition.transaction.CoordinatorResult;
+import io.stretchlog.partition.transaction.CoordinatorResult.Listing;
+import io.stretchlog.partition.transaction.CoordinatorResult.Status;
+import io.stretchlog.replication.api.GroupClient;
+import io.stretchlog.replication.api.ProposalCallback;
+import io.stretchlog.replication.api.ProposalFailure;
+import io.stretchlog.transport.FeatureLevel;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** Proposes commands to the {@link TransactionTable} of their shard. It has no mutable state. */
+public final class TransactionClient implements CoordinatorClient {
+  private final GroupClient groups;
+  private final Supplier<MetadataImage> imageSupplier;
+  private final LongSupplier clusterClock;
+  private final String region;
+  private final boolean isSwitchedOn = isSwitchedOn();
+
+  /** The instance belongs to the loop on which its three collaborators may be called. */
+  public TransactionClient(
+      GroupClient groups,
+      Supplier<MetadataImage> imageSupplier,
+      LongSupplier clusterClock,
+      String region) {
+    this.groups = groups;
+    this.imageSupplier = imageSupplier;
+    this.clusterClock = clusterClock;
+    this.region = region;
+  }
+
+  public static boolean isSwitchedOn() {
+    return Boolean.getBoolean("stretchlog.transactions");
+  }
+
+  public static TransactionCommand.Builder createCommand(String transactionalId) {
+    return TransactionCommand.newBuilder().setTransactionalId(transactionalId);
+  }
+
+  public static TransactionCommand.Builder createCommand(
+      String transactionalId, long producerId, short epoch) {
+    return createCommand(transactionalId).setProducerId(producerId).setEpoch(epoch);
+  }
+
+  /** Converts the outcome of a proposal of {@link #encodeCommand}'s result. */
+  public static ProposalCallback adaptCallback(Consumer<CoordinatorResult> callback) {
+    return new ProposalCallback() {
+      @Override
+      public void onApplied(long result) {
+        callback.accept(ResultCodec.decodeResult(result));
+      }
+
+      @Override
+      public void onFailed(ProposalFailure failure) {
+        callback.accept(CoordinatorResult.UNAVAILABLE);
+      }
+    };
+  }
+
+  /** A replica of an earlier release would ignore the commands. */
+  @Override
+  public boolean isEnabled() {
+    return isSwitchedOn && imageSupplier.get().getFeatureLevel() >= FeatureLevel.LEVEL_2;
+  }
+
+  @Override
+  public void registerParticipant(
+      String transactionalId,
+      long producerId,
+      short epoch,
+      long groupId,
+      Consumer<CoordinatorResult> callback) {
+    TransactionCommand.Builder command = createCommand(transactionalId, producerId, epoch);
+    command.getRegisterBuilder().addParticipants(groupId);
+    proposeCommand(command, callback);
+  }
+
+  @Override
+  public void verifyParticipant(
+      String transactionalId,
+      long producerId,
+      short epoch,
+      long groupId,
+      Consumer<CoordinatorResult> callback) {
+    proposeCommand(
+        createCommand(transactionalId, producerId, epoch).setVerifiedParticipant(groupId),
+        callback);
+  }
+
+  @Override
+  public void findListing(
+      long producerId, short epoch, long groupId, Consumer<CoordinatorResult> callback) {
+    proposeCommand(
+        createProducerCommand(producerId, epoch).setVerifiedParticipant(groupId), callback);
+  }
+
+  @Override
+  public void fenceOrphan(
+      long producerId, short epoch, long groupId, Consumer<CoordinatorResult> callback) {
+    proposeCommand(
+        createProducerCommand(producerId, epoch).setOrphanedParticipant(groupId), callback);
+  }
+
+  public void proposeCommand(
+      TransactionCommand.Builder command, Consumer<CoordinatorResult> callback) {
+    Topic topic = imageSupplier.get().findTopic(Topic.CONSUMER_OFFSETS);
+    if (topic == null || !isEnabled()) {
+      callback.accept(CoordinatorResult.UNAVAILABLE);
+      return;
+    }
+    List<Long> shards = topic.groupIds();
+    int shardIndex = ProducerIds.getShardIndex(command.getProducerId());
+    if (!command.hasTransactionalId() && shardIndex >= shards.size()) {
+      // No coordinator has issued this producer id.
+      callback.accept(new CoordinatorResult(Status.OK, Listing.UNLISTED, 0, (short) 0));
+      return;
+    }
+    long shard =
+        command.hasTransactionalId()
+            ? Topic.selectOffsetsShard(shards, command.getTransactionalId())
+            : shards.get(shardIndex);
+    groups.propose(shard, encodeCommand(command), adaptCallback(callback));
+  }
+
+  /** Adds this broker's time and region. */
+  public byte[] encodeCommand(TransactionCommand.Builder command) {
+    return OffsetsCommand.newBuilder()
+        .setTransaction(command.setTimeMillis(clusterClock.getAsLong()).setRegion(region))
+        .build()
+        .toByteArray();
+  }
+
+  private static TransactionCommand.Builder createProducerCommand(long producerId, short epoch) {
+    return TransactionCommand.newBuilder().setProducerId(producerId).setEpoch(epoch);
+  }
+}
