@@ -50,6 +50,10 @@ final class SmallFiles implements SmallFileStore {
 
   @Override
   public byte @Nullable [] read(String name) throws IOException {
+    return readValue(disk, name);
+  }
+
+  static byte @Nullable [] readValue(Disk disk, String name) throws IOException {
     String path = toPath(name);
     if (!disk.exists(path)) {
       return null;

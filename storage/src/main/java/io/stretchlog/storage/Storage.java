@@ -8,14 +8,17 @@ import io.stretchlog.storage.api.WalListener;
 import io.stretchlog.storage.api.WriteAheadLog;
 import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.disk.Disk;
+import io.stretchlog.storage.disk.FailureLatch;
 import io.stretchlog.storage.disk.FreeSpaceMonitor;
 import io.stretchlog.storage.disk.IoContext;
 import io.stretchlog.storage.disk.IoScheduler;
 import io.stretchlog.storage.disk.SerialQueue;
+import io.stretchlog.storage.segment.SegmentStores;
 import io.stretchlog.storage.segment.Segments;
-import io.stretchlog.storage.wal.Checkpointer;
 import io.stretchlog.storage.wal.SharedWal;
 import io.stretchlog.storage.wal.SpaceReserve;
+import io.stretchlog.storage.wal.StorageBacklog;
+import io.stretchlog.storage.wal.WalAppender;
 import io.stretchlog.storage.wal.WalRecovery;
 import java.io.Closeable;
 import java.io.IOException;
@@ -23,61 +26,52 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongToIntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The storage of one node. Except for {@link #open}, methods run on the loop and never block. */
-public final class Storage {
+/**
+ * The storage of one node, and the {@link LoopStorage} of its loop 0. Except for the static ones,
+ * methods run on that loop and never block.
+ */
+public final class Storage implements LoopStorage {
   private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
-  private static final long MAX_CHECKPOINT_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   private final Closeable directoryLock;
   private final Executor loop;
-  private final LongSupplier nanoClock;
   private final RandomGenerator random;
   private final DiskIdentity identity;
-  private final Recovery recovery;
   private final IoContext io;
-  private final SerialQueue walQueue;
-  private final Segments segments;
+  private final SegmentStores segments;
   private final SharedWal wal;
+  private final StorageBacklog backlog;
+  private final List<StorageShard> shards = new ArrayList<>();
   private final SmallFiles smallFiles;
-  private final List<Runnable> closeCallbacks = new ArrayList<>();
-  private @Nullable WalListener listener;
+  private final StorageCloser closer;
   private SerialQueue.@Nullable Action copyConfirmation;
-  private long nextCheckpointNanos;
-  private long timedCheckpointCount;
-  private State state = State.OPEN;
   private volatile int formatVersion;
 
   // The content of the identity file once its queued writes have completed.
   private DiskIdentity queuedIdentity;
   private int queuedFormatVersion;
 
-  private enum State {
-    OPEN,
-    CHECKPOINTING,
-    STOPPING,
-    CLOSED
-  }
-
   private Storage(
       Disk disk,
       Closeable directoryLock,
       StorageConfig config,
       StorageExecutors executors,
+      StorageLoops loops,
       LongSupplier nanoClock,
       RandomGenerator random)
       throws IOException {
     this.directoryLock = directoryLock;
     this.loop = executors.loop();
-    this.nanoClock = nanoClock;
     this.random = random;
     DiskIdentity storedIdentity = DataDirectory.readIdentity(disk);
     if (storedIdentity == null) {
@@ -104,38 +98,83 @@ public final class Storage {
     // Its own file, so that the WAL cannot use up the space for the deletion of a topic.
     SpaceReserve walReserve = new SpaceReserve(disk, "wal-reserve", config.walFileBytes() / 2);
     walReserve.refill();
-    recovery = walRecovery.toRecovery();
 
-    IoScheduler scheduler = new IoScheduler(loop, this::handleFailure);
-    walQueue = new SerialQueue(scheduler, executors.wal(), this::handleFullDisk);
-    io =
-        new IoContext(
-            disk,
-            scheduler,
-            new SerialQueue(scheduler, executors.background(), this::handleFullDisk),
-            executors.read(),
-            new FreeSpaceMonitor(
-                disk, scheduler, executors.read(), config.minFreeBytes(), disk.getFreeBytes()));
+    List<Executor> allLoops = new ArrayList<>(List.of(loop));
+    allLoops.addAll(loops.additionalLoops());
+    List<IoContext> ioContexts =
+        createIoContexts(disk, config, executors, allLoops, loops.findOwnerIndex());
+    io = ioContexts.getFirst();
     segments =
-        new Segments(
-            io,
-            config,
-            checkpointFile,
-            repairs -> walRecovery.commitAtStartup(reserve, repairs),
-            this::getFormatVersion,
-            walRecovery.getBootStamp());
+        new SegmentStores(
+            ioContexts, config, checkpointFile, this::getFormatVersion, walRecovery.getBootStamp());
+    segments.recoverLogs(
+        loops.findOwnerIndex(), repairs -> walRecovery.commitAtStartup(reserve, repairs));
     wal =
         new SharedWal(
-            io, walQueue, walReserve, config, nanoClock, walRecovery, checkpointFile, segments);
-    segments.setStoragePressure(wal::getPressure);
+            ioContexts,
+            executors.wal(),
+            this::handleFullDisk,
+            walReserve,
+            config,
+            nanoClock,
+            walRecovery);
+    backlog = new StorageBacklog(config, wal, ioContexts, segments);
+    segments.setStoragePressure(backlog::getPressure);
+    ioContexts.forEach(loopIo -> addShard(loopIo, config, nanoClock, walRecovery));
     smallFiles =
         new SmallFiles(
             disk,
-            new SerialQueue(scheduler, executors.background(), this::handleFullDisk),
+            new SerialQueue(io.scheduler(), executors.background(), this::handleFullDisk),
             reserve);
-    // A replayed WAL is checkpointed at once, which frees its entries from memory.
-    boolean hasReplayed = wal.getCheckpointer().getRetainedBytes() > 0;
-    nextCheckpointNanos = nanoClock.getAsLong() + (hasReplayed ? 0 : MAX_CHECKPOINT_INTERVAL_NANOS);
+    closer = new StorageCloser(allLoops, ioContexts, shards, this::releaseFiles);
+  }
+
+  private List<IoContext> createIoContexts(
+      Disk disk,
+      StorageConfig config,
+      StorageExecutors executors,
+      List<Executor> loops,
+      LongToIntFunction findOwnerIndex)
+      throws IOException {
+    FailureLatch failure = new FailureLatch();
+    AtomicLong freeBytes = new AtomicLong(disk.getFreeBytes());
+    List<IoContext> contexts = new ArrayList<>();
+    for (Executor owner : loops) {
+      int loopIndex = contexts.size();
+      IoScheduler scheduler =
+          new IoScheduler(owner, failure, cause -> handleFailure(loopIndex, cause));
+      contexts.add(
+          new IoContext(
+              loopIndex,
+              groupId -> findOwnerIndex.applyAsInt(groupId) == loopIndex,
+              disk,
+              scheduler,
+              new SerialQueue(
+                  scheduler, executors.background(), () -> loop.execute(this::handleFullDisk)),
+              executors.read(),
+              new FreeSpaceMonitor(
+                  disk, scheduler, executors.read(), config.minFreeBytes(), freeBytes)));
+    }
+    return List.copyOf(contexts);
+  }
+
+  private void addShard(
+      IoContext loopIo, StorageConfig config, LongSupplier nanoClock, WalRecovery walRecovery) {
+    Segments store = segments.getStore(loopIo.loopIndex());
+    WalAppender appender = new WalAppender(loopIo, config, wal, backlog, walRecovery, store);
+    Recovery recovery = walRecovery.toRecovery(loopIo.ownsGroup());
+    shards.add(new StorageShard(this, loopIo, nanoClock, recovery, appender, store));
+  }
+
+  /** Opens the storage of a node with one loop. */
+  public static Storage open(
+      Disk disk,
+      StorageConfig config,
+      StorageExecutors executors,
+      LongSupplier nanoClock,
+      RandomGenerator random)
+      throws IOException {
+    return open(disk, config, executors, StorageLoops.SINGLE, nanoClock, random);
   }
 
   /**
@@ -149,16 +188,22 @@ public final class Storage {
       Disk disk,
       StorageConfig config,
       StorageExecutors executors,
+      StorageLoops loops,
       LongSupplier nanoClock,
       RandomGenerator random)
       throws IOException {
     Closeable lock = disk.lock();
     try {
-      return new Storage(disk, lock, config, executors, nanoClock, random);
+      return new Storage(disk, lock, config, executors, loops, nanoClock, random);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
     }
+  }
+
+  /** As {@link SmallFileStore#read}, before {@link #open}. Blocks. */
+  public static byte @Nullable [] readSmallFile(Disk disk, String name) throws IOException {
+    return SmallFiles.readValue(disk, name);
   }
 
   private static DiskIdentity renewIfDamaged(
@@ -189,23 +234,29 @@ public final class Storage {
     return identity;
   }
 
+  /** Returns the storage of the loop with {@code loopIndex}. Thread-safe. */
+  public LoopStorage getLoopStorage(int loopIndex) {
+    return loopIndex == 0 ? this : shards.get(loopIndex);
+  }
+
+  @Override
   public Recovery getRecovery() {
-    return recovery;
+    return shards.getFirst().getRecovery();
   }
 
-  /** Must be called once, before the first WAL write. */
+  @Override
   public void start(WalListener listener, CheckpointSource source) {
-    this.listener = listener;
-    wal.start(listener, source);
+    shards.getFirst().start(listener, source);
   }
 
+  @Override
   public WriteAheadLog getWal() {
-    return wal;
+    return shards.getFirst().getWal();
   }
 
-  /** Returns whether the running WAL write waits for free space. */
+  @Override
   public boolean isWalBlocked() {
-    return walQueue.isBlocked();
+    return wal.isBlocked();
   }
 
   /** Calls {@code observer} on the loop with the duration of each WAL write, in nanoseconds. */
@@ -213,36 +264,25 @@ public final class Storage {
     wal.setWriteObserver(observer);
   }
 
+  @Override
   public SegmentStore getSegments() {
-    return segments;
+    return shards.getFirst().getSegments();
   }
 
   public SmallFileStore getSmallFiles() {
     return smallFiles;
   }
 
-  /** Call about once a second: measures free space, retries after a full disk, checkpoints. */
+  @Override
   public void runMaintenance() {
-    io.freeSpace().measure();
     smallFiles.runMaintenance();
     wal.runMaintenance();
-    segments.runMaintenance();
-    long nowNanos = nanoClock.getAsLong();
-    if (listener != null && nowNanos - nextCheckpointNanos >= 0) {
-      nextCheckpointNanos = nowNanos + MAX_CHECKPOINT_INTERVAL_NANOS;
-      Checkpointer checkpointer = wal.getCheckpointer();
-      // A busy WAL paces its own checkpoints.
-      if (checkpointer.getRetainedBytes() > 0
-          && checkpointer.getCheckpointCount() == timedCheckpointCount) {
-        checkpoint(() -> timedCheckpointCount = checkpointer.getCheckpointCount());
-      }
-      timedCheckpointCount = checkpointer.getCheckpointCount();
-    }
+    shards.getFirst().runMaintenance();
   }
 
-  /** Checkpoints everything written so far, then calls {@code onComplete}. */
+  @Override
   public void checkpoint(Runnable onComplete) {
-    wal.getCheckpointer().requestCheckpoint(onComplete);
+    shards.getFirst().checkpoint(onComplete);
   }
 
   /**
@@ -273,10 +313,7 @@ public final class Storage {
     rewriteIdentity(renewed, queuedFormatVersion, () -> onDurable.accept(renewed));
   }
 
-  /**
-   * Returns the directory's durable format version. No file may be written in a later format.
-   * Thread-safe.
-   */
+  @Override
   public int getFormatVersion() {
     return formatVersion;
   }
@@ -303,68 +340,48 @@ public final class Storage {
   }
 
   /**
-   * Checkpoints, unless storage has failed or the disk is full, and releases files and the lock.
-   * The {@link CheckpointSource} must answer until {@code onClosed} runs.
+   * Checkpoints all loops, unless storage has failed or the disk is full, and releases files and
+   * the lock. All loops must run, and their {@link CheckpointSource} must answer, until {@code
+   * onClosed} runs.
    */
   public void close(Runnable onClosed) {
-    if (state == State.CLOSED) {
-      loop.execute(onClosed);
-      return;
-    }
-    closeCallbacks.add(onClosed);
-    if (state != State.OPEN) {
-      return;
-    }
-    state = State.CHECKPOINTING;
-    if (listener == null || io.scheduler().isStopped() || isBlocked()) {
-      stopIfClosing();
-    } else {
-      checkpoint(() -> segments.sync(segments.getLogIds(), this::stopIfClosing));
-    }
+    closer.close(!io.scheduler().hasFailed() && !backlog.isBlocked(), onClosed);
   }
 
-  private boolean isBlocked() {
-    return walQueue.isBlocked() || io.background().isBlocked();
-  }
-
-  private void stopIfClosing() {
-    if (state == State.CHECKPOINTING) {
-      state = State.STOPPING;
-      io.scheduler().stop(this::releaseFiles);
-    }
-  }
-
-  private void releaseFiles() {
-    try (directoryLock) {
-      wal.closeFile();
-    } catch (IOException e) {
-      LOG.warn("Could not close the files of data directory {}", io.disk(), e);
-    }
-    state = State.CLOSED;
-    closeCallbacks.forEach(Runnable::run);
+  private void releaseFiles(Runnable onReleased) {
+    wal.close(() -> {
+      try {
+        directoryLock.close();
+      } catch (IOException e) {
+        LOG.warn("Could not unlock data directory {}", io.disk(), e);
+      }
+      loop.execute(onReleased);
+    });
   }
 
   private void handleFullDisk() {
     LOG.warn("Data directory {} is full; writes wait for free space", io.disk());
-    stopIfClosing();
+    closer.stopIfClosing();
   }
 
-  private void handleFailure(Throwable cause) {
-    LOG.error("Storage in {} has failed", io.disk(), cause);
-    stopIfClosing();
-    if (listener != null) {
-      listener.onFailure(cause);
+  /** Runs on the loop with {@code loopIndex}. */
+  private void handleFailure(int loopIndex, Throwable cause) {
+    if (loopIndex == 0) {
+      LOG.error("Storage in {} has failed", io.disk(), cause);
+      closer.stopIfClosing();
     }
+    shards.get(loopIndex).reportFailure(cause);
   }
 
-  /** Returns the current counters. */
+  @Override
   public StorageStats getStats() {
+    SharedWal.WriteTotals writes = wal.getTotals();
     return new StorageStats(
-        wal.getWriteCount(),
-        wal.getWrittenBytes(),
-        wal.getWriteNanos(),
-        wal.getCheckpointer().getRetainedBytes(),
-        wal.getCheckpointer().getCheckpointCount(),
+        writes.writeCount(),
+        writes.byteCount(),
+        writes.durationNanos(),
+        backlog.getRetainedBytes(),
+        backlog.getCheckpointCount(),
         segments.getWrittenBytes(),
         segments.getReadBytes(),
         segments.getUnwrittenBytes(),

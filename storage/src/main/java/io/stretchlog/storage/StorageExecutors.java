@@ -4,10 +4,10 @@ import java.util.concurrent.Executor;
 
 /**
  * Where storage runs its work. An executor must not run a task inside {@code execute}. Storage
- * submits one task at a time to {@code wal} and {@code background}, so no ordering is required of
- * them. {@link StorageThreads} provides the production executors.
+ * orders its tasks itself, so no ordering is required of the I/O executors. {@link StorageThreads}
+ * provides the production executors.
  *
- * @param loop the node's event loop, which runs every callback
+ * @param loop loop 0, which runs every callback except those of another loop's {@link LoopStorage}
  * @param wal WAL writes
  * @param background segment writes, checkpoints and small files
  * @param read segment reads, scrubbing and rewriting

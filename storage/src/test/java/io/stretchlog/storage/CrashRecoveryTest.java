@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing that was reported durable is lost, and no crash is mistaken for damage. */
@@ -15,11 +16,17 @@ class CrashRecoveryTest {
   private static final int SEED_COUNT = Integer.getInteger("storage.seedCount", 60);
 
   @ParameterizedTest
-  @ValueSource(ints = {FormatVersion.INITIAL, FormatVersion.MAX_SUPPORTED})
-  void recoversFromPowerLossAtEveryDiskOperation(int formatVersion) throws IOException {
+  @CsvSource({
+    FormatVersion.INITIAL + ",1",
+    FormatVersion.MAX_SUPPORTED + ",1",
+    FormatVersion.MAX_SUPPORTED + ",3"
+  })
+  void recoversFromPowerLossAtEveryDiskOperation(int formatVersion, int loopCount)
+      throws IOException {
     for (int operationCount = 0; ; operationCount++) {
       CrashWorkload workload = new CrashWorkload(1);
       workload.node.formatVersion = formatVersion;
+      workload.node.loopCount = loopCount;
       workload.node.disk.crashAfterOperations(operationCount);
       if (tryRecover(workload)) {
         workload.run(700);
@@ -35,11 +42,13 @@ class CrashRecoveryTest {
     }
   }
 
-  @Test
-  void recoversFromRepeatedKillsAndPowerLosses() {
+  /** Each start draws its number of loops. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void recoversFromRepeatedKillsAndPowerLosses(int maxLoopCount) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       try {
-        runCrashes(new CrashWorkload(seed), new Random(seed));
+        runCrashes(new CrashWorkload(seed), new Random(seed), maxLoopCount);
       } catch (AssertionError | IOException | RuntimeException e) {
         throw new AssertionError("Failed with seed " + seed, e);
       }
@@ -57,7 +66,8 @@ class CrashRecoveryTest {
     assertThatThrownBy(workload::recover).isInstanceOf(AssertionError.class);
   }
 
-  private static void runCrashes(CrashWorkload workload, Random random) throws IOException {
+  private static void runCrashes(CrashWorkload workload, Random random, int maxLoopCount)
+      throws IOException {
     SimulatedDisk disk = workload.node.disk;
     int initialFormatCrashCount = random.nextInt(-4, 8);
     for (int crashCount = 0; crashCount < 12; crashCount++) {
@@ -65,6 +75,9 @@ class CrashRecoveryTest {
           crashCount < initialFormatCrashCount
               ? FormatVersion.INITIAL
               : FormatVersion.MAX_SUPPORTED;
+      if (maxLoopCount > 1) {
+        workload.node.loopCount = random.nextInt(1, maxLoopCount + 1);
+      }
       disk.crashAfterOperations(random.nextInt(random.nextBoolean() ? 30 : 400));
       if (tryRecover(workload)) {
         workload.run(random.nextInt(600));

@@ -10,6 +10,7 @@ import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.PartitionLog;
 import io.stretchlog.storage.api.Recovery;
 import io.stretchlog.storage.api.StoredBatch;
+import io.stretchlog.storage.api.WriteAheadLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ final class CrashWorkload {
   private final Random random;
   private final Map<Long, Group> groups = new TreeMap<>();
   private final NavigableMap<Long, Long> nodeValueHistory = new TreeMap<>();
+  private final PositionTracker positions;
   private long nextGroupId;
   private long diskId;
 
@@ -67,13 +69,16 @@ final class CrashWorkload {
 
   CrashWorkload(long seed) {
     node = new TestNode(seed);
+    positions = new PositionTracker(node);
+    node.afterTask = positions::assignPositions;
     random = new Random(seed * 31 + 7);
   }
 
   /** Recovers and checks the result. Throws {@link IOException} if a scheduled crash hits. */
   void recover() throws IOException {
-    long acknowledgedPosition = node.durablePosition;
+    long acknowledgedPosition = positions.getAcknowledgedPosition();
     Recovery recovery = node.open(this::capture);
+    positions.reset();
     assertThat(recovery.damaged()).as("damaged").isFalse();
     assertThat(recovery.endPosition()).isGreaterThanOrEqualTo(acknowledgedPosition);
     assertThat(diskId).isIn(0L, node.storage.getIdentity().diskId());
@@ -184,6 +189,7 @@ final class CrashWorkload {
       List<Long> liveIds = groups.keySet().stream().filter(id -> isLive(groups.get(id))).toList();
       long groupId = liveIds.get(random.nextInt(liveIds.size()));
       runOperation(groupId, groups.get(groupId));
+      positions.assignPositions();
       for (int i = random.nextInt(4); i > 0; i--) {
         node.runTask();
       }
@@ -213,14 +219,15 @@ final class CrashWorkload {
           groupId, group, random.nextLong(group.appliedIndex, version.getLastIndex() + 1) + 1);
     } else if (choice < 130) {
       applyUpTo(groupId, group, random.nextLong(group.appliedIndex, version.getLastIndex() + 1));
-      group.history.put(node.wal.saveCommitHint(groupId, group.appliedIndex), version);
+      recordVersion(groupId, getWal(groupId).saveCommitHint(groupId, group.appliedIndex), version);
     } else if (choice < 140) {
       long term = version.term() + 1;
-      group.history.put(
-          node.wal.saveHardState(groupId, term, createVote(term)),
+      recordVersion(
+          groupId,
+          getWal(groupId).saveHardState(groupId, term, createVote(term)),
           new Version(term, version.baseIndex(), version.entries(), false));
     } else if (choice < 175) {
-      node.wal.flush();
+      getWal(groupId).flush();
     } else {
       runRareOperation(groupId, group, choice - 175);
     }
@@ -245,19 +252,34 @@ final class CrashWorkload {
       }
       case 14 -> {
         if (random.nextInt(3) == 0) {
-          group.history.put(node.wal.deleteGroup(groupId), new Version(0, 0, List.of(), true));
+          recordVersion(
+              groupId, getWal(groupId).deleteGroup(groupId), new Version(0, 0, List.of(), true));
           group.isLogDeleted = true;
           log.delete();
         }
       }
-      case 15, 16 -> node.storage.checkpoint(() -> {});
-      case 17, 18 -> node.storage.runMaintenance();
+      case 15, 16 -> getStorage(groupId).checkpoint(() -> {});
+      case 17, 18 -> getStorage(groupId).runMaintenance();
       case 19, 20 -> log.verify(random.nextLong(log.getEndOffset() + 1), 2000, next -> {});
       default -> {
         long value = random.nextLong();
-        nodeValueHistory.put(node.wal.putNodeValue("key", encode(value)), value);
+        long sequence = getWal(groupId).putNodeValue("key", encode(value));
+        positions.addRecord(node.findOwnerIndex(groupId), sequence, nodeValueHistory, value);
       }
     }
+  }
+
+  private LoopStorage getStorage(long groupId) {
+    return node.storage.getLoopStorage(node.findOwnerIndex(groupId));
+  }
+
+  private WriteAheadLog getWal(long groupId) {
+    return getStorage(groupId).getWal();
+  }
+
+  private void recordVersion(long groupId, long sequence, Version version) {
+    positions.addRecord(
+        node.findOwnerIndex(groupId), sequence, groups.get(groupId).history, version);
   }
 
   private void appendEntry(long groupId, Group group, long index) {
@@ -267,8 +289,9 @@ final class CrashWorkload {
     ProposalId id = new ProposalId(random.nextLong(), index, index / 2);
     byte[] payload = createBatch(groupId, index).bytes();
     entries.add(new Entry(index, version.term(), Entry.Type.COMMAND, id, payload));
-    group.history.put(
-        node.wal.appendEntry(groupId, entries.getLast()),
+    recordVersion(
+        groupId,
+        getWal(groupId).appendEntry(groupId, entries.getLast()),
         new Version(version.term(), version.baseIndex(), entries, false));
   }
 
@@ -286,8 +309,9 @@ final class CrashWorkload {
     while (group.appliedIndex < index) {
       group.optionalIndexes.add(++group.appliedIndex);
     }
-    group.history.put(
-        node.wal.saveSnapshot(groupId, appliedIndex, index, encode(index)),
+    recordVersion(
+        groupId,
+        getWal(groupId).saveSnapshot(groupId, appliedIndex, index, encode(index)),
         new Version(group.getVersion().term(), index, List.of(), false));
   }
 

@@ -8,6 +8,7 @@ import io.stretchlog.storage.api.GroupState;
 import io.stretchlog.storage.api.PartitionLog;
 import io.stretchlog.storage.api.ReadResult;
 import io.stretchlog.storage.api.Recovery;
+import io.stretchlog.storage.api.SegmentStore;
 import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.storage.api.WalListener;
@@ -22,13 +23,18 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
-/** Runs one {@link Storage} on a {@link SimulatedDisk}, with a seeded order of I/O tasks. */
+/**
+ * Runs one {@link Storage} on a {@link SimulatedDisk}, with a seeded order of I/O tasks and loops.
+ * Loop {@code groupId % loopCount} owns a group.
+ */
 final class TestNode implements WalListener {
   final SimulatedDisk disk;
   final Map<Long, GroupState> openGroups = new TreeMap<>();
   final List<Throwable> failures = new ArrayList<>();
   StorageConfig config = StorageConfig.SIMULATION;
   int formatVersion = FormatVersion.MAX_SUPPORTED;
+  int loopCount = 1;
+  Runnable afterTask = () -> {};
   Storage storage;
   WriteAheadLog wal;
   long durablePosition;
@@ -41,7 +47,7 @@ final class TestNode implements WalListener {
   boolean isReadHeld;
 
   private final Random random;
-  private final ArrayDeque<Runnable> loopTasks = new ArrayDeque<>();
+  private final List<TestLoop> loops = new ArrayList<>();
   private final List<Runnable> ioTasks = new ArrayList<>();
   private final ArrayDeque<Runnable> heldTasks = new ArrayDeque<>();
 
@@ -55,14 +61,24 @@ final class TestNode implements WalListener {
   }
 
   Recovery open(CheckpointSource source) throws IOException {
-    loopTasks.clear();
+    loops.clear();
+    while (loops.size() < loopCount) {
+      loops.add(new TestLoop());
+    }
     ioTasks.clear();
     failures.clear();
     openGroups.clear();
     DataDirectory.initialize(disk, "cluster", 1, "a", random);
     TestDirectories.raiseFormatVersion(disk, formatVersion);
-    storage = Storage.open(disk, config, createExecutors(), () -> nowNanos, random);
+    StorageLoops owners =
+        new StorageLoops(List.copyOf(loops.subList(1, loopCount)), this::findOwnerIndex);
+    storage = Storage.open(disk, config, createExecutors(), owners, () -> nowNanos, random);
     storage.start(this, source);
+    for (int loopIndex = 1; loopIndex < loopCount; loopIndex++) {
+      LoopStorage loopStorage = storage.getLoopStorage(loopIndex);
+      loopStorage.start(loops.get(loopIndex), source);
+      storage.getRecovery().groups().putAll(loopStorage.getRecovery().groups());
+    }
     wal = storage.getWal();
     durablePosition = storage.getRecovery().endPosition();
     return storage.getRecovery();
@@ -81,7 +97,7 @@ final class TestNode implements WalListener {
         };
     Executor held = heldTasks::add;
     return new StorageExecutors(
-        loopTasks::add,
+        loops.getFirst(),
         walExecutor,
         task -> (isBackgroundHeld ? held : io).execute(task),
         task -> (isReadHeld ? held : io).execute(task));
@@ -97,19 +113,34 @@ final class TestNode implements WalListener {
     return open();
   }
 
-  PartitionLog openLog(long groupId) {
-    return storage.getSegments().openLog(groupId);
+  int findOwnerIndex(long groupId) {
+    return (int) (groupId % loops.size());
+  }
+
+  TestLoop getLoop(int loopIndex) {
+    return loops.get(loopIndex);
+  }
+
+  WriteAheadLog getWal(int loopIndex) {
+    return storage.getLoopStorage(loopIndex).getWal();
+  }
+
+  PartitionLog openLog(long logId) {
+    int loopIndex = findOwnerIndex(SegmentStore.getGroupId(logId));
+    return storage.getLoopStorage(loopIndex).getSegments().openLog(logId);
   }
 
   /** Runs one task; returns false if there is none. */
   boolean runTask() {
-    if (!ioTasks.isEmpty() && (loopTasks.isEmpty() || random.nextBoolean())) {
+    List<TestLoop> readyLoops = loops.stream().filter(TestLoop::isReady).toList();
+    if (!ioTasks.isEmpty() && (readyLoops.isEmpty() || random.nextBoolean())) {
       ioTasks.remove(random.nextInt(ioTasks.size())).run();
-    } else if (!loopTasks.isEmpty()) {
-      loopTasks.remove().run();
+    } else if (!readyLoops.isEmpty()) {
+      readyLoops.get(readyLoops.size() == 1 ? 0 : random.nextInt(readyLoops.size())).runTask();
     } else {
       return false;
     }
+    afterTask.run();
     return true;
   }
 
@@ -120,7 +151,9 @@ final class TestNode implements WalListener {
   }
 
   void runMaintenance() {
-    storage.runMaintenance();
+    for (int loopIndex = 0; loopIndex < loops.size(); loopIndex++) {
+      storage.getLoopStorage(loopIndex).runMaintenance();
+    }
     runUntilIdle();
   }
 

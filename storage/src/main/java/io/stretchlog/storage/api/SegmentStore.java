@@ -2,7 +2,7 @@ package io.stretchlog.storage.api;
 
 import java.util.List;
 
-/** The partition logs of a node. Methods run on the loop and never block. */
+/** The partition logs of one loop. Methods run on that loop and never block. */
 public interface SegmentStore {
   /** Distinguishes the id of an auxiliary log from that of its group. */
   long AUXILIARY_LOG_FLAG = 1L << 62;

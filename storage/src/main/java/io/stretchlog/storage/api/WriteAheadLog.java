@@ -5,11 +5,15 @@ import io.stretchlog.raft.ReplicaId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The log that all Raft groups of a node share. Methods run on the loop and never block.
+ * The log that all Raft groups of a node share. Each loop has its own instance, whose methods run
+ * on it and never block.
  *
  * <p>Each write queues a record and returns its position. Records become durable in order, after
  * {@link #flush}. Durable positions never decrease across restarts of an undamaged disk. Byte
  * arrays are shared and must not be modified.
+ *
+ * <p>The positions of loop 0 are those of the whole WAL. Those of another loop count only its own
+ * records, and mean nothing to other loops or after a restart. Backlog and space are node-wide.
  */
 public interface WriteAheadLog {
   /** Appends {@code entry}. If its index exists, that entry and all later ones are replaced. */

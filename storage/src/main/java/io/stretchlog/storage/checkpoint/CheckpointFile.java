@@ -16,13 +16,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A durable key-value map, stored as a log of transactions, so that a checkpoint costs only what
  * changed. It holds group states and the index of all segments. Methods block; after recovery only
- * the background queue calls them.
+ * the background queues of the loops call them, and only {@link #commit}.
  */
 public final class CheckpointFile {
   /** The file's path in the data directory. */
@@ -46,6 +47,12 @@ public final class CheckpointFile {
   private long liveBytes;
   private long endPosition;
   private boolean isDamaged;
+
+  /** Whether a failed commit may have left sectors after {@code endPosition}. */
+  private boolean hasTornFrame;
+
+  /** After an I/O error the file's state is unknown, and another loop must not append to it. */
+  private @Nullable IOException failure;
 
   /** Creates an empty map that is compacted above twice its content plus the slack. */
   public CheckpointFile(Disk disk, long compactionSlackBytes) {
@@ -92,12 +99,33 @@ public final class CheckpointFile {
   }
 
   /** Applies {@code mutations} atomically and durably. May be repeated after a full disk. */
-  public void commit(List<Mutation> mutations) throws IOException {
+  public synchronized void commit(List<Mutation> mutations) throws IOException {
+    if (failure != null) {
+      throw new IOException("An earlier commit to the checkpoint file has failed", failure);
+    }
+    try {
+      appendTransaction(mutations);
+    } catch (DiskFullException full) {
+      throw full;
+    } catch (IOException e) {
+      failure = e;
+      throw e;
+    }
+  }
+
+  private void appendTransaction(List<Mutation> mutations) throws IOException {
     int frameBytes;
     try (DiskFile file = disk.open(PATH, Disk.Mode.SYNCHRONOUS)) {
+      // This may be another transaction, whose sectors must not mix with those of the failed one.
+      if (hasTornFrame) {
+        file.truncate(endPosition);
+        file.sync();
+      }
+      hasTornFrame = true;
       frameBytes =
           encoder.writeFrame(file, AtomicFiles.STAMP, endPosition, encodeTransaction(mutations));
     }
+    hasTornFrame = false;
     endPosition += frameBytes;
     apply(mutations);
     if (endPosition > 2 * liveBytes + compactionSlackBytes) {

@@ -1,8 +1,9 @@
 package io.stretchlog.storage.disk;
 
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Tracks whether free space is below a threshold. Owned by the loop. */
+/** Tracks whether free space is below a threshold. Loop-owned; the getters are thread-safe. */
 public final class FreeSpaceMonitor {
   private static final int MEASUREMENTS_PER_THRESHOLD = 16;
 
@@ -10,12 +11,17 @@ public final class FreeSpaceMonitor {
   private final IoScheduler scheduler;
   private final Executor executor;
   private final long minFreeBytes;
-  private long freeBytes;
+  private final AtomicLong freeBytes;
   private long unmeasuredBytes;
   private boolean isMeasuring;
 
+  /** The monitors of all loops share {@code freeBytes}, the latest measurement. */
   public FreeSpaceMonitor(
-      Disk disk, IoScheduler scheduler, Executor executor, long minFreeBytes, long freeBytes) {
+      Disk disk,
+      IoScheduler scheduler,
+      Executor executor,
+      long minFreeBytes,
+      AtomicLong freeBytes) {
     this.disk = disk;
     this.scheduler = scheduler;
     this.executor = executor;
@@ -43,15 +49,15 @@ public final class FreeSpaceMonitor {
         disk::getFreeBytes,
         result -> {
           isMeasuring = false;
-          freeBytes = result;
+          freeBytes.set(result);
         });
   }
 
   public boolean isLow() {
-    return freeBytes < minFreeBytes;
+    return freeBytes.get() < minFreeBytes;
   }
 
   public long getFreeBytes() {
-    return freeBytes;
+    return freeBytes.get();
   }
 }

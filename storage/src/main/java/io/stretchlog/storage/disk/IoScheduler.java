@@ -7,24 +7,31 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
- * Runs I/O off the loop and completions on it. The first error stops all storage: no later task
- * starts and no later completion runs. Owned by the loop.
+ * Runs I/O off one loop and completions on it. The first error stops the storage of all loops: no
+ * later task starts and no later completion runs. Owned by the loop.
  */
 public final class IoScheduler {
   private final Executor loop;
-  private final Consumer<Throwable> failureHandler;
+  private final FailureLatch failure;
   private final List<Runnable> idleCallbacks = new ArrayList<>();
   private int runningCount;
   private boolean isStopped;
 
-  public IoScheduler(Executor loop, Consumer<Throwable> failureHandler) {
+  /** {@code failureHandler} runs on the loop, unless {@link #stop} has been called. */
+  public IoScheduler(Executor loop, FailureLatch failure, Consumer<Throwable> failureHandler) {
     this.loop = loop;
-    this.failureHandler = failureHandler;
+    this.failure = failure;
+    failure.addListener(cause ->
+        loop.execute(() -> {
+          if (!isStopped) {
+            failureHandler.accept(cause);
+          }
+        }));
   }
 
   /** Runs {@code task} on {@code executor}, then {@code completion} on the loop. */
   public <T> void submit(Executor executor, IoTask<T> task, Consumer<T> completion) {
-    if (isStopped) {
+    if (isStopped()) {
       return;
     }
     runningCount++;
@@ -33,7 +40,8 @@ public final class IoScheduler {
       try {
         result = task.run();
       } catch (IOException | RuntimeException | Error e) {
-        loop.execute(() -> complete(() -> fail(e)));
+        fail(e);
+        loop.execute(() -> complete(() -> {}));
         return;
       }
       loop.execute(() -> complete(() -> completion.accept(result)));
@@ -42,35 +50,37 @@ public final class IoScheduler {
 
   private void complete(Runnable completion) {
     runningCount--;
-    if (isStopped) {
+    if (isStopped()) {
       notifyIfIdle();
     } else {
       completion.run();
     }
   }
 
-  /** Runs {@code task} in a later turn of the loop, unless storage has stopped by then. */
+  /** Runs {@code task} in a later turn of the loop, unless storage has stopped. Thread-safe. */
   public void defer(Runnable task) {
     loop.execute(() -> {
-      if (!isStopped) {
+      if (!isStopped()) {
         task.run();
       }
     });
   }
 
-  /** Stops storage and reports {@code cause}, unless it has already stopped. */
+  /** Stops all storage and reports {@code cause}, unless it has already failed. Thread-safe. */
   public void fail(Throwable cause) {
-    if (!isStopped) {
-      isStopped = true;
-      failureHandler.accept(cause);
-    }
+    failure.reportFailure(cause);
+  }
+
+  /** Returns whether the storage of any loop has failed. Thread-safe. */
+  public boolean hasFailed() {
+    return failure.hasFailed();
   }
 
   public boolean isStopped() {
-    return isStopped;
+    return isStopped || failure.hasFailed();
   }
 
-  /** Stops storage, and calls {@code onIdle} when no task is running any more. */
+  /** Stops the I/O of this loop, and calls {@code onIdle} when no task is running any more. */
   public void stop(Runnable onIdle) {
     isStopped = true;
     idleCallbacks.add(onIdle);

@@ -21,7 +21,7 @@ public final class SerialQueue {
   private final Runnable onBlocked;
   private final ArrayDeque<IoTask<Runnable>> tasks = new ArrayDeque<>();
   private boolean isRunning;
-  private boolean isBlocked;
+  private volatile boolean isBlocked;
 
   /** Blocking work without a result. */
   public interface Action {
@@ -52,7 +52,7 @@ public final class SerialQueue {
     startTasks();
   }
 
-  /** Returns whether the last attempt to run a task found the disk full. */
+  /** Returns whether the last attempt to run a task found the disk full. Thread-safe. */
   public boolean isBlocked() {
     return isBlocked;
   }

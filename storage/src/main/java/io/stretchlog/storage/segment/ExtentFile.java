@@ -1,6 +1,8 @@
 package io.stretchlog.storage.segment;
 
-/** An append-only file of the {@link Extent}s of many logs. Loop-owned. */
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** An append-only file of the {@link Extent}s of many logs. One loop appends to it. */
 final class ExtentFile {
   static final String DIRECTORY = "extents";
 
@@ -8,8 +10,11 @@ final class ExtentFile {
   final String path;
   int allocatedBytes;
 
-  /** Counts the extents that a log or the checkpoint file names, and those being read. */
-  int referenceCount;
+  /**
+   * Counts the extents that a log or the checkpoint file names, and those being read. A recovered
+   * file can have extents of several loops.
+   */
+  final AtomicInteger referenceCount = new AtomicInteger();
 
   ExtentFile(long id) {
     this.id = id;

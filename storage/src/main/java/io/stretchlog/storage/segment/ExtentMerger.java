@@ -2,6 +2,7 @@ package io.stretchlog.storage.segment;
 
 import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.IoContext;
+import io.stretchlog.storage.disk.LoopTotal;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +19,8 @@ final class ExtentMerger {
   private static final int MAX_EXTENTS_PER_MERGE = 16;
 
   private static final int MAX_TASK_FILE_COUNT = 16;
+
+  /** Of all loops; but each loop may always run one task. */
   private static final int MAX_TASK_COUNT = 3;
 
   /** Above this storage pressure, merges wait until they are overdue. */
@@ -29,12 +32,13 @@ final class ExtentMerger {
   private final SegmentContext context;
   private final IoContext io;
   private final long mergeBytes;
+  private final LoopTotal.Part extentBytes;
 
   /** Files with extents and no running merge, by the age of their first extent. */
   private final LinkedHashSet<SegmentFile> waitingFiles = new LinkedHashSet<>();
 
   private DoubleSupplier storagePressure = () -> 0;
-  private long extentBytes;
+  private volatile Backlog backlog = new Backlog(-1, 0);
 
   /** As {@code extentBytes}, with small extents rounded up. */
   private long chargedBytes;
@@ -45,10 +49,14 @@ final class ExtentMerger {
 
   private record Merge(SegmentFile file, SegmentReader.Source source) {}
 
+  /** {@code pressure} applies while {@code requiredFreeBytes} are free, so that merges can run. */
+  private record Backlog(double pressure, long requiredFreeBytes) {}
+
   ExtentMerger(SegmentContext context) {
     this.context = context;
     io = context.io;
     mergeBytes = context.config.getMergeBytes();
+    extentBytes = context.totals.extentBytes.createPart(io.loopIndex());
   }
 
   void setStoragePressure(DoubleSupplier storagePressure) {
@@ -58,13 +66,14 @@ final class ExtentMerger {
   /** Adds {@code extent}, whose write must be queued before merges are next started. */
   void addExtent(SegmentFile file, Extent extent) {
     file.extents.add(extent);
-    extent.file().referenceCount++;
+    extent.file().referenceCount.incrementAndGet();
     if (!file.isMerging) {
       waitingFiles.add(file);
     }
-    extentBytes += extent.length();
+    extentBytes.addValue(extent.length());
     chargedBytes += getChargedBytes(extent);
     addCredit(getChargedBytes(extent));
+    publishBacklog();
   }
 
   /** Forgets the credit of recovered extents, so that a restart causes no burst of merges. */
@@ -83,7 +92,7 @@ final class ExtentMerger {
   /** Removes the first {@code count} extents of {@code file}, and adds that to {@code plan}. */
   void removeExtents(SegmentFile file, int count, SyncPlan plan) {
     for (Extent extent : file.extents.subList(0, count)) {
-      extentBytes -= extent.length();
+      extentBytes.addValue(-extent.length());
       chargedBytes -= getChargedBytes(extent);
       plan.obsoleteExtents.add(extent);
     }
@@ -95,6 +104,7 @@ final class ExtentMerger {
       file.recordedExtentCount = Math.max(0, file.recordedExtentCount - count);
       plan.mutations.add(file.encodeExtents());
     }
+    publishBacklog();
   }
 
   /** Call about once a second. With little free space, merges free the extents of deleted data. */
@@ -110,10 +120,15 @@ final class ExtentMerger {
    * A merge takes space before it frees any, so it leaves half of the reserve untouched, unless all
    * extents fit into half of the free space. Merging those frees every shared file.
    */
+  private long getRequiredFreeBytes() {
+    long mergedBytes = extentBytes.getValue() + (long) waitingFiles.size() * Disk.BLOCK_BYTES;
+    return isDiskFull
+        ? Long.MAX_VALUE
+        : Math.min(context.config.minFreeBytes() / 2, 2 * mergedBytes);
+  }
+
   private boolean hasSpace() {
-    long mergedBytes = extentBytes + (long) waitingFiles.size() * Disk.BLOCK_BYTES;
-    long requiredBytes = Math.min(context.config.minFreeBytes() / 2, 2 * mergedBytes);
-    return !isDiskFull && io.freeSpace().getFreeBytes() >= requiredBytes;
+    return io.freeSpace().getFreeBytes() >= getRequiredFreeBytes();
   }
 
   /** Returns twice the size that the extents have under a steady load, plus slack. */
@@ -121,17 +136,21 @@ final class ExtentMerger {
     return waitingFiles.size() * mergeBytes + context.config.writeBufferBytes();
   }
 
-  /** Returns at most 0 until merges are overdue, and 1 at twice that backlog. */
-  double getPressure() {
-    return hasSpace() ? (double) chargedBytes / getOverdueBytes() - 1 : 0;
+  private void publishBacklog() {
+    backlog = new Backlog((double) chargedBytes / getOverdueBytes() - 1, getRequiredFreeBytes());
   }
 
-  long getExtentBytes() {
-    return extentBytes;
+  /** Returns at most 0 until merges are overdue, and 1 at twice that backlog. Thread-safe. */
+  double getPressure() {
+    Backlog current = backlog;
+    return io.freeSpace().getFreeBytes() >= current.requiredFreeBytes() ? current.pressure() : 0;
   }
 
   void startDueMerges() {
-    while (taskCount < MAX_TASK_COUNT && !waitingFiles.isEmpty() && hasSpace()) {
+    publishBacklog();
+    while ((taskCount == 0 || context.totals.mergeTaskCount.get() < MAX_TASK_COUNT)
+        && !waitingFiles.isEmpty()
+        && hasSpace()) {
       int fileCount = Math.clamp(waitingFiles.size() / MAX_TASK_FILE_COUNT, 1, MAX_TASK_FILE_COUNT);
       boolean isDue =
           taskCount == 0
@@ -153,6 +172,8 @@ final class ExtentMerger {
       merges.add(new Merge(file, file.getSource()));
     }
     taskCount++;
+    context.totals.mergeTaskCount.incrementAndGet();
+    publishBacklog();
     addCredit(-fileCount * mergeBytes);
     List<SegmentReader.Source> sources = merges.stream().map(Merge::source).toList();
     boolean hasNewFiles = merges.stream().anyMatch(merge -> !merge.file().isLinked);
@@ -186,6 +207,7 @@ final class ExtentMerger {
       context.extentFiles.release(merge.source().extents());
     }
     taskCount--;
+    context.totals.mergeTaskCount.decrementAndGet();
     isDiskFull |= !isCopied;
     context.syncer.executePlan(plan, () -> {});
     startDueMerges();

@@ -152,7 +152,7 @@ final class IndexFiles {
   }
 
   private void addToCache(Segment segment, Segment index) {
-    while (cachedBlockCount > MAX_CACHED_BLOCK_COUNT) {
+    while (cachedBlockCount > MAX_CACHED_BLOCK_COUNT / context.totals.loopCount) {
       cachedBlockCount -= cache.pollFirstEntry().getValue().getBlockCount();
     }
     if (cache.putIfAbsent(segment, index) == null) {

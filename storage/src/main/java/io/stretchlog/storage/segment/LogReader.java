@@ -71,7 +71,7 @@ final class LogReader {
                 return;
               }
               ReadResult result = collector.toResult();
-              context.readBytes += outcome.position() - position;
+              context.totals.readBytes.addAndGet(outcome.position() - position);
               index.setCursor(result.nextOffset(), outcome.position());
               callback.accept(result);
             });
@@ -98,7 +98,7 @@ final class LogReader {
     addSlice(index, endBlock, index.getBlockCount());
     state.remove(segment);
     state.recordLoss(segment.getToOffset());
-    context.damagedRangeCount++;
+    context.totals.damagedRangeCount.incrementAndGet();
     context.syncer.sync(state, () -> {});
     onDamage.run();
   }
@@ -106,7 +106,7 @@ final class LogReader {
   private void addSlice(Segment segment, int fromBlock, int toBlock) {
     if (fromBlock < toBlock
         && segment.getBlockEndOffset(toBlock - 1) > state.getMap().getStartOffset()) {
-      state.add(segment.slice(context.nextId++, fromBlock, toBlock));
+      state.add(segment.slice(context.totals.nextSegmentId.getAndIncrement(), fromBlock, toBlock));
     }
   }
 

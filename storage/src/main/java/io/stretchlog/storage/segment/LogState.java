@@ -41,6 +41,10 @@ final class LogState {
     return segmentBytes > 0 ? segmentBytes : context.config.segmentBytes();
   }
 
+  SegmentContext getContext() {
+    return context;
+  }
+
   long getLogId() {
     return logId;
   }

@@ -4,15 +4,18 @@ import io.stretchlog.storage.api.FormatVersion;
 import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.disk.IoContext;
+import io.stretchlog.storage.disk.LoopTotal;
 import java.util.function.IntSupplier;
 
-/** What all logs of a node share. Loop-owned. */
+/** What all logs of one loop share. Loop-owned. */
 final class SegmentContext {
   private static final int WAL_FILES_PER_EXTENT_FILE = 2;
 
   final IoContext io;
   final StorageConfig config;
+  final SegmentTotals totals;
   final TailCache tailCache;
+  final LoopTotal.Part tailCacheBytes;
   final WriteBuffer writeBuffer;
   final ExtentFiles extentFiles;
   final ExtentMerger merger;
@@ -20,23 +23,21 @@ final class SegmentContext {
   final LogSyncer syncer;
   private final IntSupplier formatVersion;
 
-  /** The next id of a segment or a file. */
-  long nextId;
-
-  long readBytes;
-  long damagedRangeCount;
-
   SegmentContext(
       IoContext io,
       StorageConfig config,
       CheckpointFile checkpointFile,
       IntSupplier formatVersion,
-      long bootStamp) {
+      SegmentTotals totals) {
     this.io = io;
     this.config = config;
     this.formatVersion = formatVersion;
-    tailCache = new TailCache(config.tailCacheBytes());
-    extentFiles = new ExtentFiles(io, WAL_FILES_PER_EXTENT_FILE * config.walFileBytes(), bootStamp);
+    this.totals = totals;
+    tailCache = new TailCache(config.tailCacheBytes() / totals.loopCount);
+    tailCacheBytes = totals.tailCacheBytes.createPart(io.loopIndex());
+    extentFiles =
+        new ExtentFiles(
+            io, WAL_FILES_PER_EXTENT_FILE * config.walFileBytes(), totals.nextExtentFileId);
     writeBuffer = new WriteBuffer(this);
     merger = new ExtentMerger(this);
     indexFiles = new IndexFiles(this);
@@ -50,6 +51,6 @@ final class SegmentContext {
 
   /** Returns an empty segment on a file that does not exist yet. */
   Segment createSegment(LogState log, long fromOffset) {
-    return new Segment(new SegmentFile(log, nextId++), fromOffset);
+    return new Segment(new SegmentFile(log, totals.nextSegmentId.getAndIncrement()), fromOffset);
   }
 }

@@ -37,7 +37,7 @@ final class SegmentRecovery {
   private static final List<String> DIRECTORIES =
       List.of(SegmentFile.DIRECTORY, ExtentFile.DIRECTORY, IndexFiles.DIRECTORY);
 
-  private final SegmentContext context;
+  private final SegmentTotals totals;
   private final Disk disk;
   private final CheckpointFile checkpointFile;
   private final LongFunction<LogState> logs;
@@ -51,15 +51,15 @@ final class SegmentRecovery {
   private final List<Mutation> repairs = new ArrayList<>();
 
   SegmentRecovery(
-      SegmentContext context, CheckpointFile checkpointFile, LongFunction<LogState> logs) {
-    this.context = context;
+      Disk disk, SegmentTotals totals, CheckpointFile checkpointFile, LongFunction<LogState> logs) {
+    this.disk = disk;
+    this.totals = totals;
     this.checkpointFile = checkpointFile;
     this.logs = logs;
-    disk = context.io.disk();
     extentRecords = checkpointFile.getValues(CheckpointKey.EXTENTS);
   }
 
-  void recoverLogs(Segments.RepairWriter repairWriter) throws IOException {
+  void recoverLogs(SegmentStores.RepairWriter repairWriter) throws IOException {
     for (String directory : DIRECTORIES) {
       disk.createDirectory(directory);
       for (String name : disk.list(directory)) {
@@ -76,7 +76,7 @@ final class SegmentRecovery {
         .getValues(CheckpointKey.SEGMENT)
         .forEach((key, value) -> records.put(Long.parseLong(key), value));
     // A segment's id is at least that of its file.
-    context.nextId = records.isEmpty() ? 0 : records.lastKey() + 1;
+    totals.nextSegmentId.set(records.isEmpty() ? 0 : records.lastKey() + 1);
     // Newest first: after damage to the checkpoint file, replaced segments can reappear.
     for (Map.Entry<Long, ByteString> entry : records.descendingMap().entrySet()) {
       if (!recoverSegment(entry.getKey(), SegmentRecord.parseFrom(entry.getValue()))) {
@@ -142,7 +142,7 @@ final class SegmentRecovery {
             && isUsedByPath.containsKey(file.getPath())
             && DamagedFiles.isDamaged(disk, file.getPath());
     if (isDamaged) {
-      context.damagedRangeCount++;
+      totals.damagedRangeCount.incrementAndGet();
     }
     return isDamaged;
   }
@@ -169,7 +169,7 @@ final class SegmentRecovery {
         source.listRanges(segment.getStartPosition(), segment.getEndPosition())) {
       if (!isUsedByPath.containsKey(range.path())) {
         LOG.error("File {} is missing; its offsets are now a gap", range.path());
-        context.damagedRangeCount++;
+        totals.damagedRangeCount.incrementAndGet();
         int blockCount = segment.findBlockByPosition(range.position());
         if (blockCount == 0) {
           return null;
@@ -195,11 +195,10 @@ final class SegmentRecovery {
       file.extents = new ArrayList<>();
       file.recordedExtentCount = extents.size();
       for (Extent extent : extents) {
-        context.merger.addExtent(file, extent);
+        file.log.getContext().merger.addExtent(file, extent);
         isUsedByPath.replace(extent.file().path, true);
       }
     }
-    context.merger.clearCredit();
     extentRecords.keySet().forEach(key -> repairs.add(CheckpointKey.EXTENTS.delete(key)));
   }
 
@@ -209,7 +208,7 @@ final class SegmentRecovery {
         // A new file must not get the same name. Extent files never do.
         Matcher name = SEGMENT_ID.matcher(file.getKey());
         if (name.find()) {
-          context.nextId = Math.max(context.nextId, Long.parseLong(name.group(1)) + 1);
+          totals.nextSegmentId.accumulateAndGet(Long.parseLong(name.group(1)) + 1, Math::max);
         }
       }
     }

@@ -2,54 +2,23 @@ package io.stretchlog.storage.segment;
 
 import io.stretchlog.storage.api.PartitionLog;
 import io.stretchlog.storage.api.SegmentStore;
-import io.stretchlog.storage.api.StorageConfig;
-import io.stretchlog.storage.checkpoint.CheckpointFile;
-import io.stretchlog.storage.disk.IoContext;
-import io.stretchlog.storage.proto.Mutation;
-import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.DoubleSupplier;
-import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** All partition logs of a node. Loop-owned. */
+/** The partition logs of one loop. Loop-owned. */
 public final class Segments implements SegmentStore {
-  /** Commits the repairs of a recovery to the checkpoint file. */
-  public interface RepairWriter {
-    void commitRepairs(List<Mutation> repairs) throws IOException;
-  }
-
   private final SegmentContext context;
   private final TreeMap<Long, SegmentedLog> logs = new TreeMap<>();
 
   /** Set until that deletion is durable, and with it all earlier ones. */
   private @Nullable LogState lastDeletedLog;
 
-  /**
-   * Recovers the logs that the loaded {@code checkpointFile} describes. Blocks.
-   *
-   * @param bootStamp the first of 2^32 numbers that no earlier boot has used
-   */
-  public Segments(
-      IoContext io,
-      StorageConfig config,
-      CheckpointFile checkpointFile,
-      RepairWriter repairWriter,
-      IntSupplier formatVersion,
-      long bootStamp)
-      throws IOException {
-    context = new SegmentContext(io, config, checkpointFile, formatVersion, bootStamp);
-    new SegmentRecovery(context, checkpointFile, id -> getOrCreateLog(id).getState())
-        .recoverLogs(repairWriter);
-  }
-
-  /** Sets the pressure of all storage, to which merges yield. */
-  public void setStoragePressure(DoubleSupplier storagePressure) {
-    context.merger.setStoragePressure(storagePressure);
+  Segments(SegmentContext context) {
+    this.context = context;
   }
 
   @Override
@@ -57,8 +26,13 @@ public final class Segments implements SegmentStore {
     return getOrCreateLog(groupId);
   }
 
-  private SegmentedLog getOrCreateLog(long logId) {
-    return logs.computeIfAbsent(logId, id -> new SegmentedLog(context, id, () -> removeLog(id)));
+  SegmentedLog getOrCreateLog(long logId) {
+    return logs.computeIfAbsent(logId, this::createLog);
+  }
+
+  private SegmentedLog createLog(long logId) {
+    context.io.requireOwnedGroup(SegmentStore.getGroupId(logId));
+    return new SegmentedLog(context, logId, () -> removeLog(logId));
   }
 
   private void removeLog(long logId) {
@@ -128,36 +102,15 @@ public final class Segments implements SegmentStore {
     if (context.io.background().isBlocked()) {
       context.syncer.reclaimSpace();
     }
+    enforceMemoryLimits();
     context.merger.runMaintenance();
     context.indexFiles.runMaintenance();
   }
 
-  /** Returns the backlog of writes and merges: at most 0 normally, and 1 at its limit. */
-  public double getPressure() {
-    return Math.max(context.writeBuffer.getPressure(), context.merger.getPressure());
-  }
-
-  public long getExtentBytes() {
-    return context.merger.getExtentBytes();
-  }
-
-  public long getWrittenBytes() {
-    return context.writeBuffer.getWrittenBytes();
-  }
-
-  public long getUnwrittenBytes() {
-    return context.writeBuffer.getUnwrittenBytes();
-  }
-
-  public long getReadBytes() {
-    return context.readBytes;
-  }
-
-  public long getTailCacheBytes() {
-    return context.tailCache.getByteCount();
-  }
-
-  public long getDamagedRangeCount() {
-    return context.damagedRangeCount;
+  /** Gives up the memory above this loop's share that other loops have begun to use. */
+  public void enforceMemoryLimits() {
+    context.tailCacheBytes.addValue(
+        context.tailCache.getByteCount() - context.tailCacheBytes.getValue());
+    context.writeBuffer.enforceLimit();
   }
 }

@@ -4,6 +4,7 @@ import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.DiskFile;
 import io.stretchlog.storage.disk.IoContext;
+import io.stretchlog.storage.disk.LoopTotal;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -12,7 +13,8 @@ import java.util.List;
 /**
  * Collects batches per file, so that every write is large. A file with enough of them is written
  * itself. The batches of the others become extents of one shared file, with one sync for all, so
- * the cost of making batches durable does not depend on the number of logs. Loop-owned.
+ * the cost of making batches durable does not depend on the number of logs. Loop-owned; the buffers
+ * of all loops share one limit.
  */
 final class WriteBuffer {
   private static final int FULL_FILE_BYTES = 1 << 20;
@@ -29,6 +31,8 @@ final class WriteBuffer {
   private final long maxBytes;
   private final long sharedWriteBytes;
   private final SegmentWriter writer;
+  private final LoopTotal.Part bufferedBytes;
+  private final LoopTotal.Part submittedBytes;
 
   /** Files with batches that are not yet submitted, oldest first. */
   private final LinkedHashSet<SegmentFile> bufferedFiles = new LinkedHashSet<>();
@@ -38,9 +42,6 @@ final class WriteBuffer {
 
   private List<Write> sharedWrites = new ArrayList<>();
   private long sharedBytes;
-  private long bufferedBytes;
-  private long submittedBytes;
-  private long writtenBytes;
 
   private record Write(
       SegmentFile file, long position, long byteCount, List<StoredBatch> batches) {}
@@ -49,7 +50,9 @@ final class WriteBuffer {
     this.context = context;
     io = context.io;
     maxBytes = context.config.writeBufferBytes();
-    sharedWriteBytes = Math.min(MAX_WRITE_BYTES, maxBytes / 4);
+    sharedWriteBytes = Math.min(MAX_WRITE_BYTES, maxBytes / 4 / context.totals.loopCount);
+    bufferedBytes = context.totals.bufferedBytes.createPart(io.loopIndex());
+    submittedBytes = context.totals.submittedBytes.createPart(io.loopIndex());
     writer = new SegmentWriter((int) Math.min(2 * MAX_WRITE_BYTES, maxBytes));
   }
 
@@ -60,7 +63,7 @@ final class WriteBuffer {
     int storedBytes = BatchFormat.getStoredBytes(batch);
     file.unwritten.add(batch);
     file.appendedBytes += storedBytes;
-    bufferedBytes += storedBytes;
+    bufferedBytes.addValue(storedBytes);
     io.freeSpace().countWrittenBytes(storedBytes);
     if (file.getBufferedBytes() >= FULL_FILE_BYTES && !file.isMerging) {
       fullFiles.add(file);
@@ -68,14 +71,21 @@ final class WriteBuffer {
     submitDueFiles();
   }
 
+  /** Starts the writes that the buffers of other loops have made necessary. */
+  void enforceLimit() {
+    bufferedBytes.refreshOtherParts();
+    submitDueFiles();
+  }
+
   private void submitDueFiles() {
-    while (submittedBytes < MAX_QUEUED_BYTES && !fullFiles.isEmpty()) {
+    while (submittedBytes.getValue() < MAX_QUEUED_BYTES && !fullFiles.isEmpty()) {
       submit(fullFiles.getFirst());
     }
     // A shared write that has been started is filled up.
     while (!bufferedFiles.isEmpty()
         && (sharedBytes > 0
-            || (submittedBytes < MAX_QUEUED_BYTES && bufferedBytes > maxBytes / 2))) {
+            || (submittedBytes.getValue() < MAX_QUEUED_BYTES
+                && bufferedBytes.exceedsShare(maxBytes / 2)))) {
       submit(bufferedFiles.getFirst());
     }
     flushSharedWrites();
@@ -92,7 +102,7 @@ final class WriteBuffer {
     Write write = new Write(file, file.submittedBytes, byteCount, batches);
     file.submittedCount += batches.size();
     file.submittedBytes = file.appendedBytes;
-    submittedBytes += byteCount;
+    submittedBytes.addValue(byteCount);
     boolean isSmall = byteCount < context.config.getMergeBytes() / 2;
     if (file.isMerging || (isSmall && context.isFormatRaised())) {
       sharedWrites.add(write);
@@ -179,8 +189,8 @@ final class WriteBuffer {
       file.unwritten = new ArrayList<>(file.unwritten.subList(batchCount, file.unwritten.size()));
       file.submittedCount -= batchCount;
       file.writtenBytes += write.byteCount();
-      submittedBytes -= write.byteCount();
-      writtenBytes += write.byteCount();
+      submittedBytes.addValue(-write.byteCount());
+      context.totals.writtenBytes.addAndGet(write.byteCount());
     }
     submitDueFiles();
     context.merger.startDueMerges();
@@ -192,20 +202,13 @@ final class WriteBuffer {
       return false;
     }
     fullFiles.remove(file);
-    bufferedBytes -= file.getBufferedBytes();
+    bufferedBytes.addValue(-file.getBufferedBytes());
     return true;
   }
 
-  double getPressure() {
-    long normalBytes = maxBytes / 2 + sharedWriteBytes;
-    return (double) (getUnwrittenBytes() - normalBytes) / (maxBytes - normalBytes);
-  }
-
-  long getUnwrittenBytes() {
-    return bufferedBytes + submittedBytes;
-  }
-
-  long getWrittenBytes() {
-    return writtenBytes;
+  /** Returns the backlog of the buffers of all loops. Thread-safe. */
+  double getNodePressure() {
+    long normalBytes = maxBytes / 2 + context.totals.loopCount * sharedWriteBytes;
+    return (double) (context.totals.getUnwrittenBytes() - normalBytes) / (maxBytes - normalBytes);
   }
 }

@@ -1,27 +1,31 @@
 package io.stretchlog.storage.wal;
 
+import com.google.protobuf.ByteString;
 import io.stretchlog.raft.Entry;
 import io.stretchlog.storage.api.CheckpointSource;
 import io.stretchlog.storage.api.GroupState;
 import io.stretchlog.storage.api.StorageConfig;
-import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.disk.IoContext;
 import io.stretchlog.storage.proto.Mutation;
 import io.stretchlog.storage.segment.Segments;
 import io.stretchlog.storage.wal.DirtyState.Capture;
+import io.stretchlog.storage.wal.WalQueue.NodeValueCapture;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Releases the WAL continuously: each slice moves the state of the groups with the oldest records
  * into the checkpoint file, and advances the replay start to the next group's. The growth of the
- * WAL paces the slices, so that every dirty group is captured once per interval. Loop-owned. See
+ * WAL paces the slices, so that every dirty group is captured once per interval. Each loop owns one
+ * for its groups; the getters and {@link #isLagging} are thread-safe. See
  * journal/segment-layout.md.
  *
  * <p>A slice is committed only after the WAL is durable up to the capture, so that no checkpoint is
@@ -44,17 +48,16 @@ public final class Checkpointer {
   private static final double MIN_PRESSURE_INTERVALS = 1.25;
 
   private static final double MAX_PRESSURE_INTERVALS = 2;
-  private static final int MAX_FREE_INTERVALS = 2;
 
   /** A slice takes several turns of the loop, so on a busy loop slices must overlap to keep up. */
   private static final int MAX_RUNNING_SLICE_COUNT = 8;
 
   private final IoContext io;
   private final StorageConfig config;
-  private final SharedWal wal;
+  private final WalAppender wal;
+  private final WalQueue queue;
   private final DirtyState dirty;
-  private final WalFiles files;
-  private final CheckpointFile checkpointFile;
+  private final ReplayStarts replayStarts;
   private final Segments segments;
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
 
@@ -69,18 +72,18 @@ public final class Checkpointer {
   private long startedSliceCount;
 
   /** The WAL's size at the replay start, and when the last slice started. */
-  private long releasedWalBytes;
+  private volatile long releasedWalBytes;
 
   private long sliceStartWalBytes;
 
   /** The size to which the WAL may grow at the limit, until the next slice completes. */
-  private long admittedWalBytes;
+  private volatile long admittedWalBytes;
 
   /** The most dirty groups since the slices fell behind, so that their shares sum to at most 1. */
   private int peakGroupCount = 1;
 
   /** The count rises when the replay start passes the end that the WAL had at the last rise. */
-  private long checkpointCount;
+  private final AtomicLong checkpointCount = new AtomicLong();
 
   private long nextCountedPosition;
 
@@ -92,7 +95,7 @@ public final class Checkpointer {
       long number,
       long shareBytes,
       List<Capture> captures,
-      List<Mutation> nodeValues,
+      SortedMap<String, ByteString> nodeValues,
       long position,
       WalMark replayStart) {
     long getSnapshotBytes() {
@@ -107,17 +110,16 @@ public final class Checkpointer {
   Checkpointer(
       IoContext io,
       StorageConfig config,
-      SharedWal wal,
+      WalAppender wal,
       DirtyState dirty,
-      WalFiles files,
-      CheckpointFile checkpointFile,
+      ReplayStarts replayStarts,
       Segments segments) {
     this.io = io;
     this.config = config;
     this.wal = wal;
     this.dirty = dirty;
-    this.files = files;
-    this.checkpointFile = checkpointFile;
+    queue = wal.getQueue();
+    this.replayStarts = replayStarts;
     this.segments = segments;
   }
 
@@ -125,19 +127,20 @@ public final class Checkpointer {
     this.source = source;
   }
 
-  /** Calls {@code onComplete} once all records written so far are checkpointed, without pacing. */
+  /** Calls {@code onComplete} once all records of this loop are checkpointed, without pacing. */
   public void requestCheckpoint(Runnable onComplete) {
-    requests.add(new Request(wal.getLastPosition(), startedSliceCount, onComplete));
+    wal.flush();
+    requests.add(new Request(queue.getLastPosition(), startedSliceCount, onComplete));
     startSliceIfDue();
   }
 
-  /** Returns the size of the WAL that recovery would replay. */
+  /** Returns the size of the WAL that this loop needs for recovery. */
   public long getRetainedBytes() {
-    return wal.getTotalBytes() - releasedWalBytes;
+    return queue.getTotalBytes() - releasedWalBytes;
   }
 
   public long getCheckpointCount() {
-    return checkpointCount;
+    return checkpointCount.get();
   }
 
   /** Returns how far the slices are behind: at most 0 when on schedule, and 1 at the limit. */
@@ -151,19 +154,21 @@ public final class Checkpointer {
    * writes continue at the pace of the slices, and exceed the limit by at most half an interval.
    */
   boolean isLagging() {
-    return getPressure() >= 1 && wal.getTotalBytes() > admittedWalBytes;
+    return getPressure() >= 1 && queue.getTotalBytes() > admittedWalBytes;
   }
 
   private long getIntervalBytes() {
     return Math.clamp(
-        WAL_BYTES_PER_SNAPSHOT_BYTE * dirty.getSnapshotBytes(),
+        WAL_BYTES_PER_SNAPSHOT_BYTE * dirty.getNodeSnapshotBytes(),
         config.checkpointWalBytes(),
         config.getMaxCheckpointWalBytes());
   }
 
   private int getSliceGroupCount() {
     return Math.clamp(
-        dirty.getGroupCount() / TARGET_SLICE_COUNT, MIN_SLICE_GROUP_COUNT, MAX_SLICE_GROUP_COUNT);
+        dirty.getNodeGroupCount() / TARGET_SLICE_COUNT,
+        MIN_SLICE_GROUP_COUNT,
+        MAX_SLICE_GROUP_COUNT);
   }
 
   /** Returns the expected share of the interval that the next slice's groups have. */
@@ -183,7 +188,7 @@ public final class Checkpointer {
   }
 
   private boolean isSliceDue() {
-    boolean hasShare = wal.getTotalBytes() - sliceStartWalBytes >= getSliceWalBytes();
+    boolean hasShare = queue.getTotalBytes() - sliceStartWalBytes >= getSliceWalBytes();
     if (runningSliceCount == 0) {
       return hasShare || !requests.isEmpty() || getRetainedBytes() >= getIntervalBytes();
     }
@@ -194,7 +199,7 @@ public final class Checkpointer {
 
   private void runSlice() {
     isCaptureScheduled = false;
-    sliceStartWalBytes = wal.getTotalBytes();
+    sliceStartWalBytes = queue.getTotalBytes();
     peakGroupCount = Math.max(getPressure() > 0 ? peakGroupCount : 1, dirty.getGroupCount());
     long groupWalBytes = getIntervalBytes() / peakGroupCount;
     List<Capture> captures;
@@ -204,21 +209,22 @@ public final class Checkpointer {
       io.scheduler().fail(e);
       return;
     }
-    WalMark replayStart = Objects.requireNonNullElseGet(dirty.findOldestMark(), wal::getEndMark);
+    NodeValueCapture nodeValues = wal.flushAndCaptureEnd();
+    WalMark replayStart = Objects.requireNonNullElse(dirty.findOldestMark(), nodeValues.end());
     Slice slice =
         new Slice(
             ++startedSliceCount,
             captures.size() * groupWalBytes,
             captures,
-            dirty.captureNodeValues(),
-            wal.getLastPosition(),
+            nodeValues.values(),
+            nodeValues.end().position(),
             replayStart);
     List<Long> groupIds = captures.stream().map(Capture::groupId).toList();
     uncommittedSlices.add(slice);
     runningSliceCount++;
     runningSnapshotBytes += slice.getSnapshotBytes();
     Runnable commit = () -> commitInOrder(slice);
-    wal.flushThen(() -> segments.sync(groupIds, commit));
+    wal.awaitDurable(slice.position(), () -> segments.sync(groupIds, commit));
   }
 
   private List<Capture> captureGroups() {
@@ -253,7 +259,10 @@ public final class Checkpointer {
 
   /** Runs on the background queue. */
   private void commitSlice(Slice slice) throws IOException {
-    List<Mutation> mutations = new ArrayList<>(slice.nodeValues());
+    List<Mutation> mutations = new ArrayList<>();
+    slice
+        .nodeValues()
+        .forEach((key, value) -> mutations.add(CheckpointKey.NODE_VALUE.put(key, value)));
     for (Capture capture : slice.captures()) {
       GroupState state = capture.state();
       mutations.add(
@@ -261,12 +270,7 @@ public final class Checkpointer {
               ? CheckpointKey.GROUP.delete(capture.groupId())
               : RecordCodec.encodeGroup(capture.groupId(), state, slice.position()));
     }
-    WalMark start = slice.replayStart();
-    mutations.add(RecordCodec.encodeReplayStart(start.position(), start.stamp()));
-    checkpointFile.commit(mutations);
-    files.release(
-        start.stamp(),
-        1 + MAX_FREE_INTERVALS * config.checkpointWalBytes() / config.walFileBytes());
+    replayStarts.commitSlice(io.loopIndex(), mutations, slice.replayStart());
   }
 
   private void finishSlice(Slice slice) {
@@ -274,10 +278,10 @@ public final class Checkpointer {
     runningSnapshotBytes -= slice.getSnapshotBytes();
     WalMark replayStart = slice.replayStart();
     releasedWalBytes = replayStart.walBytes();
-    admittedWalBytes = wal.getTotalBytes() + slice.shareBytes() / 2;
+    admittedWalBytes = queue.getTotalBytes() + slice.shareBytes() / 2;
     if (replayStart.position() >= nextCountedPosition) {
-      checkpointCount++;
-      nextCountedPosition = wal.getLastPosition();
+      checkpointCount.incrementAndGet();
+      nextCountedPosition = queue.getLastPosition();
     }
     List<Runnable> callbacks = new ArrayList<>();
     while (!requests.isEmpty()

@@ -1,21 +1,17 @@
 package io.stretchlog.storage.wal;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.stretchlog.storage.api.CheckpointSource;
 import io.stretchlog.storage.api.GroupState;
-import io.stretchlog.storage.checkpoint.CheckpointKey;
-import io.stretchlog.storage.proto.Mutation;
+import io.stretchlog.storage.disk.IoContext;
+import io.stretchlog.storage.disk.LoopTotal;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
-/** The groups and node values that have WAL records newer than their checkpoint. */
+/** The groups of one loop that have WAL records newer than their checkpoint. */
 final class DirtyState {
   /** In the order of each group's first such record. */
   private final ArrayDeque<DirtyGroup> dirtyGroups = new ArrayDeque<>();
@@ -24,14 +20,25 @@ final class DirtyState {
   private final LongHashSet deletedGroupIds = new LongHashSet();
   private final Long2LongHashMap lastSnapshotBytes = new Long2LongHashMap(Long.MIN_VALUE);
   private final Long2ObjectHashMap<GroupState> recoveredStates = new Long2ObjectHashMap<>();
-  private final TreeMap<String, byte[]> nodeValues = new TreeMap<>();
-  private long snapshotBytes;
+  private final IoContext io;
+  private final LoopTotal nodeGroupCount;
+  private final LoopTotal nodeSnapshotBytes;
+  private final LoopTotal.Part groupCount;
+  private final LoopTotal.Part snapshotBytes;
 
   /** Recovery of the group needs the WAL from {@code mark}. */
   private record DirtyGroup(long groupId, WalMark mark) {}
 
   /** A group's state at a capture; null if it is deleted. */
   record Capture(long groupId, @Nullable GroupState state) {}
+
+  DirtyState(IoContext io, LoopTotal nodeGroupCount, LoopTotal nodeSnapshotBytes) {
+    this.io = io;
+    this.nodeGroupCount = nodeGroupCount;
+    this.nodeSnapshotBytes = nodeSnapshotBytes;
+    groupCount = nodeGroupCount.createPart(io.loopIndex());
+    snapshotBytes = nodeSnapshotBytes.createPart(io.loopIndex());
+  }
 
   /** Keeps the replayed {@code state}, null if deleted, in case the group is never opened. */
   void markRecovered(long groupId, @Nullable GroupState state, WalMark replayStart) {
@@ -43,9 +50,11 @@ final class DirtyState {
     }
   }
 
-  /** {@code endMark} supplies the point before the record that is being written. */
+  /** {@code endMark} supplies a point before the record that is being written. */
   void markWritten(long groupId, Supplier<WalMark> endMark) {
     if (dirtyGroupIds.add(groupId)) {
+      io.requireOwnedGroup(groupId);
+      groupCount.addValue(1);
       dirtyGroups.add(new DirtyGroup(groupId, endMark.get()));
     }
     if (!deletedGroupIds.isEmpty() || !recoveredStates.isEmpty()) {
@@ -59,17 +68,23 @@ final class DirtyState {
     deletedGroupIds.add(groupId);
   }
 
-  void putNodeValue(String key, byte[] value) {
-    nodeValues.put(key, value);
-  }
-
   int getGroupCount() {
     return dirtyGroups.size();
   }
 
-  /** Returns the size that the snapshots of all groups had at their last capture. */
+  /** Returns the number of dirty groups of all loops. */
+  long getNodeGroupCount() {
+    return nodeGroupCount.getSum();
+  }
+
+  /** Returns the size that the snapshots of the loop's groups had at their last capture. */
   long getSnapshotBytes() {
-    return snapshotBytes;
+    return snapshotBytes.getValue();
+  }
+
+  /** As {@link #getSnapshotBytes}, for all loops. Thread-safe. */
+  long getNodeSnapshotBytes() {
+    return nodeSnapshotBytes.getSum();
   }
 
   /** Returns the point from which the dirty groups need the WAL, or null if there are none. */
@@ -81,8 +96,10 @@ final class DirtyState {
   Capture captureOldest(CheckpointSource source) {
     long groupId = dirtyGroups.remove().groupId();
     dirtyGroupIds.remove(groupId);
-    snapshotBytes -= Math.max(0, lastSnapshotBytes.remove(groupId));
+    groupCount.addValue(-1);
+    long previousBytes = Math.max(0, lastSnapshotBytes.remove(groupId));
     if (deletedGroupIds.remove(groupId)) {
+      snapshotBytes.addValue(-previousBytes);
       return new Capture(groupId, null);
     }
     GroupState recovered = recoveredStates.remove(groupId);
@@ -93,16 +110,7 @@ final class DirtyState {
           "Group " + groupId + " has new WAL records, but the checkpoint source returned null");
     }
     lastSnapshotBytes.put(groupId, state.snapshot().length);
-    snapshotBytes += state.snapshot().length;
+    snapshotBytes.addValue(state.snapshot().length - previousBytes);
     return new Capture(groupId, state);
-  }
-
-  /** Marks the node values clean and returns the mutations that store them. */
-  List<Mutation> captureNodeValues() {
-    List<Mutation> mutations = new ArrayList<>();
-    nodeValues.forEach((key, value) ->
-        mutations.add(CheckpointKey.NODE_VALUE.put(key, UnsafeByteOperations.unsafeWrap(value))));
-    nodeValues.clear();
-    return mutations;
   }
 }

@@ -1,313 +1,236 @@
 package io.stretchlog.storage.wal;
 
-import com.google.protobuf.UnsafeByteOperations;
-import io.stretchlog.raft.Entry;
-import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.storage.api.CheckpointSource;
 import io.stretchlog.storage.api.StorageConfig;
-import io.stretchlog.storage.api.WalListener;
-import io.stretchlog.storage.api.WriteAheadLog;
-import io.stretchlog.storage.checkpoint.CheckpointFile;
+import io.stretchlog.storage.disk.DiskFullException;
 import io.stretchlog.storage.disk.IoContext;
-import io.stretchlog.storage.disk.SerialQueue;
-import io.stretchlog.storage.proto.NodeValueRecord;
 import io.stretchlog.storage.proto.WalFrame;
-import io.stretchlog.storage.proto.WalRecord;
-import io.stretchlog.storage.segment.Segments;
+import io.stretchlog.storage.wal.WalQueue.Completion;
+import io.stretchlog.storage.wal.WalQueue.Frame;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Objects;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Group commit: one write runs, and the records queued meanwhile form the next. Loop-owned. */
-public final class SharedWal implements WriteAheadLog {
+/**
+ * Group commit for all loops: one write runs, and the records queued meanwhile form the next, which
+ * the WAL thread starts itself. Thread-safe, except for the methods that name loop 0.
+ */
+public final class SharedWal {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedWal.class);
   private static final long NOT_WRITING = Long.MIN_VALUE;
   private static final int MAX_FRAME_BYTES = 4 << 20;
   private static final int MIN_FREE_FILE_COUNT = 1;
 
+  /** A loop without pending records learns of the WAL's growth this often per checkpoint. */
+  private static final int GROWTH_NOTIFICATIONS_PER_CHECKPOINT = 32;
+
   private final IoContext io;
-  private final SerialQueue writeQueue;
+  private final Executor writeExecutor;
+  private final Runnable onBlocked;
   private final LongSupplier nanoClock;
-  private final Segments segments;
   private final WalFiles files;
   private final WalWriter writer;
   private final SpaceReserve reserve;
-  private final DirtyState dirty;
-  private final Checkpointer checkpointer;
-  private final int maxFrameBytes;
-  private final long maxPendingBytes;
-  private final long replayedBytes;
-  private final Supplier<WalMark> endMark = this::getEndMark;
-  private final ArrayDeque<WalRecord> queuedRecords = new ArrayDeque<>();
-  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final WalQueue queue;
+  private final ReplayStarts replayStarts;
+  private final long growthStepBytes;
 
-  private @Nullable WalListener listener;
-  private long lastPosition;
-  private long flushPosition;
-  private long durablePosition;
-  private long pendingBytes;
-  private long activeStamp;
-  private boolean isWriting;
+  /** By loop index: notifies the loop of a completed write. */
+  private final List<Runnable> writeListeners = new CopyOnWriteArrayList<>();
+
+  /** The frame that found the disk full, until its retry starts. */
+  private final AtomicReference<@Nullable Frame> blockedFrame = new AtomicReference<>();
+
+  private volatile boolean isBlocked;
+  private volatile long writeStartNanos = NOT_WRITING;
+  private volatile WriteTotals totals = new WriteTotals(0, 0, 0);
+
+  // Guarded by the writer's monitor.
+  private boolean isClosed;
+
+  // Owned by loop 0.
+  private long observedStamp;
   private boolean isPreallocating;
   private boolean isRefilling;
-  private volatile long writeStartNanos = NOT_WRITING;
-  private long writeCount;
-  private long writtenBytes;
-  private long writeNanos;
   private LongConsumer writeObserver = durationNanos -> {};
 
-  private record Waiter(long position, Runnable callback) {}
+  /** Sums over the completed writes of this boot. */
+  public record WriteTotals(long writeCount, long byteCount, long durationNanos) {}
 
-  /** Continues the WAL that {@code recovery} has read, with writes on {@code writeQueue}. */
+  /**
+   * Continues the WAL that {@code recovery} has read.
+   *
+   * @param ioContexts by loop index
+   * @param onBlocked runs on loop 0 when a write has found the disk full
+   */
   public SharedWal(
-      IoContext io,
-      SerialQueue writeQueue,
+      List<IoContext> ioContexts,
+      Executor writeExecutor,
+      Runnable onBlocked,
       SpaceReserve reserve,
       StorageConfig config,
       LongSupplier nanoClock,
-      WalRecovery recovery,
-      CheckpointFile checkpointFile,
-      Segments segments) {
-    this.io = io;
-    this.writeQueue = writeQueue;
+      WalRecovery recovery) {
+    io = ioContexts.getFirst();
+    this.writeExecutor = writeExecutor;
+    this.onBlocked = onBlocked;
     this.reserve = reserve;
     this.nanoClock = nanoClock;
-    this.segments = segments;
     files = recovery.getFiles();
-    activeStamp = recovery.getBootStamp();
-    writer = new WalWriter(files, activeStamp);
-    dirty = recovery.createDirtyState();
-    lastPosition = recovery.getEndPosition();
-    flushPosition = lastPosition;
-    durablePosition = lastPosition;
-    maxFrameBytes = Math.min(MAX_FRAME_BYTES, config.walFileBytes() / 4);
-    maxPendingBytes = config.checkpointWalBytes() / 2;
-    replayedBytes = recovery.getReplayedBytes();
-    checkpointer = new Checkpointer(io, config, this, dirty, files, checkpointFile, segments);
+    observedStamp = recovery.getBootStamp();
+    writer = new WalWriter(files, observedStamp);
+    int maxFrameBytes = Math.min(MAX_FRAME_BYTES, config.walFileBytes() / 4);
+    queue = recovery.createQueue(ioContexts.size(), maxFrameBytes);
+    replayStarts = recovery.createReplayStarts(config, ioContexts.size());
+    growthStepBytes =
+        Math.ceilDiv(config.checkpointWalBytes(), GROWTH_NOTIFICATIONS_PER_CHECKPOINT);
   }
 
-  /** Allows writes. */
-  public void start(WalListener listener, CheckpointSource source) {
-    this.listener = listener;
-    checkpointer.setSource(source);
+  WalQueue getQueue() {
+    return queue;
   }
 
-  @Override
-  public long appendEntry(long groupId, Entry entry) {
-    return enqueueForGroup(
-        groupId, WalRecord.newBuilder().setEntry(RecordCodec.encodeEntry(entry)));
+  ReplayStarts getReplayStarts() {
+    return replayStarts;
   }
 
-  @Override
-  public long saveHardState(long groupId, long term, @Nullable ReplicaId vote) {
-    return enqueueForGroup(
-        groupId, WalRecord.newBuilder().setHardState(RecordCodec.encodeHardState(term, vote)));
+  /** Registers the next loop. {@code listener} runs on the WAL thread. */
+  void addWriteListener(Runnable listener) {
+    writeListeners.add(listener);
   }
 
-  @Override
-  public long saveSnapshot(long groupId, long appliedIndex, long index, byte[] snapshot) {
-    long unsyncedAppliedIndex = segments.hasUnsyncedBatches(groupId) ? appliedIndex : 0;
-    return enqueueForGroup(
-        groupId,
-        WalRecord.newBuilder()
-            .setSnapshot(
-                RecordCodec.encodeSnapshot(index, snapshot)
-                    .setUnsyncedAppliedIndex(unsyncedAppliedIndex)));
+  /** Writes all submitted records: now, or as soon as the running write has completed. */
+  void flush() {
+    startWrite(queue.requestFlush());
   }
 
-  @Override
-  public long saveCommitHint(long groupId, long commitIndex) {
-    return enqueueForGroup(groupId, WalRecord.newBuilder().setCommitHint(commitIndex));
-  }
-
-  @Override
-  public long deleteGroup(long groupId) {
-    long position = enqueueForGroup(groupId, WalRecord.newBuilder().setGroupDeleted(true));
-    dirty.markDeleted(groupId);
-    return position;
-  }
-
-  @Override
-  public long putNodeValue(String key, byte[] value) {
-    dirty.putNodeValue(key, value);
-    NodeValueRecord.Builder record =
-        NodeValueRecord.newBuilder().setKey(key).setValue(UnsafeByteOperations.unsafeWrap(value));
-    return enqueue(WalRecord.newBuilder().setNodeValue(record).build());
-  }
-
-  private long enqueueForGroup(long groupId, WalRecord.Builder record) {
-    dirty.markWritten(groupId, endMark);
-    return enqueue(record.setGroupId(groupId).build());
-  }
-
-  private long enqueue(WalRecord record) {
-    if (listener == null) {
-      throw new IllegalStateException("Storage.start must be called before the first WAL write");
-    }
-    queuedRecords.add(record);
-    pendingBytes += record.getSerializedSize();
-    return ++lastPosition;
-  }
-
-  @Override
-  public void flush() {
-    flushPosition = lastPosition;
-    resumeWrites();
-  }
-
-  /** Flushes, and calls {@code callback} once all records queued so far are durable. */
-  void flushThen(Runnable callback) {
-    if (durablePosition == lastPosition) {
-      callback.run();
-    } else {
-      waiters.add(new Waiter(lastPosition, callback));
-      flush();
+  private void startWrite(@Nullable Frame frame) {
+    if (frame != null) {
+      writeStartNanos = nanoClock.getAsLong();
+      writeExecutor.execute(() -> writeFrame(frame));
     }
   }
 
-  private void resumeWrites() {
-    if (!isWriting && flushPosition > durablePosition) {
-      writeFrame();
+  /** Runs on the WAL thread. */
+  private void writeFrame(Frame frame) {
+    try {
+      WalFrame encoded =
+          WalFrame.newBuilder()
+              .setFirstPosition(frame.firstPosition())
+              .addAllRecords(frame.records())
+              .build();
+      WalWriter.Result result;
+      synchronized (writer) {
+        if (isClosed || io.scheduler().hasFailed()) {
+          return;
+        }
+        result = reserve.callWrite(frame.recordBytes(), () -> writer.write(encoded));
+      }
+      completeWrite(frame, result);
+    } catch (DiskFullException full) {
+      isBlocked = true;
+      blockedFrame.set(frame);
+      io.scheduler().defer(onBlocked);
+    } catch (IOException | RuntimeException | Error e) {
+      io.scheduler().fail(e);
     }
   }
 
-  private void writeFrame() {
-    WalFrame.Builder frame = WalFrame.newBuilder().setFirstPosition(durablePosition + 1);
-    long recordBytes = 0;
-    while (!queuedRecords.isEmpty() && recordBytes < maxFrameBytes) {
-      WalRecord record = queuedRecords.remove();
-      frame.addRecords(record);
-      recordBytes += record.getSerializedSize();
+  private void completeWrite(Frame frame, WalWriter.Result result) {
+    if (io.scheduler().hasFailed()) {
+      return;
     }
-    long framePosition = durablePosition + frame.getRecordsCount();
-    long frameRecordBytes = recordBytes;
-    long startNanos = nanoClock.getAsLong();
-    isWriting = true;
-    writeStartNanos = startNanos;
-    writeQueue.submit(
-        () -> {
-          WalWriter.Result result =
-              reserve.callWrite(frameRecordBytes, () -> writer.write(frame.build()));
-          writeStartNanos = NOT_WRITING;
-          return result;
-        },
-        result -> {
-          pendingBytes -= frameRecordBytes;
-          long durationNanos = nanoClock.getAsLong() - startNanos;
-          writeNanos += durationNanos;
-          writeObserver.accept(durationNanos);
-          completeWrite(framePosition, result);
-        });
+    long durationNanos = nanoClock.getAsLong() - writeStartNanos;
+    WriteTotals previous = totals;
+    long byteCount = previous.byteCount() + result.byteCount();
+    // Before the queue lets another write start.
+    totals =
+        new WriteTotals(
+            previous.writeCount() + 1, byteCount, previous.durationNanos() + durationNanos);
+    writeStartNanos = NOT_WRITING;
+    isBlocked = false;
+    Completion completion = queue.completeWrite(frame, result.stamp(), result.byteCount());
+    startWrite(completion.nextFrame());
+    io.scheduler().defer(() -> observeWrite(result.stamp(), durationNanos));
+    boolean hasGrown = byteCount / growthStepBytes > previous.byteCount() / growthStepBytes;
+    for (int loopIndex = 0; loopIndex < writeListeners.size(); loopIndex++) {
+      if (loopIndex == 0 || hasGrown || (completion.waitingLoopMask() >>> loopIndex & 1) != 0) {
+        writeListeners.get(loopIndex).run();
+      }
+    }
   }
 
-  private void completeWrite(long position, WalWriter.Result result) {
-    isWriting = false;
-    durablePosition = position;
-    writeCount++;
-    writtenBytes += result.byteCount();
-    if (activeStamp != result.stamp()) {
-      activeStamp = result.stamp();
-      preallocateFile();
+  private void observeWrite(long stamp, long durationNanos) {
+    writeObserver.accept(durationNanos);
+    if (stamp > observedStamp) {
+      observedStamp = stamp;
+      if (!isPreallocating && files.getFreeCount() < MIN_FREE_FILE_COUNT) {
+        isPreallocating = true;
+        io.background().execute(files::preallocate, () -> isPreallocating = false);
+      }
     }
-    resumeWrites();
-    Objects.requireNonNull(listener).onDurable(position);
-    while (!waiters.isEmpty() && waiters.element().position() <= position) {
-      waiters.remove().callback().run();
-    }
-    checkpointer.startSliceIfDue();
   }
 
-  /** Retries a write that found the disk full, and refills the reserve once there is space. */
+  /** Retries a write that found the disk full, and refills the reserve. Runs on loop 0. */
   public void runMaintenance() {
-    writeQueue.retry();
+    Frame frame = blockedFrame.getAndSet(null);
+    if (frame != null) {
+      writeExecutor.execute(() -> writeFrame(frame));
+    }
     if (!isRefilling && !reserve.isComplete() && !io.freeSpace().isLow()) {
       isRefilling = true;
-      writeQueue.execute(reserve::refill, () -> isRefilling = false);
+      io.scheduler().submit(writeExecutor, this::refillReserve, isComplete -> isRefilling = false);
     }
   }
 
-  private void preallocateFile() {
-    if (!isPreallocating && files.getFreeCount() < MIN_FREE_FILE_COUNT) {
-      isPreallocating = true;
-      io.background().execute(files::preallocate, () -> isPreallocating = false);
+  private boolean refillReserve() throws IOException {
+    synchronized (writer) {
+      reserve.refill();
+      return reserve.isComplete();
     }
   }
 
-  @Override
-  public long getLastPosition() {
-    return lastPosition;
+  /** Returns whether the running write waits for free space. */
+  public boolean isBlocked() {
+    return isBlocked;
   }
 
-  @Override
-  public long getDurablePosition() {
-    return durablePosition;
+  boolean isReserveComplete() {
+    return reserve.isComplete();
   }
 
-  @Override
-  public long getPendingBytes() {
-    return pendingBytes;
-  }
-
-  @Override
-  public double getPressure() {
-    double backgroundPressure = Math.max(checkpointer.getPressure(), segments.getPressure());
-    return Math.min(1, Math.max((double) pendingBytes / maxPendingBytes, backgroundPressure));
-  }
-
-  @Override
-  public boolean isBackpressured() {
-    return pendingBytes > maxPendingBytes || segments.getPressure() > 1 || checkpointer.isLagging();
-  }
-
-  @Override
-  public boolean isFull() {
-    return io.freeSpace().isLow()
-        || io.background().isBlocked()
-        || writeQueue.isBlocked()
-        || !reserve.isComplete();
-  }
-
-  @Override
-  public long getRunningWriteNanos() {
+  long getRunningWriteNanos() {
     long startNanos = writeStartNanos;
     return startNanos == NOT_WRITING ? 0 : nanoClock.getAsLong() - startNanos;
   }
 
-  /** Returns the point after the last queued record. */
-  WalMark getEndMark() {
-    return new WalMark(lastPosition, activeStamp, getTotalBytes() + pendingBytes);
+  public WriteTotals getTotals() {
+    return totals;
   }
 
-  /** Returns the bytes that this boot has replayed and written. */
-  long getTotalBytes() {
-    return replayedBytes + writtenBytes;
-  }
-
-  public Checkpointer getCheckpointer() {
-    return checkpointer;
-  }
-
-  public long getWriteCount() {
-    return writeCount;
-  }
-
-  public long getWrittenBytes() {
-    return writtenBytes;
-  }
-
+  /** Sets the receiver of each write's duration. Both run on loop 0. */
   public void setWriteObserver(LongConsumer observer) {
     writeObserver = observer;
   }
 
-  public long getWriteNanos() {
-    return writeNanos;
-  }
-
-  /** Closes the active file. No write may be running. */
-  public void closeFile() throws IOException {
-    writer.close();
+  /** Ends all writes and closes the active file. {@code onClosed} runs on the WAL thread. */
+  public void close(Runnable onClosed) {
+    writeExecutor.execute(() -> {
+      synchronized (writer) {
+        isClosed = true;
+        try {
+          writer.close();
+        } catch (IOException e) {
+          LOG.warn("Could not close the WAL file of data directory {}", io.disk(), e);
+        }
+      }
+      onClosed.run();
+    });
   }
 }

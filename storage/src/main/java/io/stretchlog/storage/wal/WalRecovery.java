@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds all groups from the checkpoint file and the WAL. Blocks; used once, at startup. */
@@ -39,7 +40,7 @@ public final class WalRecovery {
   private final TreeMap<Long, GroupState> groups = new TreeMap<>();
   private final TreeMap<String, byte[]> nodeValues = new TreeMap<>();
   private final TreeSet<Long> replayedGroupIds = new TreeSet<>();
-  private final WalMark replayStart;
+  private WalMark replayStart;
   private long endPosition;
   private long bootCount;
   private long replayedBytes;
@@ -225,6 +226,7 @@ public final class WalRecovery {
     mutations.add(RecordCodec.encodeReplayStart(endPosition, getBootStamp()));
     mutations.add(encodeBootCount(bootCount));
     checkpointFile.rewrite(mutations);
+    replayStart = new WalMark(endPosition, getBootStamp(), 0);
     replayedGroupIds.clear();
     replayedBytes = 0;
   }
@@ -234,18 +236,29 @@ public final class WalRecovery {
         "", BootRecord.newBuilder().setBootCount(Math.toIntExact(count)).build().toByteString());
   }
 
-  /** Returns the recovered state, in maps of its own. */
-  public Recovery toRecovery() {
-    return new Recovery(
-        new TreeMap<>(groups), new TreeMap<>(nodeValues), endPosition, damage != null);
+  /** Returns the node values and the groups that satisfy {@code ownsGroup}, in maps of its own. */
+  public Recovery toRecovery(LongPredicate ownsGroup) {
+    TreeMap<Long, GroupState> ownedGroups = new TreeMap<>(groups);
+    ownedGroups.keySet().removeIf(groupId -> !ownsGroup.test(groupId));
+    return new Recovery(ownedGroups, new TreeMap<>(nodeValues), endPosition, damage != null);
   }
 
-  /** Returns what the next checkpoint must include to make the replayed records obsolete. */
-  DirtyState createDirtyState() {
-    DirtyState dirty = new DirtyState();
-    replayedGroupIds.forEach(id -> dirty.markRecovered(id, groups.get(id), replayStart));
-    nodeValues.forEach(dirty::putNodeValue);
-    return dirty;
+  /** Marks what a loop's next checkpoint must include to make the replayed records obsolete. */
+  void markReplayedGroups(DirtyState dirty, LongPredicate ownsGroup) {
+    replayedGroupIds.stream()
+        .filter(ownsGroup::test)
+        .forEach(id -> dirty.markRecovered(id, groups.get(id), replayStart));
+  }
+
+  WalQueue createQueue(int loopCount, int maxFrameBytes) {
+    TreeMap<String, ByteString> values = new TreeMap<>();
+    nodeValues.forEach((key, value) -> values.put(key, ByteString.copyFrom(value)));
+    WalMark end = new WalMark(endPosition, getBootStamp(), replayedBytes);
+    return new WalQueue(loopCount, maxFrameBytes, end, values);
+  }
+
+  ReplayStarts createReplayStarts(StorageConfig config, int loopCount) {
+    return new ReplayStarts(config, checkpointFile, files, loopCount, replayStart);
   }
 
   WalFiles getFiles() {
@@ -255,13 +268,5 @@ public final class WalRecovery {
   /** Returns a number that exceeds the stamp of every earlier WAL file. */
   public long getBootStamp() {
     return bootCount << BOOT_COUNT_SHIFT;
-  }
-
-  long getEndPosition() {
-    return endPosition;
-  }
-
-  long getReplayedBytes() {
-    return replayedBytes;
   }
 }

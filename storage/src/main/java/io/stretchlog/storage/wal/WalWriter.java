@@ -7,7 +7,7 @@ import io.stretchlog.storage.proto.WalFrame;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Writes WAL frames, each with one synchronous write. Owned by the WAL queue's running task. */
+/** Writes WAL frames, each with one synchronous write. Owned by the running WAL task. */
 final class WalWriter {
   private static final int MAX_REUSED_BYTES = 8 << 20;
 

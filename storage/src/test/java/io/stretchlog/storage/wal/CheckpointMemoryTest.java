@@ -71,7 +71,7 @@ class CheckpointMemoryTest {
     file.load();
     WalRecovery recovery = new WalRecovery(disk, StorageConfig.DEFAULT, file);
     assertThat(recovery.getDamage()).isNull();
-    return recovery.toRecovery().groups().get(1L);
+    return recovery.toRecovery(groupId -> true).groups().get(1L);
   }
 
   private static long getAllocatedBytes() {

@@ -1,0 +1,38 @@
+package io.stretchlog.storage.segment;
+
+import io.stretchlog.storage.disk.LoopTotal;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The ids, sizes and counters that the logs of all loops share. Thread-safe. */
+final class SegmentTotals {
+  final int loopCount;
+
+  /** The next id of a segment or its file. Recovery orders segments by id. */
+  final AtomicLong nextSegmentId = new AtomicLong();
+
+  final AtomicLong nextExtentFileId;
+  final LoopTotal tailCacheBytes;
+  final LoopTotal bufferedBytes;
+  final LoopTotal submittedBytes;
+  final LoopTotal extentBytes;
+  final AtomicInteger mergeTaskCount = new AtomicInteger();
+  final AtomicLong writtenBytes = new AtomicLong();
+  final AtomicLong readBytes = new AtomicLong();
+  final AtomicLong damagedRangeCount = new AtomicLong();
+
+  /** No earlier boot may have used ids from {@code firstExtentFileId}: a record could name them. */
+  SegmentTotals(int loopCount, long firstExtentFileId) {
+    this.loopCount = loopCount;
+    nextExtentFileId = new AtomicLong(firstExtentFileId);
+    tailCacheBytes = new LoopTotal(loopCount);
+    bufferedBytes = new LoopTotal(loopCount);
+    submittedBytes = new LoopTotal(loopCount);
+    extentBytes = new LoopTotal(loopCount);
+  }
+
+  /** Returns the size of the batches that are not yet in a file. */
+  long getUnwrittenBytes() {
+    return bufferedBytes.getSum() + submittedBytes.getSum();
+  }
+}
