@@ -59,7 +59,9 @@ final class StorageCloser {
   }
 
   private void checkpointLoops() {
-    runOnEachLoop((index, onComplete) -> shards.get(index).checkpointForClose(onComplete), this::stopIfClosing);
+    runOnEachLoop(
+        (index, onComplete) -> shards.get(index).checkpointForClose(onComplete),
+        this::stopIfClosing);
   }
 
   /** Stops waiting for the checkpoints of {@link #close}, if it has been called. */

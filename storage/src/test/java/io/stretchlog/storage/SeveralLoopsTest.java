@@ -80,6 +80,7 @@ class SeveralLoopsTest {
 
   @Test
   void checkpointKeepsTheRecordsOfALoopWhoseSliceIsUncommitted() throws IOException {
+    writeFiller(2, 0.01);
     appendEntry(1);
     node.isBackgroundHeld = true;
     node.storage.getLoopStorage(1).checkpoint(() -> {});
