@@ -1,6 +1,8 @@
 package io.stretchlog.storage.wal;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
 import io.stretchlog.storage.proto.NodeValueRecord;
@@ -31,12 +33,7 @@ class WalQueueTest {
 
   @Test
   void writesEachRecordOnceAtItsPositionAndNotifiesItsLoop() {
-    List<Scenario> scenarios = new ArrayList<>();
-    Lincheck.runConcurrentTest(INTERLEAVING_COUNT, () -> scenarios.add(new Scenario().runLoops()));
-
-    // Outside the model checker, which calls the equals method that AssertJ's assertions refuse.
-    assertThat(scenarios).hasSizeGreaterThanOrEqualTo(INTERLEAVING_COUNT);
-    scenarios.forEach(Scenario::verifyResult);
+    Lincheck.runConcurrentTest(INTERLEAVING_COUNT, () -> new Scenario().runAndVerify());
   }
 
   private static WalRecord createHint(long groupId, long commitIndex) {
@@ -53,7 +50,7 @@ class WalQueueTest {
 
     private record Notification(long loopMask, long position) {}
 
-    Scenario runLoops() {
+    void runAndVerify() {
       List<Thread> threads =
           List.of(
               new Thread(this::runDirectLoop),
@@ -67,7 +64,7 @@ class WalQueueTest {
       } catch (InterruptedException e) {
         throw new AssertionError(e);
       }
-      return this;
+      verifyResult();
     }
 
     private void runDirectLoop() {
@@ -93,25 +90,29 @@ class WalQueueTest {
       }
     }
 
-    void verifyResult() {
-      assertThat(queue.getDurablePosition()).isEqualTo(writtenRecords.size()).isEqualTo(5);
-      assertThat(queue.getPendingBytes()).isZero();
+    /** Without AssertJ, whose assertions refuse the call of {@code equals} that Lincheck makes. */
+    private void verifyResult() {
+      assertEquals(5, writtenRecords.size());
+      assertEquals(5, queue.getDurablePosition());
+      assertEquals(0, queue.getPendingBytes());
       verifyBatch(0, List.of(DIRECT_RECORD));
       verifyBatch(1, FIRST_BATCH);
       verifyBatch(2, SECOND_BATCH);
-      assertThat(capture.values().containsKey("key"))
-          .isEqualTo(capture.end().position() >= lastPositions[2])
-          .isNotEqualTo(queue.captureNodeValues().values().containsKey("key"));
+      boolean precedesCapture = lastPositions[2] <= capture.end().position();
+      assertEquals(precedesCapture, capture.values().containsKey("key"));
+      assertEquals(!precedesCapture, queue.captureNodeValues().values().containsKey("key"));
     }
 
     private void verifyBatch(int loopIndex, List<WalRecord> records) {
       int endIndex = (int) lastPositions[loopIndex];
-      assertThat(writtenRecords.subList(endIndex - records.size(), endIndex)).isEqualTo(records);
-      if (loopIndex > 0) {
-        assertThat(notifications)
-            .anyMatch(
-                sent -> sent.position() >= endIndex && (sent.loopMask() >> loopIndex & 1) == 1);
+      for (int index = 0; index < records.size(); index++) {
+        assertSame(records.get(index), writtenRecords.get(endIndex - records.size() + index));
       }
+      boolean isNotified = loopIndex == 0;
+      for (Notification sent : notifications) {
+        isNotified |= sent.position() >= endIndex && (sent.loopMask() >> loopIndex & 1) == 1;
+      }
+      assertTrue(isNotified, "no notification for loop " + loopIndex);
     }
   }
 }
