@@ -57,7 +57,8 @@ class ConcurrentLoopsTest {
       assertThat(result.batches()).isNotEmpty();
       for (StoredBatch batch : result.batches()) {
         assertThat(TestBatches.serialize(batch))
-            .isEqualTo(TestBatches.serialize(new StoredBatch(offset, createBatch(groupId, ++offset))));
+            .isEqualTo(
+                TestBatches.serialize(new StoredBatch(offset, createBatch(groupId, ++offset))));
       }
     }
   }

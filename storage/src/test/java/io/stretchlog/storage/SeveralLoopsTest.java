@@ -200,6 +200,18 @@ class SeveralLoopsTest {
   }
 
   @Test
+  void oneLoopUsesTheWholeTailCacheUntilAnotherNeedsItsShare() {
+    appendBatches(1, 2 * TAIL_CACHE_BYTES);
+    assertThat(node.storage.getStats().tailCacheBytes()).isGreaterThan(TAIL_CACHE_BYTES * 9 / 10);
+
+    node.runMaintenance();
+    appendBatches(2, 2 * TAIL_CACHE_BYTES);
+    node.runMaintenance();
+    assertThat(node.storage.getStats().tailCacheBytes())
+        .isBetween(TAIL_CACHE_BYTES * 9L / 10, (long) TAIL_CACHE_BYTES);
+  }
+
+  @Test
   void failedWriteStopsEveryLoop() {
     appendEntry(2);
     node.disk.failNextSync();

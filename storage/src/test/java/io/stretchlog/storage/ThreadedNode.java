@@ -35,13 +35,16 @@ final class ThreadedNode implements AutoCloseable {
   ThreadedNode(Path directory, StorageConfig config, int loopCount) throws IOException {
     loops = Stream.generate(Executors::newSingleThreadExecutor).limit(loopCount).toList();
     loop = loops.getFirst();
-    StorageLoops owners = new StorageLoops(List.copyOf(loops.subList(1, loopCount)), groupId -> (int) (groupId % loopCount));
+    StorageLoops owners =
+        new StorageLoops(
+            List.copyOf(loops.subList(1, loopCount)), groupId -> (int) (groupId % loopCount));
     Disk disk = new FileSystemDisk(directory);
     Random random = new Random();
     DataDirectory.initialize(disk, "cluster", 1, "a", random);
     TestDirectories.raiseFormatVersion(
         disk, Integer.getInteger("formatVersion", FormatVersion.MAX_SUPPORTED));
-    storage = Storage.open(disk, config, threads.getExecutors(loop), owners, System::nanoTime, random);
+    storage =
+        Storage.open(disk, config, threads.getExecutors(loop), owners, System::nanoTime, random);
   }
 
   /** Starts {@code operation} on the loop and waits for the value that it passes on. */

@@ -4,7 +4,6 @@ import io.stretchlog.storage.api.FormatVersion;
 import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.disk.IoContext;
-import io.stretchlog.storage.disk.LoopTotal;
 import java.util.function.IntSupplier;
 
 /** What all logs of one loop share. Loop-owned. */
@@ -15,7 +14,6 @@ final class SegmentContext {
   final StorageConfig config;
   final SegmentTotals totals;
   final TailCache tailCache;
-  final LoopTotal.Part tailCacheBytes;
   final WriteBuffer writeBuffer;
   final ExtentFiles extentFiles;
   final ExtentMerger merger;
@@ -33,8 +31,7 @@ final class SegmentContext {
     this.config = config;
     this.formatVersion = formatVersion;
     this.totals = totals;
-    tailCache = new TailCache(config.tailCacheBytes() / totals.loopCount);
-    tailCacheBytes = totals.tailCacheBytes.createPart(io.loopIndex());
+    tailCache = new TailCache(config.tailCacheBytes(), totals, io.loopIndex());
     extentFiles =
         new ExtentFiles(
             io, WAL_FILES_PER_EXTENT_FILE * config.walFileBytes(), totals.nextExtentFileId);

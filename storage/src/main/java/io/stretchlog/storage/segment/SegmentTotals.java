@@ -13,6 +13,7 @@ final class SegmentTotals {
 
   final AtomicLong nextExtentFileId;
   final LoopTotal tailCacheBytes;
+  final LoopTotal tailCacheBatchCount;
   final LoopTotal bufferedBytes;
   final LoopTotal submittedBytes;
   final LoopTotal extentBytes;
@@ -26,6 +27,7 @@ final class SegmentTotals {
     this.loopCount = loopCount;
     nextExtentFileId = new AtomicLong(firstExtentFileId);
     tailCacheBytes = new LoopTotal(loopCount);
+    tailCacheBatchCount = new LoopTotal(loopCount);
     bufferedBytes = new LoopTotal(loopCount);
     submittedBytes = new LoopTotal(loopCount);
     extentBytes = new LoopTotal(loopCount);

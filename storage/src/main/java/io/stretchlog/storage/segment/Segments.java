@@ -109,8 +109,7 @@ public final class Segments implements SegmentStore {
 
   /** Gives up the memory above this loop's share that other loops have begun to use. */
   public void enforceMemoryLimits() {
-    context.tailCacheBytes.addValue(
-        context.tailCache.getByteCount() - context.tailCacheBytes.getValue());
+    context.tailCache.enforceLimit();
     context.writeBuffer.enforceLimit();
   }
 }

@@ -2,14 +2,16 @@ package io.stretchlog.storage.segment;
 
 import io.stretchlog.storage.api.ReadResult;
 import io.stretchlog.storage.api.StoredBatch;
+import io.stretchlog.storage.disk.LoopTotal;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The most recently appended batches of all logs. Each log has a linked list of small chunks, which
- * are evicted whole and in creation order, so an append and a read at the end touch only the newest
- * chunk. See journal/cpu-per-message.md. Loop-owned, except for {@link Chunk#read}.
+ * The most recently appended batches of one loop's logs. Each log has a linked list of small
+ * chunks, which are evicted whole and in creation order, so an append and a read at the end touch
+ * only the newest chunk. See journal/cpu-per-message.md. Loop-owned, except for {@link Chunk#read}.
+ * The caches of all loops share the limits.
  */
 final class TailCache {
   /** Object headers and references of one cached batch. */
@@ -27,15 +29,19 @@ final class TailCache {
 
   private final long maxBytes;
   private final long maxBatchCount;
+  private final int growthDivisor;
+  private final LoopTotal.Part cachedBytes;
+  private final LoopTotal.Part cachedCount;
   private final ArrayDeque<Chunk> evictionOrder = new ArrayDeque<>();
   private long addedBytes;
   private long addedCount;
-  private long evictedBytes;
-  private long evictedCount;
 
-  TailCache(long maxBytes) {
+  TailCache(long maxBytes, SegmentTotals totals, int loopIndex) {
     this.maxBytes = maxBytes;
     maxBatchCount = Math.max(MIN_BATCH_LIMIT, maxBytes / CACHE_BYTES_PER_BATCH);
+    growthDivisor = GROWTH_PERIOD_DIVISOR * totals.loopCount;
+    cachedBytes = totals.tailCacheBytes.createPart(loopIndex);
+    cachedCount = totals.tailCacheBatchCount.createPart(loopIndex);
   }
 
   /** Caches {@code batch}, and returns the chunk that replaces {@code newest} as its log's last. */
@@ -48,14 +54,27 @@ final class TailCache {
     target.byteCount += batchBytes;
     addedBytes += batchBytes;
     addedCount++;
-    while (getByteCount() > maxBytes || addedCount - evictedCount > maxBatchCount) {
-      evict(evictionOrder.remove());
-    }
+    cachedBytes.addValue(batchBytes);
+    cachedCount.addValue(1);
+    evictExcess();
     return target;
   }
 
+  /** Evicts what the caches of other loops have displaced. */
+  void enforceLimit() {
+    cachedBytes.refreshOtherParts();
+    cachedCount.refreshOtherParts();
+    evictExcess();
+  }
+
+  private void evictExcess() {
+    while (cachedBytes.exceedsShare(maxBytes) || cachedCount.exceedsShare(maxBatchCount)) {
+      evict(evictionOrder.remove());
+    }
+  }
+
   long getByteCount() {
-    return addedBytes - evictedBytes;
+    return cachedBytes.getValue();
   }
 
   private boolean canGrow(Chunk chunk) {
@@ -68,8 +87,8 @@ final class TailCache {
     Chunk chunk =
         new Chunk(
             first.baseOffset(),
-            addedBytes + maxBytes / GROWTH_PERIOD_DIVISOR,
-            addedCount + maxBatchCount / GROWTH_PERIOD_DIVISOR);
+            addedBytes + maxBytes / growthDivisor,
+            addedCount + maxBatchCount / growthDivisor);
     chunk.previous = previous;
     if (previous != null) {
       previous.next = chunk;
@@ -79,8 +98,8 @@ final class TailCache {
   }
 
   private void evict(Chunk chunk) {
-    evictedBytes += chunk.byteCount;
-    evictedCount += chunk.batchCount;
+    cachedBytes.addValue(-chunk.byteCount);
+    cachedCount.addValue(-chunk.batchCount);
     chunk.batches = null;
     if (chunk.next != null) {
       chunk.next.previous = null;

@@ -19,7 +19,7 @@ class TailCacheTest {
 
   @Test
   void servesRecentBatchesOfBusyAndQuietLogsWithinItsLimit() {
-    TailCache cache = new TailCache(MAX_BYTES);
+    TailCache cache = new TailCache(MAX_BYTES, new SegmentTotals(1, 0), 0);
     Random random = new Random(1);
     TailCache.Chunk[] tails = new TailCache.Chunk[LOG_COUNT];
     long[] endOffsets = new long[LOG_COUNT];
@@ -55,7 +55,7 @@ class TailCacheTest {
 
   @Test
   void missesOffsetsBeforeAGap() {
-    TailCache cache = new TailCache(MAX_BYTES);
+    TailCache cache = new TailCache(MAX_BYTES, new SegmentTotals(1, 0), 0);
     TailCache.Chunk tail = cache.add(null, new StoredBatch(0, BATCH));
     tail = cache.add(tail, new StoredBatch(10, BATCH));
 
