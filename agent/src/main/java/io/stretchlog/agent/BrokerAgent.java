@@ -15,7 +15,8 @@ import io.stretchlog.partition.SettingsSource;
 import io.stretchlog.partition.backfill.SourceGenerations;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.api.GroupLocator;
-import io.stretchlog.replication.api.Groups;
+import io.stretchlog.replication.api.LoopTable;
+import io.stretchlog.replication.api.NodeGroups;
 import io.stretchlog.storage.SmallFileStore;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
@@ -23,6 +24,7 @@ import io.stretchlog.transport.PeerAddress;
 import io.stretchlog.transport.Transport;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,11 +32,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Connects a broker to the controllers: it keeps the metadata image, makes the local replicas match
- * it, and takes part in the permit protocol. Runs on the core loop.
+ * it, and takes part in the permit protocol. Runs on the core loop, except for the methods that
+ * implement {@link GroupLocator} and {@link SourceGenerations}, which are thread-safe.
  */
 public final class BrokerAgent {
   /** The counter that holds the number of local replicas with a gap. */
@@ -56,20 +58,21 @@ public final class BrokerAgent {
    *
    * @param worker runs CPU-bound work off the loop
    * @param checkpoint runs its argument once everything written or deleted so far is durable
-   * @param storedGroupIds lists the groups that have any state on disk
+   * @param partitionHosts by loop index
+   * @param storedGroupIds the groups that had any state on disk at the start
    * @param onRejected receives the reason for which the cluster refuses this broker
    */
   public record Environment(
       SmallFileStore files,
       Executor worker,
       Consumer<Runnable> checkpoint,
-      ReplicaHost partitionHost,
-      Supplier<List<Long>> storedGroupIds,
+      List<ReplicaHost> partitionHosts,
+      List<Long> storedGroupIds,
       Consumer<String> onRejected) {}
 
   private final EventLoop loop;
   private final Transport transport;
-  private final Groups groups;
+  private final NodeGroups groups;
   private final MetadataSubscription metadata;
   private final ReplicaManager replicas;
   private final NodeAgent nodeAgent;
@@ -86,7 +89,7 @@ public final class BrokerAgent {
   public BrokerAgent(
       EventLoop loop,
       Transport transport,
-      Groups groups,
+      NodeGroups groups,
       AgentConfig config,
       Environment environment)
       throws IOException {
@@ -97,13 +100,16 @@ public final class BrokerAgent {
     metadata =
         new MetadataSubscription(
             loop, environment.worker(), environment.files(), controllers, this::holdsReadLease);
+    LoopTable table = groups.getLoops().getTable();
+    limitCoreGroups(table, metadata.getImage());
+    // The first listener, so that nothing acts on a group before it has its owner.
+    metadata.addListener((_, image, _) -> limitCoreGroups(table, image));
     replicas = new ReplicaManager(loop, transport, groups, metadata, environment);
     clientRamp =
         new ClientRamp(
             loop,
             transport,
             groups,
-            replicas,
             metadata,
             config.tuning().get(Settings.CONTROLLER_MAX_CLIENT_RAMP_MS),
             this::startServing);
@@ -133,6 +139,14 @@ public final class BrokerAgent {
     List<Integer> controllerIds = config.controllers().stream().map(PeerAddress::nodeId).toList();
     leases = new BrokerLeases(loop, transport, metadata, controllerIds, new LeaseHolder());
     nodeAgent.setLeaseGrantor(new LeaseGrantor(loop, transport, metadata, leases));
+  }
+
+  /** The coordinators call the groups of the consumer offsets topic synchronously. */
+  private static void limitCoreGroups(LoopTable table, MetadataImage image) {
+    Topic offsetsTopic = image.findTopic(Topic.CONSUMER_OFFSETS);
+    if (offsetsTopic != null) {
+      table.limitCoreGroups(Collections.max(offsetsTopic.groupIds()));
+    }
   }
 
   /** Sets the host of {@link Topic#CONSUMER_OFFSETS}. Call it before {@link #start}. */

@@ -7,6 +7,8 @@ import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.replication.api.GroupStatus;
 import io.stretchlog.replication.api.Groups;
+import io.stretchlog.replication.api.NodeGroups;
+import io.stretchlog.replication.api.OwnerLoops;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.Transport;
@@ -14,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,9 +49,9 @@ final class ClientRamp {
 
   private final EventLoop loop;
   private final Transport transport;
-  private final Groups groups;
+  private final NodeGroups groups;
   private final NodeHealth health;
-  private final LocalReplicas replicas;
+
   private final MetadataSource metadata;
   private final long maxStepMillis;
   private final Runnable startServing;
@@ -56,8 +60,7 @@ final class ClientRamp {
   ClientRamp(
       EventLoop loop,
       Transport transport,
-      Groups groups,
-      LocalReplicas replicas,
+      NodeGroups groups,
       MetadataSource metadata,
       long maxRampMillis,
       Runnable startServing) {
@@ -65,7 +68,7 @@ final class ClientRamp {
     this.transport = transport;
     this.groups = groups;
     health = groups.getHealth();
-    this.replicas = replicas;
+
     this.metadata = metadata;
     this.maxStepMillis = maxRampMillis / PeerFlags.SHARE_COUNT;
     this.startServing = startServing;
@@ -73,8 +76,7 @@ final class ClientRamp {
 
   /** Call it once, when the replicas are open. */
   void start() {
-    awaitLeaders(
-        new ArrayList<>(replicas.listGroupIds()), LEADER_TIMEOUT_MILLIS / LEADER_POLL_MILLIS);
+    awaitLeaders(LEADER_TIMEOUT_MILLIS / LEADER_POLL_MILLIS);
   }
 
   void close() {
@@ -82,13 +84,16 @@ final class ClientRamp {
   }
 
   /** Until a replica knows its leader, another broker of the region serves its clients faster. */
-  private void awaitLeaders(List<Long> groupIds, long remainingPollCount) {
-    groupIds.removeIf(this::hasLeader);
-    if (groupIds.isEmpty() || remainingPollCount == 0) {
-      awaitCatchUp(loop.nanoTime() + CATCH_UP_TIMEOUT_NANOS);
-    } else {
-      schedule(LEADER_POLL_MILLIS, () -> awaitLeaders(groupIds, remainingPollCount - 1));
-    }
+  private void awaitLeaders(long remainingPollCount) {
+    groups.queryGroups(
+        owned -> owned.listOpenGroupIds().stream().allMatch(groupId -> hasLeader(owned, groupId)),
+        answers -> {
+          if (!answers.contains(false) || remainingPollCount == 0) {
+            awaitCatchUp(loop.nanoTime() + CATCH_UP_TIMEOUT_NANOS);
+          } else {
+            schedule(LEADER_POLL_MILLIS, () -> awaitLeaders(remainingPollCount - 1));
+          }
+        });
   }
 
   private void awaitCatchUp(long deadlineNanos) {
@@ -105,7 +110,17 @@ final class ClientRamp {
       LOGGER.info("Broker {} takes clients before it has caught up", getNodeId());
       startRamp();
     } else {
-      new ReadCheck(retry).start();
+      OwnerLoops loops = groups.getLoops();
+      loops.<Boolean>queryAll(
+          (loopIndex, onAnswer) ->
+              new ReadCheck(loops, loopIndex, groups.getGroups(loopIndex), onAnswer).start(),
+          answers -> {
+            if (answers.contains(false)) {
+              retry.run();
+            } else {
+              schedule(0, this::startRamp);
+            }
+          });
     }
   }
 
@@ -143,14 +158,15 @@ final class ClientRamp {
   private void startRamp() {
     health.setWithheldShareCount(PeerFlags.SHARE_COUNT - 1);
     startServing.run();
-    long startEntryCount = countCommittedEntries();
-    schedule(
-        FIRST_STEP_MILLIS,
-        () -> {
-          long entryRate = (countCommittedEntries() - startEntryCount) * 1_000 / FIRST_STEP_MILLIS;
-          takeShare(
-              1, Math.clamp(maxStepMillis * entryRate / FULL_RAMP_ENTRY_RATE, 0, maxStepMillis));
-        });
+    countCommittedEntries(startCount ->
+        schedule(
+            FIRST_STEP_MILLIS,
+            () -> countCommittedEntries(count -> takeSecondShare(count - startCount))));
+  }
+
+  private void takeSecondShare(long newEntryCount) {
+    long entryRate = newEntryCount * 1_000 / FIRST_STEP_MILLIS;
+    takeShare(1, Math.clamp(maxStepMillis * entryRate / FULL_RAMP_ENTRY_RATE, 0, maxStepMillis));
   }
 
   private void takeShare(int shareIndex, long stepMillis) {
@@ -163,15 +179,18 @@ final class ClientRamp {
     }
   }
 
-  private long countCommittedEntries() {
-    return replicas.listGroupIds().stream()
-        .map(groups::getStatus)
-        .filter(Objects::nonNull)
-        .mapToLong(GroupStatus::commitIndex)
-        .sum();
+  private void countCommittedEntries(LongConsumer callback) {
+    groups.queryGroups(
+        owned ->
+            owned.listOpenGroupIds().stream()
+                .map(owned::getStatus)
+                .filter(Objects::nonNull)
+                .mapToLong(GroupStatus::commitIndex)
+                .sum(),
+        counts -> callback.accept(counts.stream().mapToLong(Long::longValue).sum()));
   }
 
-  private boolean hasLeader(long groupId) {
+  private static boolean hasLeader(Groups groups, long groupId) {
     return groups.getLeaderNodeId(groupId) != Groups.NO_NODE;
   }
 
@@ -189,24 +208,29 @@ final class ClientRamp {
         });
   }
 
-  /**
-   * Times a ReadIndex on a sample of the groups, and starts the ramp if the broker has caught up.
-   */
-  private final class ReadCheck {
-    private final Runnable retry;
-    private final long startNanos = loop.nanoTime();
+  /** Times a ReadIndex on a sample of one loop's groups, and passes whether they have caught up. */
+  private static final class ReadCheck {
+    private final EventLoop loop;
+    private final Groups groups;
+    private final int maxReadCount;
+    private final Consumer<Boolean> callback;
+    private final long startNanos;
     private int outstandingCount = 1;
     private boolean hasFailed;
 
-    ReadCheck(Runnable retry) {
-      this.retry = retry;
+    ReadCheck(OwnerLoops loops, int loopIndex, Groups groups, Consumer<Boolean> callback) {
+      this.groups = groups;
+      this.callback = callback;
+      loop = loops.getLoop(loopIndex);
+      maxReadCount = Math.ceilDiv(MAX_READ_COUNT, loops.getCount());
+      startNanos = loop.nanoTime();
     }
 
     void start() {
-      List<Long> groupIds = new ArrayList<>(replicas.listGroupIds());
-      groupIds.removeIf(groupId -> !hasLeader(groupId) || groups.isDetached(groupId));
+      List<Long> groupIds = new ArrayList<>(groups.listOpenGroupIds());
+      groupIds.removeIf(groupId -> !hasLeader(groups, groupId) || groups.isDetached(groupId));
       Collections.shuffle(groupIds, loop.getRandom());
-      for (long groupId : groupIds.subList(0, Math.min(groupIds.size(), MAX_READ_COUNT))) {
+      for (long groupId : groupIds.subList(0, Math.min(groupIds.size(), maxReadCount))) {
         outstandingCount++;
         groups.confirmRead(groupId, this::completeRead);
       }
@@ -219,13 +243,10 @@ final class ClientRamp {
         return;
       }
       // Gaps are checked last, because a read may have waited for the snapshot that creates one.
-      if (hasFailed
-          || loop.nanoTime() - startNanos > MAX_READ_NANOS
-          || replicas.listGroupIds().stream().anyMatch(groups::hasGaps)) {
-        retry.run();
-      } else {
-        schedule(0, ClientRamp.this::startRamp);
-      }
+      callback.accept(
+          !hasFailed
+              && loop.nanoTime() - startNanos <= MAX_READ_NANOS
+              && groups.listOpenGroupIds().stream().noneMatch(groups::hasGaps));
     }
   }
 }

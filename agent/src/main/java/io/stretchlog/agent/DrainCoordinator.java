@@ -7,7 +7,7 @@ import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.wire.Wire;
-import io.stretchlog.replication.api.Groups;
+import io.stretchlog.replication.api.NodeGroups;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.Transport;
@@ -41,8 +41,7 @@ final class DrainCoordinator {
 
   private final EventLoop loop;
   private final Transport transport;
-  private final Groups groups;
-  private final LocalReplicas replicas;
+  private final NodeGroups groups;
   private final MetadataSource metadata;
   private final ControllerChannel controllers;
   private final AbsenceDetector detector;
@@ -66,8 +65,7 @@ final class DrainCoordinator {
   DrainCoordinator(
       EventLoop loop,
       Transport transport,
-      Groups groups,
-      LocalReplicas replicas,
+      NodeGroups groups,
       MetadataSource metadata,
       ControllerChannel controllers,
       long clientDrainMillis,
@@ -75,7 +73,7 @@ final class DrainCoordinator {
     this.loop = loop;
     this.transport = transport;
     this.groups = groups;
-    this.replicas = replicas;
+
     this.metadata = metadata;
     this.controllers = controllers;
     this.clientDrainNanos = TimeUnit.MILLISECONDS.toNanos(clientDrainMillis);
@@ -103,12 +101,10 @@ final class DrainCoordinator {
 
   /** Returns whether the node leads no group and its clients have had time to leave. */
   boolean isDrained() {
-    int nodeId = transport.getLocalNode().nodeId();
     return isDraining
         && loop.nanoTime() - drainStartNanos >= clientDrainNanos
         && areClientsDrained.getAsBoolean()
-        && replicas.listGroupIds().stream()
-            .noneMatch(groupId -> groups.getLeaderNodeId(groupId) == nodeId);
+        && groups.getLedGroupCount() == 0;
   }
 
   /** Acts on the current image. Idempotent. */

@@ -1,7 +1,6 @@
 package io.stretchlog.agent;
 
 import io.stretchlog.metadata.MetadataImage;
-import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.replication.api.GroupStatus;
@@ -14,11 +13,12 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Describes the groups that this node leads, for the node's periodic report. It examines, in
- * slices, only the groups that have changed, and all of them when a placement has.
+ * Describes the groups of one loop that this node leads, for the node's periodic report. It
+ * examines, in slices, only the groups that have changed, and all of them when a placement has.
  */
 final class GroupScanner {
   private static final int GROUPS_PER_SLICE = 512;
@@ -35,8 +35,8 @@ final class GroupScanner {
 
   private final EventLoop loop;
   private final Groups groups;
-  private final LocalReplicas replicas;
-  private final MetadataSource metadata;
+
+  private final Supplier<MetadataImage> images;
   private final int localNodeId;
   private final SortedMap<Long, LedGroup> ledGroups = new TreeMap<>();
 
@@ -46,26 +46,22 @@ final class GroupScanner {
   private MetadataImage scannedImage = MetadataImage.EMPTY;
   private long scanCount;
 
-  GroupScanner(
-      EventLoop loop,
-      Groups groups,
-      LocalReplicas replicas,
-      MetadataSource metadata,
-      int localNodeId) {
+  GroupScanner(EventLoop loop, Groups groups, Supplier<MetadataImage> images, int localNodeId) {
+
     this.loop = loop;
     this.groups = groups;
-    this.replicas = replicas;
-    this.metadata = metadata;
+
+    this.images = images;
     this.localNodeId = localNodeId;
   }
 
   /** Passes a report with the group fields set. Only one scan may run at a time. */
   void scanGroups(Consumer<Wire.NodeReport.Builder> callback) {
-    List<Long> localGroupIds = replicas.listGroupIds();
+    List<Long> localGroupIds = groups.listOpenGroupIds();
     Set<Long> groupIds = groups.pollChangedGroupIds();
     groupIds.addAll(advancedGroupIds);
     advancedGroupIds.clear();
-    MetadataImage image = metadata.getImage();
+    MetadataImage image = images.get();
     if (scanCount++ % SCANS_PER_FULL_SCAN == 0 || !image.sharesPlacementsWith(scannedImage)) {
       scannedImage = image;
       groupIds.addAll(localGroupIds);
@@ -94,13 +90,13 @@ final class GroupScanner {
       loop.scheduleMillis(1, () -> scanSlice(groupIds, report, callback));
     } else {
       ledGroups.forEach((groupId, group) -> addLedGroup(groupId, group, report));
-      callback.accept(report);
+      callback.accept(report.addAllStoppedGroupIds(groups.listStoppedGroupIds()));
     }
   }
 
   private void removeLedGroup(long groupId, Wire.NodeReport.Builder report) {
     LedGroup previous = ledGroups.remove(groupId);
-    if (previous == null || replicas.findIdentity(groupId) == null) {
+    if (previous == null || groups.findIdentity(groupId) == null) {
       return;
     }
     int leaderNodeId = groups.getLeaderNodeId(groupId);
@@ -131,7 +127,7 @@ final class GroupScanner {
         lagging.addNodeIds(member.replica().nodeId()).setIsOnlyBackfilling(isOnlyBackfilling);
       }
     }
-    Partition partition = metadata.getImage().findPartition(groupId);
+    Partition partition = images.get().findPartition(groupId);
     return new LedGroup(
         status.commitIndex(),
         previous == null ? 0 : status.commitIndex() - previous.commitIndex(),

@@ -33,8 +33,6 @@ import org.slf4j.LoggerFactory;
  */
 final class MetadataSubscription implements MetadataSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataSubscription.class);
-  private static final String SNAPSHOT_FILE = "metadata-snapshot";
-  private static final String DELTAS_FILE = "metadata-deltas";
   private static final int MAX_DELTAS_FILE_BYTES = 64 << 10;
 
   /** Allows for a snapshot on a slow link. A stalled controller or link ends the session sooner. */
@@ -52,10 +50,12 @@ final class MetadataSubscription implements MetadataSource {
   private final List<MetadataListener> listeners = new ArrayList<>();
   private final List<Runnable> leaseListeners = new ArrayList<>();
   private final BooleanSupplier holdsLease;
-  private MetadataImage image = MetadataImage.EMPTY;
+
+  /** Replica loops read it. */
+  private volatile MetadataImage image;
 
   /** The deltas from the stored snapshot to {@link #image}. */
-  private Wire.DeltaList storedDeltas = Wire.DeltaList.getDefaultInstance();
+  private Wire.DeltaList storedDeltas;
 
   private @Nullable ReplicaSyncState syncState;
   private @Nullable PeerMetadataFetcher peers;
@@ -75,20 +75,9 @@ final class MetadataSubscription implements MetadataSource {
     this.files = files;
     this.holdsLease = holdsLease;
     this.controllers = controllers;
-    byte[] snapshot = files.read(SNAPSHOT_FILE);
-    if (snapshot != null) {
-      image = image.apply(MetadataCodec.decodeDelta(ByteString.copyFrom(snapshot)));
-    }
-    byte[] deltas = files.read(DELTAS_FILE);
-    for (ByteString bytes :
-        Wire.DeltaList.parseFrom(deltas == null ? new byte[0] : deltas).getDeltasList()) {
-      MetadataDelta delta = MetadataCodec.decodeDelta(bytes);
-      // Deltas from before the snapshot remain in the file until it is next written.
-      if (delta.baseVersion() == image.getVersion()) {
-        image = image.apply(delta);
-        storedDeltas = storedDeltas.toBuilder().addDeltas(bytes).build();
-      }
-    }
+    StoredMetadata stored = StoredMetadata.readFrom(files::read);
+    image = stored.image();
+    storedDeltas = stored.deltas();
   }
 
   @Override
@@ -211,12 +200,12 @@ final class MetadataSubscription implements MetadataSource {
     Wire.DeltaList allDeltas = previousDeltas.toBuilder().mergeFrom(deltas).build();
     if (hasSnapshot || allDeltas.getSerializedSize() > MAX_DELTAS_FILE_BYTES) {
       storeUpdate(
-          SNAPSHOT_FILE,
+          StoredMetadata.SNAPSHOT_FILE,
           MetadataCodec.encodeSnapshot(current).toByteArray(),
           Wire.DeltaList.getDefaultInstance(),
           steps);
     } else {
-      storeUpdate(DELTAS_FILE, allDeltas.toByteArray(), allDeltas, steps);
+      storeUpdate(StoredMetadata.DELTAS_FILE, allDeltas.toByteArray(), allDeltas, steps);
     }
   }
 

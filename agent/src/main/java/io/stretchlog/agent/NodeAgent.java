@@ -9,7 +9,7 @@ import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.wire.Wire;
-import io.stretchlog.replication.api.Groups;
+import io.stretchlog.replication.api.NodeGroups;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.PeerAddress;
@@ -49,7 +49,7 @@ public final class NodeAgent {
 
   private final EventLoop loop;
   private final Transport transport;
-  private final Groups groups;
+  private final NodeGroups groups;
   private final LocalReplicas replicas;
   private final MetadataSource metadata;
   private final ControllerChannel controllers;
@@ -59,7 +59,10 @@ public final class NodeAgent {
   private final Node self;
   private final PeerDirectory peers;
   private final DrainCoordinator drain;
-  private final GroupScanner scanner;
+
+  /** By loop index. */
+  private final List<GroupScanner> scanners = new ArrayList<>();
+
   private final LoopbackRpc<Wire.AgentRequest, Wire.AgentResponse> agentRpc;
   private final List<Consumer<Wire.NodeReport.Builder>> reportSources = new ArrayList<>();
   private long reportCount;
@@ -76,7 +79,7 @@ public final class NodeAgent {
   public NodeAgent(
       EventLoop loop,
       Transport transport,
-      Groups groups,
+      NodeGroups groups,
       LocalReplicas replicas,
       MetadataSource metadata,
       ControllerChannel controllers,
@@ -108,12 +111,15 @@ public final class NodeAgent {
             loop,
             transport,
             groups,
-            replicas,
             metadata,
             controllers,
             self.isBroker() ? config.tuning().get(Settings.CONTROLLER_CLIENT_DRAIN_MS) : 0,
             config.tuning().get(Settings.CONTROLLER_SHUTDOWN_DRAIN_TIMEOUT_MS));
-    scanner = new GroupScanner(loop, groups, replicas, metadata, self.nodeId());
+    for (int index = 0; index < groups.getLoops().getCount(); index++) {
+      EventLoop ownerLoop = groups.getLoops().getLoop(index);
+      scanners.add(
+          new GroupScanner(ownerLoop, groups.getGroups(index), metadata::getImage, self.nodeId()));
+    }
     agentRpc =
         new LoopbackRpc<>(
             loop,
@@ -121,7 +127,7 @@ public final class NodeAgent {
             Service.BROKER_AGENT,
             Wire.AgentRequest.parser(),
             Wire.AgentResponse.parser());
-    agentRpc.setHandler(new ProbeResponder(loop, groups, replicas, this::createProbeResponse));
+    agentRpc.setHandler(new ProbeRouter(groups, this::createProbeResponse));
   }
 
   /** Has {@code source} add its fields to every report. */
@@ -212,10 +218,21 @@ public final class NodeAgent {
       groups.onAssignedGroupsOpened();
     }
     drain.update();
-    scanner.scanGroups(report -> {
-      sendReport(report);
-      loop.scheduleMillis(REPORT_INTERVAL_MILLIS, this::runPeriodicTasks);
-    });
+    groups
+        .getLoops()
+        .<Wire.NodeReport.Builder>queryAll(
+            (loopIndex, onAnswer) -> scanners.get(loopIndex).scanGroups(onAnswer),
+            parts -> {
+              sendReport(mergeScans(parts));
+              loop.scheduleMillis(REPORT_INTERVAL_MILLIS, this::runPeriodicTasks);
+            });
+  }
+
+  private static Wire.NodeReport.Builder mergeScans(List<Wire.NodeReport.Builder> parts) {
+    int replicaCount = parts.stream().mapToInt(Wire.NodeReport.Builder::getReplicaCount).sum();
+    Wire.NodeReport.Builder report = parts.getFirst();
+    parts.stream().skip(1).forEach(part -> report.mergeFrom(part.build()));
+    return report.setReplicaCount(replicaCount);
   }
 
   private void registerIfNeeded() {
@@ -247,7 +264,6 @@ public final class NodeAgent {
     report
         .setMetadataVersion(metadata.getImage().getVersion())
         .setIsApplyingMetadata(!replicas.isIdle())
-        .addAllStoppedGroupIds(groups.listStoppedGroupIds())
         .setIsDraining(drain.isDraining())
         .setIsServing(owner.isServing());
     transport.getPeers().forEach(peer -> report.addConnectedNodeIds(peer.nodeId()));

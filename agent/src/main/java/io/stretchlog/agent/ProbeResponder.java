@@ -6,16 +6,14 @@ import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.api.GroupStatus;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.transport.EventLoop;
-import io.stretchlog.transport.NodeInfo;
-import io.stretchlog.transport.RpcHandler;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Executes the controller leader's group commands, and answers its probes with fresh evidence. */
-final class ProbeResponder implements RpcHandler<Wire.AgentRequest, Wire.AgentResponse> {
+/** Executes group commands and collects fresh evidence, on the loop that owns the groups. */
+final class ProbeResponder {
   /** How long followers have to acknowledge what was committed when the probe arrived. */
   private static final long CATCH_UP_TIMEOUT_MILLIS = 500;
 
@@ -43,34 +41,28 @@ final class ProbeResponder implements RpcHandler<Wire.AgentRequest, Wire.AgentRe
 
   private final EventLoop loop;
   private final Groups groups;
-  private final LocalReplicas replicas;
-  private final Function<Wire.AgentRequest, Wire.AgentResponse.Builder> responseFactory;
 
-  ProbeResponder(
-      EventLoop loop,
-      Groups groups,
-      LocalReplicas replicas,
-      Function<Wire.AgentRequest, Wire.AgentResponse.Builder> responseFactory) {
+  ProbeResponder(EventLoop loop, Groups groups) {
     this.loop = loop;
     this.groups = groups;
-    this.replicas = replicas;
-    this.responseFactory = responseFactory;
   }
 
-  @Override
-  public void onRequest(
-      NodeInfo peer, Wire.AgentRequest request, Consumer<Wire.AgentResponse> responder) {
-    Wire.AgentResponse.Builder response = responseFactory.apply(request);
+  /** Passes a response that has only refusals and evidence. */
+  void answerProbe(
+      List<Wire.GroupCommand> commands,
+      List<Long> groupIds,
+      Consumer<Wire.AgentResponse> responder) {
+    Wire.AgentResponse.Builder response = Wire.AgentResponse.newBuilder();
     PendingResponse pending = new PendingResponse(() -> responder.accept(response.build()));
     Runnable onCollected = pending.startStep();
-    for (Wire.GroupCommand command : request.getCommandsList()) {
+    for (Wire.GroupCommand command : commands) {
       String refusal = executeCommand(command, pending);
       if (refusal != null) {
         response.putRefusals(command.getGroupId(), refusal);
       }
     }
     Map<Long, Long> requiredIndexes = new LinkedHashMap<>();
-    for (long groupId : request.getProbeGroupIdsList()) {
+    for (long groupId : groupIds) {
       GroupStatus status = groups.getStatus(groupId);
       if (status != null) {
         requiredIndexes.put(groupId, status.commitIndex());
@@ -124,7 +116,7 @@ final class ProbeResponder implements RpcHandler<Wire.AgentRequest, Wire.AgentRe
         .entrySet()
         .removeIf(entry -> {
           GroupStatus status = groups.getStatus(entry.getKey());
-          ReplicaId self = replicas.findIdentity(entry.getKey());
+          ReplicaId self = groups.findIdentity(entry.getKey());
           if (status == null || self == null) {
             return true;
           }

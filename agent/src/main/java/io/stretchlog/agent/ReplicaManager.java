@@ -9,8 +9,10 @@ import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.TopicConfig;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.api.Groups;
+import io.stretchlog.replication.api.NodeGroups;
+import io.stretchlog.replication.api.OwnerLoops;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.LoopBridge;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.PeerInterest;
 import io.stretchlog.transport.Service;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Opens and deletes a broker's replicas so that they match the metadata image. It works in slices,
- * so that thousands of changes do not stall the loop.
+ * so that thousands of changes do not stall a loop. It runs on the core loop, and starts a slice
+ * when the owners of the groups have applied the previous one.
  *
  * <p>A replica is deleted only when the image proves that its topic is gone or that it has left its
  * group. Data of a previous disk id stays, and shortens the catch-up of the replica that succeeds
@@ -44,7 +47,8 @@ final class ReplicaManager implements LocalReplicas {
 
   private final EventLoop loop;
   private final Transport transport;
-  private final Groups groups;
+  private final NodeGroups groups;
+  private final OwnerLoops loops;
   private final MetadataSource metadata;
   private final BrokerAgent.Environment environment;
   private final NodeInfo localNode;
@@ -61,21 +65,23 @@ final class ReplicaManager implements LocalReplicas {
 
   private final SortedMap<Long, Integer> purgingGenerations = new TreeMap<>();
   private @Nullable ReplicaHost offsetsHost;
-  private boolean hasAppliedCurrentImage;
+  private volatile boolean hasAppliedCurrentImage;
   private boolean isPurgeRunning;
   private boolean isSliceScheduled;
+  private boolean isSliceRunning;
   private boolean isClosed;
 
   ReplicaManager(
       EventLoop loop,
       Transport transport,
-      Groups groups,
+      NodeGroups groups,
       MetadataSource metadata,
       BrokerAgent.Environment environment)
       throws IOException {
     this.loop = loop;
     this.transport = transport;
     this.groups = groups;
+    loops = groups.getLoops();
     this.metadata = metadata;
     this.environment = environment;
     this.localNode = transport.getLocalNode();
@@ -91,7 +97,7 @@ final class ReplicaManager implements LocalReplicas {
   }
 
   void start() {
-    unopenedGroupIds.addAll(environment.storedGroupIds().get());
+    unopenedGroupIds.addAll(environment.storedGroupIds());
     metadata.addListener(this::handleImageChange);
     markAssignedGroups(metadata.getImage().getPartitions());
     scheduleSlice();
@@ -103,29 +109,21 @@ final class ReplicaManager implements LocalReplicas {
 
   @Override
   public boolean isIdle() {
-    return dirtyGroupIds.isEmpty();
+    return dirtyGroupIds.isEmpty() && !isSliceRunning;
   }
 
-  /** Returns whether the replicas have matched an image that is newer than this process. */
+  /**
+   * Returns whether the replicas have matched an image that is newer than this process.
+   * Thread-safe.
+   */
   boolean hasAppliedCurrentImage() {
-    hasAppliedCurrentImage |= isIdle() && isCurrent(metadata.getImage());
+
     return hasAppliedCurrentImage;
   }
 
   /** Returns the brokers that share a group with this one. */
   Set<Integer> getPeerNodeIds() {
     return Collections.unmodifiableSet(peerNodeIds);
-  }
-
-  @Override
-  public List<Long> listGroupIds() {
-    return List.copyOf(openReplicas.keySet());
-  }
-
-  @Override
-  public @Nullable ReplicaId findIdentity(long groupId) {
-    OpenReplica replica = openReplicas.get(groupId);
-    return replica == null ? null : replica.self();
   }
 
   private void handleImageChange(MetadataImage previous, MetadataImage image, MetadataDelta delta) {
@@ -163,7 +161,10 @@ final class ReplicaManager implements LocalReplicas {
   }
 
   private void scheduleSlice() {
-    if (!isSliceScheduled && !dirtyGroupIds.isEmpty()) {
+    if (isIdle() && isCurrent(metadata.getImage())) {
+      hasAppliedCurrentImage = true;
+    }
+    if (!isSliceScheduled && !isSliceRunning && !dirtyGroupIds.isEmpty()) {
       isSliceScheduled = true;
       // A timer rather than a task, so that the loop polls its sockets between slices.
       loop.scheduleNanos(1, this::runSlice);
@@ -175,10 +176,17 @@ final class ReplicaManager implements LocalReplicas {
     if (isClosed) {
       return;
     }
-    for (int count = 0; count < GROUPS_PER_SLICE && !dirtyGroupIds.isEmpty(); count++) {
+    isSliceRunning = true;
+    int sliceSize = GROUPS_PER_SLICE * loops.getPartitionLoopCount();
+    for (int count = 0; count < sliceSize && !dirtyGroupIds.isEmpty(); count++) {
       reconcileGroup(dirtyGroupIds.removeFirst());
     }
-    if (dirtyGroupIds.isEmpty()) {
+    loops.runOnAll((_, onComplete) -> onComplete.run(), this::finishSlice);
+  }
+
+  private void finishSlice() {
+    isSliceRunning = false;
+    if (dirtyGroupIds.isEmpty() && !isClosed) {
       removeFormerPeers();
       commitPurges();
     }
@@ -190,10 +198,13 @@ final class ReplicaManager implements LocalReplicas {
     Partition partition = image.findPartition(groupId);
     ReplicaId self =
         partition == null ? null : partition.findMember(localNode.nodeId(), localNode.diskId());
+    int loopIndex = loops.getTable().getLoopIndex(groupId);
+    LoopBridge owner = loops.getBridge(loopIndex);
     OpenReplica open = openReplicas.get(groupId);
     if (open != null && !open.self().equals(self)) {
       openReplicas.remove(groupId);
-      open.host().deleteReplica(groupId);
+      ReplicaHost formerHost = open.host();
+      owner.runOnOwner(() -> formerHost.deleteReplica(groupId));
       open = null;
     }
     if (partition == null || self == null) {
@@ -202,12 +213,18 @@ final class ReplicaManager implements LocalReplicas {
               ? groupId < image.getNextGroupId()
               : !partition.hasMemberOn(localNode.nodeId());
       if (isGone && isCurrent(image) && unopenedGroupIds.remove(groupId)) {
-        environment.partitionHost().deleteReplica(groupId);
+        deleteStoredState(groupId);
       }
       return;
     }
     Topic topic = image.getTopic(partition.topicId());
-    ReplicaHost host = topic.isInternal() ? offsetsHost : environment.partitionHost();
+    if (topic.isInternal() && !owner.isDirect()) {
+      throw new IllegalStateException(
+          "group %d of %s belongs to replica loop %d, because an earlier image named other groups; restart this broker"
+              .formatted(groupId, topic.name(), loopIndex));
+    }
+    ReplicaHost host =
+        topic.isInternal() ? offsetsHost : environment.partitionHosts().get(loopIndex);
     if (host == null || purgeIfDiverged(partition, self)) {
       return;
     }
@@ -217,16 +234,26 @@ final class ReplicaManager implements LocalReplicas {
       unopenedGroupIds.remove(groupId);
       List<ReplicaId> initialVoters =
           partition.initialVoters().contains(self) ? partition.initialVoters() : List.of();
-      host.openReplica(
-          groupId, self, initialVoters, partition.preferredLeaderNodeId(), topic.config());
+      owner.runOnOwner(() ->
+          host.openReplica(
+              groupId, self, initialVoters, partition.preferredLeaderNodeId(), topic.config()));
       return;
     }
     if (open.partition().preferredLeaderNodeId() != partition.preferredLeaderNodeId()) {
-      groups.setPreferredLeader(groupId, partition.preferredLeaderNodeId());
+      owner.runOnOwner(() ->
+          groups
+              .getGroups(loopIndex)
+              .setPreferredLeader(groupId, partition.preferredLeaderNodeId()));
     }
     if (!open.config().equals(topic.config())) {
-      host.updateConfig(groupId, topic.config());
+      owner.runOnOwner(() -> host.updateConfig(groupId, topic.config()));
     }
+  }
+
+  private void deleteStoredState(long groupId) {
+    int loopIndex = loops.getTable().getLoopIndex(groupId);
+    ReplicaHost host = environment.partitionHosts().get(loopIndex);
+    loops.getBridge(loopIndex).runOnOwner(() -> host.deleteReplica(groupId));
   }
 
   /**
@@ -240,7 +267,7 @@ final class ReplicaManager implements LocalReplicas {
         || purgedGenerations.getOrDefault(groupId, 0) >= generation) {
       return false;
     }
-    environment.partitionHost().deleteReplica(groupId);
+    deleteStoredState(groupId);
     purgingGenerations.put(groupId, generation);
     return true;
   }

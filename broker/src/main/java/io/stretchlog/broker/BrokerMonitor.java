@@ -59,7 +59,8 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
     this.node = node;
     this.kafka = kafka;
     this.groups = groups;
-    nodeMetrics = new NodeMetrics(runtime.getStorage(), runtime.getTransport(), node.getGroups());
+    nodeMetrics =
+        new NodeMetrics(runtime.getStorage(), runtime.getTransport(), node.getReplication());
     kafka.setProduceLatencyObserver(produceLatency::recordNanos);
     node.getAgent().addCounterSource(this::addTraffic);
     node.getAgent().addCounterSource(this::addBackfillProgress);
@@ -87,9 +88,9 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
         node.getAgent().getMetadata().getImage().getVersion());
     writeClients(writer, kafka.getStats());
     writeGroups(writer, groups.getStats());
-    PartitionStats partitions = node.getPartitions().getStats();
+    PartitionStats partitions = node.getPartitionNode().getStats();
     writePartitions(writer, partitions);
-    writeBackfill(writer, partitions.backfill());
+    writeBackfill(writer, partitions.backfill(), node.getPartitionNode().getServedBytes());
   }
 
   private void writeClients(MetricWriter writer, KafkaService.Stats stats) {
@@ -163,7 +164,7 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
         "compaction_passes", "Completed compaction passes.", stats.compactionPassCount());
   }
 
-  private static void writeBackfill(MetricWriter writer, BackfillStats stats) {
+  private static void writeBackfill(MetricWriter writer, BackfillStats stats, long servedBytes) {
     writer.addGauge("backfill_replicas", "Local replicas that have a gap.", stats.partitionCount());
     writer.addGauge(
         "backfill_stalled_ranges",
@@ -176,8 +177,7 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
         "Estimated time to fill all gaps; NaN while nothing is copied.",
         stats.remainingSeconds() < 0 ? Double.NaN : stats.remainingSeconds());
     writer.addCounter("backfill_copied_bytes", "Bytes stored by backfill.", stats.copiedBytes());
-    writer.addCounter(
-        "backfill_served_bytes", "Bytes read for other brokers.", stats.servedBytes());
+    writer.addCounter("backfill_served_bytes", "Bytes read for other brokers.", servedBytes);
     writer.addCounter(
         "scrub_passes", "Completed checksum passes over all records.", stats.scrubPassCount());
   }
@@ -216,7 +216,7 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
   }
 
   private void addBackfillProgress(Map<String, Long> counters) {
-    BackfillStats stats = node.getPartitions().getStats().backfill();
+    BackfillStats stats = node.getPartitionNode().getStats().backfill();
     if (stats.partitionCount() == 0) {
       backfillBaseBytes = stats.copiedBytes();
     }

@@ -7,32 +7,37 @@ import io.stretchlog.agent.PartitionReplicaHost;
 import io.stretchlog.agent.ReplicaHost;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.partition.PartitionHost;
+import io.stretchlog.partition.PartitionNode;
 import io.stretchlog.partition.backfill.BackfillConfig;
 import io.stretchlog.partition.backfill.BackfillStats;
 import io.stretchlog.replication.api.GroupLocator;
+import io.stretchlog.replication.api.LoopTable;
+import io.stretchlog.replication.api.OwnerLoops;
 import io.stretchlog.replication.api.ReplicationOptions;
 import io.stretchlog.replication.host.ReplicationHost;
+import io.stretchlog.replication.host.ReplicationNode;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.storage.StorageExecutors;
 import io.stretchlog.storage.StorageStats;
-import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.Transport;
 import io.stretchlog.transport.TransportStats;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * A broker's core: replication, partitions and the agent that drives them from the metadata. It
  * reaches the clock, network and disk only through its arguments, so it also runs under simulation.
- * Create and use it on the loop.
+ * Create and use it on the core loop; the replica loops must not run until it is constructed.
  */
 public final class BrokerNode {
-  private final ReplicationHost groups;
-  private final PartitionHost partitions;
+  private final OwnerLoops loops;
+  private final ReplicationNode groups;
+  private final PartitionNode partitions;
   private final BrokerAgent agent;
 
   /**
@@ -42,7 +47,7 @@ public final class BrokerNode {
    * @param onFatalError must stop the process
    */
   public BrokerNode(
-      EventLoop loop,
+      OwnerLoops loops,
       Transport transport,
       Storage storage,
       Executor worker,
@@ -51,9 +56,10 @@ public final class BrokerNode {
       BackfillConfig backfillConfig,
       Consumer<Throwable> onFatalError)
       throws IOException {
+    this.loops = loops;
     groups =
-        new ReplicationHost(
-            loop,
+        new ReplicationNode(
+            loops,
             transport,
             Node.Role.BROKER,
             storage,
@@ -61,10 +67,9 @@ public final class BrokerNode {
             options,
             onFatalError);
     partitions =
-        new PartitionHost(
-            loop,
-            transport,
+        new PartitionNode(
             groups,
+            transport,
             new MetadataLocator(),
             this::getGeneration,
             this::refreshSettings,
@@ -74,20 +79,20 @@ public final class BrokerNode {
             options.maxProducerCount());
     agent =
         new BrokerAgent(
-            loop,
+            loops.getCoreLoop(),
             transport,
             groups,
             config,
             new BrokerAgent.Environment(
                 storage.getSmallFiles(),
                 worker,
-                storage::checkpoint,
-                new PartitionReplicaHost(partitions),
-                () ->
-                    Stream.concat(
-                            groups.listStoredGroupIds().stream(),
-                            partitions.listStoredPartitionIds().stream())
-                        .toList(),
+                onDurable ->
+                    loops.runOnAll(
+                        (index, onComplete) -> storage.checkpoint(onComplete), onDurable),
+                IntStream.range(0, loops.getCount())
+                    .<ReplicaHost>mapToObj(index -> new PartitionReplicaHost(getPartitions(index)))
+                    .toList(),
+                listStoredGroupIds(),
                 message -> onFatalError.accept(new IOException(message))));
     FeatureLevelTracker featureLevel = new FeatureLevelTracker(transport, storage);
     featureLevel.subscribeTo(agent.getMetadata());
@@ -115,16 +120,44 @@ public final class BrokerNode {
     groups.close(onClosed);
   }
 
-  public ReplicationHost getGroups() {
+  public OwnerLoops getLoops() {
+    return loops;
+  }
+
+  public ReplicationNode getReplication() {
     return groups;
   }
 
+  /** Returns the groups of the core loop, which include the consumer offsets topic. */
+  public ReplicationHost getGroups() {
+    return groups.getCoreGroups();
+  }
+
+  /** Returns the partitions of the core loop. */
   public PartitionHost getPartitions() {
+    return getPartitions(LoopTable.CORE_LOOP_INDEX);
+  }
+
+  public PartitionNode getPartitionNode() {
     return partitions;
+  }
+
+  /** Returns the partitions of one loop, to be used on that loop. Thread-safe. */
+  public PartitionHost getPartitions(int loopIndex) {
+    return partitions.getHost(loopIndex);
   }
 
   public BrokerAgent getAgent() {
     return agent;
+  }
+
+  private List<Long> listStoredGroupIds() {
+    List<Long> groupIds = new ArrayList<>();
+    for (int index = 0; index < loops.getCount(); index++) {
+      groupIds.addAll(groups.getGroups(index).listStoredGroupIds());
+      groupIds.addAll(getPartitions(index).listStoredPartitionIds());
+    }
+    return groupIds;
   }
 
   private int getGeneration(long groupId, int nodeId) {

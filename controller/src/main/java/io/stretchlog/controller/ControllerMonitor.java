@@ -29,7 +29,8 @@ final class ControllerMonitor implements MonitoringEndpoints.Source {
     this.runtime = runtime;
     this.node = node;
     loadMetrics = new LoadMetrics(runtime.getLoop(), node);
-    nodeMetrics = new NodeMetrics(runtime.getStorage(), runtime.getTransport(), node.getGroups());
+    nodeMetrics =
+        new NodeMetrics(runtime.getStorage(), runtime.getTransport(), node.getGroups().getNode());
   }
 
   /** A draining or isolated controller must stay reachable, for its permit and its status page. */

@@ -35,8 +35,10 @@ import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.api.Groups;
+import io.stretchlog.replication.api.OwnerLoops;
 import io.stretchlog.replication.api.ReplicationOptions;
 import io.stretchlog.replication.host.ReplicationHost;
+import io.stretchlog.replication.host.ReplicationNode;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
@@ -99,14 +101,15 @@ public final class ControllerNode {
     List<Integer> controllerIds =
         options.listInitialVoters().stream().map(ReplicaId::nodeId).toList();
     groups =
-        new ReplicationHost(
-            loop,
-            transport,
-            Node.Role.CONTROLLER,
-            storage,
-            groupId -> groupId == GROUP_ID ? controllerIds : List.of(),
-            replicationOptions,
-            onFatalError);
+        new ReplicationNode(
+                OwnerLoops.createWithoutReplicaLoops(loop),
+                transport,
+                Node.Role.CONTROLLER,
+                storage,
+                groupId -> groupId == GROUP_ID ? controllerIds : List.of(),
+                replicationOptions,
+                onFatalError)
+            .getCoreGroups();
     Callbacks callbacks = new Callbacks();
     state = new MetadataStateMachine(callbacks);
     FeatureLevelTracker featureLevel = new FeatureLevelTracker(transport, storage);
@@ -123,7 +126,14 @@ public final class ControllerNode {
     controllers.setHandler(this::handleRequest);
     agent =
         new NodeAgent(
-            loop, transport, groups, callbacks, state, controllers, options.agent(), callbacks);
+            loop,
+            transport,
+            groups.getNode(),
+            callbacks,
+            state,
+            controllers,
+            options.agent(),
+            callbacks);
     agent.addReportSource(featureLevel::extendReport);
     agent.setLeaseGrantor(
         new LeaseGrantor(loop, transport, state, new StoredLeaseVersion(local, state, storage)));
@@ -188,7 +198,7 @@ public final class ControllerNode {
   public void close(Runnable onClosed) {
     agent.close();
     endLeadership();
-    groups.close(onClosed);
+    groups.getNode().close(onClosed);
   }
 
   /** Returns this controller's committed metadata. */
@@ -372,16 +382,6 @@ public final class ControllerNode {
     @Override
     public void onLeadershipLost() {
       endLeadership();
-    }
-
-    @Override
-    public List<Long> listGroupIds() {
-      return List.of(GROUP_ID);
-    }
-
-    @Override
-    public @Nullable ReplicaId findIdentity(long groupId) {
-      return groupId == GROUP_ID ? self : null;
     }
 
     @Override

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * node's {@link PeerFlags}. A status decides where work goes, never what is committed. Confined to
  * the event loop. See docs/health.md and journal/degraded-nodes.md.
  */
-public final class NodeHealth implements HealthView {
+public final class NodeHealth implements HealthView, ReplicaHealth {
   private static final Logger LOG = LoggerFactory.getLogger(NodeHealth.class);
   private static final HealthProbe PROBE = HealthProbe.getDefaultInstance();
   private static final HealthProbe RESPONSE = HealthProbe.newBuilder().setIsResponse(true).build();
@@ -203,18 +203,18 @@ public final class NodeHealth implements HealthView {
     listeners.add(listener);
   }
 
-  /** Returns whether this disk is slow or full, so that others store an entry much sooner. */
+  @Override
   public boolean hasImpairedDisk() {
     return hasImpairedDisk;
   }
 
-  /** Returns whether the link to {@code nodeId} is cut or slow while the third region's is not. */
+  @Override
   public boolean hasLinkFault(int nodeId) {
     PeerMonitor peer = hasLinkFault ? peers.find(nodeId) : null;
     return peer != null && peer.hasLinkFault(readClock());
   }
 
-  /** Returns whether a probe to {@code nodeId} has recently queued for longer than writes do. */
+  @Override
   public boolean isCongested(int nodeId) {
     PeerMonitor peer = peers.find(nodeId);
     long limitNanos =
@@ -222,32 +222,29 @@ public final class NodeHealth implements HealthView {
     return peer != null && peer.getPeakLagNanos(readClock()) > limitNanos;
   }
 
-  /** Returns the queues that load has built on this node's connections. */
+  @Override
   public LinkLoad getLinkLoad() {
     return linkLoad;
   }
 
-  /** Returns whether {@link #hasLinkFault} holds for any peer. */
+  @Override
   public boolean hasAnyLinkFault() {
     return hasLinkFault;
   }
 
-  /** Returns whether any node is impaired, but can still lead because it has a session. */
+  @Override
   public boolean hasImpairedNode() {
     return statuses.values().stream()
         .anyMatch(status -> status.isImpaired() && status.isReachable());
   }
 
-  /**
-   * Returns false if this node should win an election only if no other voter can. While it
-   * backfills, it replaces a leader that is gone, but not one that is only impaired.
-   */
+  @Override
   public boolean shouldCampaign() {
     return RoutingPolicy.shouldCampaign(getStatus(self.nodeId()))
         && !(isBackfilling() && hasImpairedNode());
   }
 
-  /** Returns whether a peer suspects a node, or the link to it. */
+  @Override
   public boolean isSuspectedBy(int observerNodeId, int suspectNodeId) {
     PeerMonitor observer = peers.find(observerNodeId);
     return observer != null && observer.getReportedSuspicion(suspectNodeId) != Reason.NONE;
@@ -259,8 +256,18 @@ public final class NodeHealth implements HealthView {
     return peer != null && peer.hasFlag(PeerFlags.REGION_STARTING);
   }
 
+  @Override
   public boolean hasDrainingRemotePeer() {
     return hasDrainingRemotePeer;
+  }
+
+  /** Returns an immutable copy of the present answers, for other loops. */
+  public ReplicaHealth takeSnapshot() {
+    Map<Integer, Set<Integer>> suspects = new HashMap<>();
+    peers
+        .getAll()
+        .forEach(peer -> suspects.put(peer.nodeId, peer.report.getSuspicionsMap().keySet()));
+    return ReplicaHealthSnapshot.copyFrom(this, statuses, suspects);
   }
 
   /** Sets the nodes that share a group with recent work. Only those are probed across regions. */
@@ -290,6 +297,7 @@ public final class NodeHealth implements HealthView {
     declareFlag(PeerFlags.DRAINING, isDraining);
   }
 
+  @Override
   public boolean isBackfilling() {
     return (declaredFlags & PeerFlags.BACKFILLING) != 0;
   }

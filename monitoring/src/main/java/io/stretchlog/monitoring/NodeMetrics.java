@@ -1,8 +1,7 @@
 package io.stretchlog.monitoring;
 
-import io.stretchlog.replication.api.Groups;
 import io.stretchlog.replication.api.ReplicationStats;
-import io.stretchlog.replication.host.ReplicationHost;
+import io.stretchlog.replication.host.ReplicationNode;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.storage.StorageStats;
 import io.stretchlog.transport.Transport;
@@ -12,7 +11,7 @@ import io.stretchlog.transport.TransportStats;
 public final class NodeMetrics {
   private final Storage storage;
   private final Transport transport;
-  private final ReplicationHost groups;
+  private final ReplicationNode groups;
   private final LatencyHistogram walLatency =
       new LatencyHistogram(
           "wal_write_duration_seconds",
@@ -31,7 +30,7 @@ public final class NodeMetrics {
           512,
           1024);
 
-  public NodeMetrics(Storage storage, Transport transport, ReplicationHost groups) {
+  public NodeMetrics(Storage storage, Transport transport, ReplicationNode groups) {
     this.storage = storage;
     this.transport = transport;
     this.groups = groups;
@@ -46,16 +45,11 @@ public final class NodeMetrics {
   }
 
   private void writeLeadership(MetricWriter writer) {
-    int localNodeId = transport.getLocalNode().nodeId();
-    int ledCount = 0;
-    int leaderlessCount = 0;
-    for (long groupId : groups.listStoredGroupIds()) {
-      int leaderNodeId = groups.getLeaderNodeId(groupId);
-      ledCount += leaderNodeId == localNodeId ? 1 : 0;
-      leaderlessCount += leaderNodeId == Groups.NO_NODE ? 1 : 0;
-    }
-    writer.addGauge("leaders", "Raft groups that this node leads.", ledCount);
-    writer.addGauge("leaderless_replicas", "Local replicas that know no leader.", leaderlessCount);
+    writer.addGauge("leaders", "Raft groups that this node leads.", groups.getLedGroupCount());
+    writer.addGauge(
+        "leaderless_replicas",
+        "Local replicas that know no leader.",
+        groups.getLeaderlessGroupCount());
   }
 
   private void writeReplication(MetricWriter writer, ReplicationStats stats) {

@@ -5,7 +5,7 @@ import io.stretchlog.partition.proto.PartitionProto.ProducerCommand;
 import io.stretchlog.records.BatchHeader;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.transport.FeatureLevel;
-import io.stretchlog.transport.Transport;
+import io.stretchlog.transport.SessionView;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
@@ -16,13 +16,13 @@ import java.util.function.LongFunction;
 final class DisplacementRecorder {
   private static final int MAX_LOCAL_BATCH_COUNT = 65_536;
 
-  private final Transport transport;
+  private final SessionView transport;
   private final Groups groups;
 
   /** Of all partitions, by {@link #computeLocalId}. */
   private final DisplacedBatches localBatches = new DisplacedBatches(MAX_LOCAL_BATCH_COUNT);
 
-  DisplacementRecorder(Transport transport, Groups groups) {
+  DisplacementRecorder(SessionView transport, Groups groups) {
     this.transport = transport;
     this.groups = groups;
   }

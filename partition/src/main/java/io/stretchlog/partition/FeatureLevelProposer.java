@@ -3,7 +3,7 @@ package io.stretchlog.partition;
 import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.transport.FeatureLevel;
-import io.stretchlog.transport.Transport;
+import io.stretchlog.transport.SessionView;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  * first batch of a new partition already follows the current rules, and an idle one costs nothing.
  */
 final class FeatureLevelProposer {
-  private final Transport transport;
+  private final SessionView transport;
   private final Groups groups;
 
   /** The levels whose proposal is pending or has succeeded. */
   private final Long2LongHashMap proposedLevelsByGroupId =
       new Long2LongHashMap(FeatureLevel.INITIAL);
 
-  FeatureLevelProposer(Transport transport, Groups groups) {
+  FeatureLevelProposer(SessionView transport, Groups groups) {
     this.transport = transport;
     this.groups = groups;
   }

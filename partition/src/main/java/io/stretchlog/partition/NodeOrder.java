@@ -1,9 +1,9 @@
 package io.stretchlog.partition;
 
-import io.stretchlog.health.HealthView;
+import io.stretchlog.health.ReplicaHealth;
 import io.stretchlog.health.RoutingPolicy;
 import io.stretchlog.transport.NodeInfo;
-import io.stretchlog.transport.Transport;
+import io.stretchlog.transport.SessionView;
 import java.util.List;
 
 /** Orders the nodes that can answer for a partition. */
@@ -12,7 +12,7 @@ final class NodeOrder {
 
   /** Returns the connected nodes among {@code nodeIds}, in the order in which to ask them. */
   static List<Integer> sortConnectedNodes(
-      Transport transport, HealthView health, List<Integer> nodeIds) {
+      SessionView transport, ReplicaHealth health, List<Integer> nodeIds) {
     return RoutingPolicy.selectReplicaPath(
         nodeIds,
         health::getStatus,
@@ -22,7 +22,7 @@ final class NodeOrder {
                 : transport.getRoundTripTime(nodeId).minNanos());
   }
 
-  static boolean isInLocalRegion(Transport transport, int nodeId) {
+  static boolean isInLocalRegion(SessionView transport, int nodeId) {
     NodeInfo peer = transport.getPeer(nodeId);
     return peer != null && peer.region().equals(transport.getLocalNode().region());
   }

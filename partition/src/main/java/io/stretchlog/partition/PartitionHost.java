@@ -1,12 +1,9 @@
 package io.stretchlog.partition;
 
 import io.stretchlog.partition.backfill.Backfill;
-import io.stretchlog.partition.backfill.BackfillConfig;
 import io.stretchlog.partition.backfill.BackfillReplica;
 import io.stretchlog.partition.backfill.SourceGenerations;
 import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
-import io.stretchlog.partition.proto.PartitionProto.ReplicaRequest;
-import io.stretchlog.partition.proto.PartitionProto.ReplicaResponse;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.records.BatchHeader;
 import io.stretchlog.replication.api.GroupLocator;
@@ -17,9 +14,7 @@ import io.stretchlog.storage.api.SegmentStore;
 import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.FeatureLevel;
-import io.stretchlog.transport.Rpc;
-import io.stretchlog.transport.Service;
-import io.stretchlog.transport.Transport;
+import io.stretchlog.transport.SessionView;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -28,7 +23,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
-/** The partition replicas of one broker; routes each call to one of them or to another broker. */
+/** The partition replicas of one loop; routes each call to one of them or to another broker. */
 public final class PartitionHost implements Partitions {
   /** How long a replica may take to apply a batch that another one has acknowledged. */
   private static final int APPEND_TIME_WAIT_MILLIS = 1_000;
@@ -36,7 +31,7 @@ public final class PartitionHost implements Partitions {
   /** The memory for filters of archived producers, per producer that the tables may hold. */
   private static final int FILTER_BYTES_PER_PRODUCER = 24;
 
-  private final Transport transport;
+  private final SessionView transport;
   private final Groups groups;
   private final GroupLocator locator;
   private final SourceGenerations assignedGenerations;
@@ -46,6 +41,7 @@ public final class PartitionHost implements Partitions {
       new Long2ObjectHashMap<>(64, 0.6f, false);
   private final PartitionReplica.Services services;
   private final ReplicaReader reader;
+  private final ReplicaServer server;
   private final ReplicaClient client;
   private final MaintenanceSweep sweep;
   private final ClusterClock clock;
@@ -54,38 +50,21 @@ public final class PartitionHost implements Partitions {
   private final ProducerRestorer producerRestorer;
   private final DisplacementRecorder displacements;
 
-  /**
-   * Registers the peer services and starts the timers. Call it in the task that creates the node.
-   *
-   * @param assignedGenerations the members that the metadata names
-   * @param worker decodes records for compaction and lookups off the loop
-   * @param maxProducerCount limit on the producer states of all replicas together
-   */
-  public PartitionHost(
-      EventLoop loop,
-      Transport transport,
-      Groups groups,
+  /** See {@link PartitionNode}. {@code maxProducerCount} is this loop's share. */
+  PartitionHost(
+      PartitionNode.LoopServices node,
       GroupLocator locator,
       SourceGenerations assignedGenerations,
-      SettingsSource settingsSource,
-      Storage storage,
       Executor worker,
-      BackfillConfig config,
       long maxProducerCount) {
-    this.transport = transport;
-    this.groups = groups;
     this.locator = locator;
     this.assignedGenerations = assignedGenerations;
-    Backfill backfill =
-        new Backfill(
-            loop,
-            transport,
-            groups.getHealth(),
-            groups.getCongestionMonitor(),
-            storage,
-            config,
-            this::getSourceGeneration,
-            logsById);
+    transport = node.sessions();
+    groups = node.groups();
+    clock = node.clock();
+    EventLoop loop = node.loop();
+    Storage storage = node.storage();
+    Backfill backfill = node.backfillFactory().apply(this::getSourceGeneration, logsById);
     services =
         new PartitionReplica.Services(
             loop,
@@ -99,22 +78,19 @@ public final class PartitionHost implements Partitions {
                 logsById,
                 new LookupQueue(loop),
                 new MutableLong(maxProducerCount * FILTER_BYTES_PER_PRODUCER)),
-            storage::isUnverifiedCopy,
+            node.isUnverifiedCopy(),
             storage.getWal()::isFull);
-    reader = new ReplicaReader(loop, transport, groups, backfill);
-    Rpc<ReplicaRequest, ReplicaResponse> rpc =
-        new Rpc<>(
-            loop,
-            transport,
-            Service.PARTITION_READ,
-            ReplicaRequest.parser(),
-            ReplicaResponse.parser());
-    rpc.setHandler(new ReplicaServer(transport, groups, locator, replicas, reader));
+    reader = new ReplicaReader(loop, transport, groups, backfill, node.loopCount());
+    server = new ReplicaServer(transport, groups, locator, replicas, reader);
     client =
         new ReplicaClient(
-            loop, transport, groups.getHealth(), rpc, backfill, this::getSourceGeneration);
-    clock = new ClusterClock(loop, transport);
-    new ClockSkewStore(loop, clock, storage).startStoring();
+            loop,
+            transport,
+            groups.getReplicaHealth(),
+            node.rpc(),
+            backfill,
+            this::getSourceGeneration,
+            node.sessionKeeper());
     featureLevels = new FeatureLevelProposer(transport, groups);
     producerFinder = new ProducerFinder(groups, locator, replicas, client);
     producerRestorer = new ProducerRestorer(groups, producerFinder);
@@ -128,10 +104,14 @@ public final class PartitionHost implements Partitions {
             locator,
             replicas.values(),
             client,
-            settingsSource,
+            node.settingsSource(),
             storage.getWal()::isFull,
             worker,
             maxProducerCount);
+  }
+
+  ReplicaServer getServer() {
+    return server;
   }
 
   /** Either the metadata or the group's own configuration can be the newer one. */
@@ -166,7 +146,7 @@ public final class PartitionHost implements Partitions {
     }
   }
 
-  /** Returns the ids of all partition logs on this disk, whether or not they are open. */
+  /** Returns the ids of this loop's partition logs, whether or not they are open. */
   public List<Long> listStoredPartitionIds() {
     return services.segments().getLogIds().stream()
         .map(SegmentStore::getGroupId)

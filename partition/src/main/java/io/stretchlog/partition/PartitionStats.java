@@ -16,4 +16,16 @@ public record PartitionStats(
     long gapReadCount,
     long forwardedReadCount,
     long compactionPassCount,
-    BackfillStats backfill) {}
+    BackfillStats backfill) {
+  /** Combines the counters of two loops. */
+  PartitionStats add(PartitionStats other) {
+    return new PartitionStats(
+        replicaCount + other.replicaCount,
+        producerCount + other.producerCount,
+        diskReadCount + other.diskReadCount,
+        gapReadCount + other.gapReadCount,
+        forwardedReadCount + other.forwardedReadCount,
+        compactionPassCount + other.compactionPassCount,
+        backfill.add(other.backfill));
+  }
+}

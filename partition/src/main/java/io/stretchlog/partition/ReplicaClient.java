@@ -1,6 +1,6 @@
 package io.stretchlog.partition;
 
-import io.stretchlog.health.HealthView;
+import io.stretchlog.health.ReplicaHealth;
 import io.stretchlog.partition.backfill.Backfill;
 import io.stretchlog.partition.backfill.BatchCodec;
 import io.stretchlog.partition.backfill.NullOnFailure;
@@ -13,8 +13,10 @@ import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.OnDemandSessions;
-import io.stretchlog.transport.Rpc;
+import io.stretchlog.transport.RpcCaller;
 import io.stretchlog.transport.Service;
+import io.stretchlog.transport.SessionKeeper;
+import io.stretchlog.transport.SessionView;
 import io.stretchlog.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,34 +43,39 @@ final class ReplicaClient {
   }
 
   private final EventLoop loop;
-  private final Transport transport;
-  private final Rpc<ReplicaRequest, ReplicaResponse> rpc;
-  private final HealthView health;
+  private final SessionView transport;
+  private final RpcCaller<ReplicaRequest, ReplicaResponse> rpc;
+  private final ReplicaHealth health;
   private final Backfill backfill;
   private final SourceGenerations generations;
-  private final OnDemandSessions sessions;
+  private final SessionKeeper sessions;
   private long forwardedReadCount;
 
   ReplicaClient(
       EventLoop loop,
-      Transport transport,
-      HealthView health,
-      Rpc<ReplicaRequest, ReplicaResponse> rpc,
+      SessionView transport,
+      ReplicaHealth health,
+      RpcCaller<ReplicaRequest, ReplicaResponse> rpc,
       Backfill backfill,
-      SourceGenerations generations) {
+      SourceGenerations generations,
+      SessionKeeper sessions) {
     this.loop = loop;
     this.transport = transport;
     this.health = health;
     this.rpc = rpc;
     this.backfill = backfill;
     this.generations = generations;
-    sessions =
-        new OnDemandSessions(
-            loop,
-            transport,
-            Service.PARTITION_READ,
-            SESSION_PERIOD_MILLIS,
-            MAX_WAIT_MILLIS + RESPONSE_TIMEOUT_MILLIS);
+    this.sessions = sessions;
+  }
+
+  /** Creates the node's sessions for these requests. */
+  static OnDemandSessions createSessions(EventLoop loop, Transport transport) {
+    return new OnDemandSessions(
+        loop,
+        transport,
+        Service.PARTITION_READ,
+        SESSION_PERIOD_MILLIS,
+        MAX_WAIT_MILLIS + RESPONSE_TIMEOUT_MILLIS);
   }
 
   /** As {@link Partitions#read}, from one of {@code nodeIds}. */

@@ -5,8 +5,8 @@ import io.stretchlog.replication.api.Groups;
 import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.SessionView;
 import io.stretchlog.transport.Timer;
-import io.stretchlog.transport.Transport;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -23,14 +23,17 @@ final class ReplicaReader {
   private static final long MAX_PENDING_DISK_BYTES = 128 << 20;
 
   private final EventLoop loop;
-  private final Transport transport;
+  private final SessionView transport;
+  private final long maxPendingDiskBytes;
   private final Groups groups;
   private final Backfill backfill;
   private long pendingDiskBytes;
   private long diskReadCount;
   private long gapReadCount;
 
-  ReplicaReader(EventLoop loop, Transport transport, Groups groups, Backfill backfill) {
+  ReplicaReader(
+      EventLoop loop, SessionView transport, Groups groups, Backfill backfill, int loopCount) {
+    maxPendingDiskBytes = Math.max(MAX_READ_BYTES, MAX_PENDING_DISK_BYTES / loopCount);
     this.loop = loop;
     this.transport = transport;
     this.groups = groups;
@@ -157,7 +160,7 @@ final class ReplicaReader {
         callback.accept(fromMemory);
       } else if (!replica.getLog().isCovered(offset)) {
         readGap(endOffset);
-      } else if (pendingDiskBytes + maxBytes > MAX_PENDING_DISK_BYTES) {
+      } else if (pendingDiskBytes + maxBytes > maxPendingDiskBytes) {
         callback.accept(createResult(replica, List.of()));
       } else {
         readDisk(endOffset);
@@ -193,7 +196,8 @@ final class ReplicaReader {
       }
       backfill.readRemoteRange(
           replica.getGroupId(),
-          NodeOrder.sortConnectedNodes(transport, groups.getHealth(), replica.getSourceNodeIds()),
+          NodeOrder.sortConnectedNodes(
+              transport, groups.getReplicaHealth(), replica.getSourceNodeIds()),
           new OffsetRange(offset, endOffset),
           maxBytes,
           batches -> callback.accept(createResult(replica, batches)));

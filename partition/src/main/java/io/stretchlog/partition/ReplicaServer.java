@@ -6,10 +6,9 @@ import io.stretchlog.partition.proto.PartitionProto.ReplicaResponse;
 import io.stretchlog.replication.api.GroupLocator;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.storage.api.StoredBatch;
-import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.RpcHandler;
-import io.stretchlog.transport.Transport;
+import io.stretchlog.transport.SessionView;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -18,14 +17,14 @@ final class ReplicaServer implements RpcHandler<ReplicaRequest, ReplicaResponse>
   /** Responses share the live channel with replication, so they stay small. */
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
 
-  private final Transport transport;
+  private final SessionView transport;
   private final Groups groups;
   private final GroupLocator locator;
   private final Map<Long, PartitionReplica> replicas;
   private final ReplicaReader reader;
 
   ReplicaServer(
-      Transport transport,
+      SessionView transport,
       Groups groups,
       GroupLocator locator,
       Map<Long, PartitionReplica> replicas,
@@ -126,7 +125,7 @@ final class ReplicaServer implements RpcHandler<ReplicaRequest, ReplicaResponse>
         offset,
         Math.min(read.getMaxBytes(), MAX_RESPONSE_BYTES),
         Math.min(read.getMaxWaitMillis(), ReplicaClient.MAX_WAIT_MILLIS),
-        result -> finish.accept(encodeResult(nodeId, result)));
+        result -> finish.accept(encodeResult(result)));
   }
 
   /** Returns whether {@code offset} is in a gap, or would cross regions from disk. */
@@ -139,10 +138,7 @@ final class ReplicaServer implements RpcHandler<ReplicaRequest, ReplicaResponse>
         : ReplicaReader.readFromMemory(replica, offset, 1) == null;
   }
 
-  private ReplicaResponse.Builder encodeResult(int nodeId, ReadResult result) {
-    if (result.sizeBytes() > 0 && !transport.isWritable(nodeId, Channel.LIVE)) {
-      return createTransferResponse(result.logStartOffset(), result.endOffset());
-    }
+  private static ReplicaResponse.Builder encodeResult(ReadResult result) {
     ReplicaResponse.Builder response =
         createResponse(result.error())
             .setLogStartOffset(result.logStartOffset())

@@ -187,8 +187,8 @@ class CatchUpTest {
   void backfillUsesBothRegionsAndSurvivesTheLossOfOne() {
     PartitionCluster fixture = createClusterWithGap(1, 1_500);
     fixture.scheduler.runForMillis(6_000);
-    assertThat(fixture.getBackfillStats(1).servedBytes()).isPositive();
-    assertThat(fixture.getBackfillStats(2).servedBytes()).isPositive();
+    assertThat(fixture.getServedBytes(1)).isPositive();
+    assertThat(fixture.getServedBytes(2)).isPositive();
 
     fixture.cluster.powerOff(1);
 
@@ -255,9 +255,9 @@ class CatchUpTest {
         .isNull();
 
     fixture.assertReplicasEqual(1, 4);
-    assertThat(fixture.getBackfillStats(1).servedBytes()).isGreaterThan(480_000);
-    assertThat(fixture.getBackfillStats(2).servedBytes()).isZero();
-    assertThat(fixture.getBackfillStats(3).servedBytes()).isZero();
+    assertThat(fixture.getServedBytes(1)).isGreaterThan(480_000);
+    assertThat(fixture.getServedBytes(2)).isZero();
+    assertThat(fixture.getServedBytes(3)).isZero();
   }
 
   @Test
@@ -310,7 +310,7 @@ class CatchUpTest {
   }
 
   private static long sumServedBytes(PartitionCluster fixture) {
-    return fixture.getBackfillStats(1).servedBytes() + fixture.getBackfillStats(2).servedBytes();
+    return fixture.getServedBytes(1) + fixture.getServedBytes(2);
   }
 
   private static ReplicaProgress getProgress(PartitionCluster fixture, int nodeId) {

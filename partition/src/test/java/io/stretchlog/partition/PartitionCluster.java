@@ -42,6 +42,7 @@ final class PartitionCluster {
 
   private final int partitionCount;
   private final Map<Integer, PartitionHost> hosts = new HashMap<>();
+  private final Map<Integer, PartitionNode> partitionNodes = new HashMap<>();
   private List<ReplicaId> voters;
   private int valueCount;
 
@@ -214,12 +215,15 @@ final class PartitionCluster {
     assertThat(cluster.fatalErrors).isEmpty();
   }
 
+  long getServedBytes(int nodeId) {
+    return partitionNodes.get(nodeId).getServedBytes();
+  }
+
   private void startHost(TestNode node) {
-    PartitionHost host =
-        new PartitionHost(
-            node.loop(),
+    PartitionNode partitions =
+        new PartitionNode(
+            node.host().getNode(),
             node.transport(),
-            node.host(),
             cluster.getLocator(),
             (groupId, nodeId) -> assignedGenerations.getGeneration(groupId, nodeId),
             callback -> settingsSource.refreshSettings(callback),
@@ -227,6 +231,8 @@ final class PartitionCluster {
             node.loop(),
             backfillConfig,
             Math.min(maxProducerCount, cluster.options.maxProducerCount()));
+    partitionNodes.put(node.nodeId(), partitions);
+    PartitionHost host = partitions.getHost(0);
     hosts.put(node.nodeId(), host);
     if (learnersByNodeId.containsKey(node.nodeId())) {
       host.openPartition(1, learnersByNodeId.get(node.nodeId()), List.of(), 1, settings);

@@ -246,7 +246,7 @@ class PartitionReadTest {
     fixture.cluster.powerOff(1);
 
     assertThat(fixture.consumeRange(4, 1, 0, 600)).hasSize(600).isEqualTo(expected);
-    assertThat(fixture.getBackfillStats(2).servedBytes()).isGreaterThan(150_000);
+    assertThat(fixture.getServedBytes(2)).isGreaterThan(150_000);
   }
 
   @Test

@@ -43,7 +43,8 @@ class UnknownOutcomeTest implements AppendCallback {
     assertThat(outcomes).containsExactly(3L, Partitions.UNKNOWN);
     assertThat(fixture.append(gatewayNodeId, 1, fixture.createDistinctBatch()).baseOffset())
         .isEqualTo(3L * (2 + missedBatchCount));
-    assertThat(fixture.cluster.getNode(gatewayNodeId).host().getPendingProposalBytes()).isZero();
+    assertThat(fixture.cluster.getNode(gatewayNodeId).host().getNode().getPendingProposalBytes())
+        .isZero();
     fixture.assertReplicasEqual(1, 2, 3);
   }
 
@@ -56,7 +57,7 @@ class UnknownOutcomeTest implements AppendCallback {
     fixture.cluster.network.isolateNode(3);
     fixture.scheduler.runForMillis(OutcomeQuery.TIMEOUT_MILLIS + 10_000);
     assertThat(errors).containsExactly(PartitionError.OUTCOME_UNKNOWN);
-    assertThat(fixture.cluster.getNode(3).host().getPendingProposalBytes()).isZero();
+    assertThat(fixture.cluster.getNode(3).host().getNode().getPendingProposalBytes()).isZero();
     assertThat(outcomes).isEmpty();
   }
 

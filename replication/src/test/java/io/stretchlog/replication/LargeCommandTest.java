@@ -59,7 +59,7 @@ class LargeCommandTest {
     list.assertConsistent(1, 2, 3);
     assertThat(list.getValues(3, 1)).containsExactly(large.value);
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
-      assertThat(list.getHost(nodeId).getQueuedMessageBytes()).isZero();
+      assertThat(list.getHost(nodeId).getNode().getQueuedMessageBytes()).isZero();
     }
   }
 

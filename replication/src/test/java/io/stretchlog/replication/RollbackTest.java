@@ -54,7 +54,7 @@ class RollbackTest {
     cluster.copiedNodeIds.add(2);
     cluster.network.heal();
     List.of(2, 3).forEach(cluster::start);
-    list.getHost(2).onAssignedGroupsOpened();
+    list.getHost(2).getNode().onAssignedGroupsOpened();
 
     list.scheduler.runForMillis(60_000);
     assertThat(list.proposeAndWait(3, 1).failure).isEqualTo(ProposalFailure.NO_LEADER);

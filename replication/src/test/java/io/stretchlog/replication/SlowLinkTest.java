@@ -20,7 +20,7 @@ class SlowLinkTest {
 
     for (int second = 0; second < 20; second++) {
       writes = list.runLoad(1000, 1, 1, 2, 2);
-      assertThat(list.getHost(1).getQueuedMessageBytes()).isLessThan(HEAP_BYTES / 8);
+      assertThat(list.getHost(1).getNode().getQueuedMessageBytes()).isLessThan(HEAP_BYTES / 8);
       assertThat(list.cluster.getNode(1).transport().isUp(3)).isTrue();
     }
 

@@ -94,13 +94,13 @@ class SnapshotTransferTest {
 
     for (int step = 0; step < 600; step++) {
       runLoadForMillis(100);
-      assertThat(getHost(1).getPinnedEntryBytes()).isLessThanOrEqualTo(heapBytes / 8);
+      assertThat(getHost(1).getNode().getPinnedEntryBytes()).isLessThanOrEqualTo(heapBytes / 8);
     }
 
     cluster.network.setBytesPerSecond("a", "c", 0);
     runLoadForMillis(10_000);
     assertThat(IntStream.rangeClosed(1, groupCount)).allMatch(this::isInSync);
-    assertThat(getHost(1).getPinnedEntryBytes()).isZero();
+    assertThat(getHost(1).getNode().getPinnedEntryBytes()).isZero();
   }
 
   @Test

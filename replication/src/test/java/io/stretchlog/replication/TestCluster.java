@@ -3,8 +3,10 @@ package io.stretchlog.replication;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.api.GroupLocator;
+import io.stretchlog.replication.api.OwnerLoops;
 import io.stretchlog.replication.api.ReplicationOptions;
 import io.stretchlog.replication.host.ReplicationHost;
+import io.stretchlog.replication.host.ReplicationNode;
 import io.stretchlog.storage.DataDirectory;
 import io.stretchlog.storage.SimulatedDisk;
 import io.stretchlog.storage.Storage;
@@ -138,14 +140,15 @@ public final class TestCluster {
           kill(nodeId);
         };
     ReplicationHost host =
-        new ReplicationHost(
-            loop,
-            process.getTransport(),
-            Node.Role.BROKER,
-            storage,
-            getLocator(),
-            options,
-            onFatalError);
+        new ReplicationNode(
+                OwnerLoops.createWithoutReplicaLoops(loop),
+                process.getTransport(),
+                Node.Role.BROKER,
+                storage,
+                getLocator(),
+                options,
+                onFatalError)
+            .getCoreGroups();
     TestNode node = new TestNode(nodeId, region, process, storage, host);
     nodes.put(nodeId, node);
     onStart.accept(node);

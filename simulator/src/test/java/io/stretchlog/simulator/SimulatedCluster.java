@@ -23,6 +23,7 @@ import io.stretchlog.metadata.config.RegionConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.partition.backfill.BackfillConfig;
+import io.stretchlog.replication.api.OwnerLoops;
 import io.stretchlog.replication.api.ReplicationOptions;
 import io.stretchlog.storage.DataDirectory;
 import io.stretchlog.storage.DiskIdentity;
@@ -193,7 +194,7 @@ public final class SimulatedCluster {
     } else {
       BrokerNode broker =
           new BrokerNode(
-              loop,
+              OwnerLoops.createWithoutReplicaLoops(loop),
               node.getTransport(),
               storage,
               executors.read(),

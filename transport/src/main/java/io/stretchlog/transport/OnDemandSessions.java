@@ -2,6 +2,7 @@ package io.stretchlog.transport;
 
 import java.util.Map;
 import java.util.TreeMap;
+import org.agrona.collections.IntHashSet;
 
 /**
  * Keeps one service's sessions with the nodes that it has used recently. Only those in use have
@@ -9,7 +10,10 @@ import java.util.TreeMap;
  * journal/rolling-restart.md. The transport stores one interest per service and node, so nothing
  * else may set that service's interest. Confined to the event loop.
  */
-public final class OnDemandSessions {
+public final class OnDemandSessions implements SessionKeeper {
+  /** A fraction of a period, for which another loop reports no further use of a node. */
+  private static final int REPORTS_PER_PERIOD = 8;
+
   private final EventLoop loop;
   private final Transport transport;
   private final Service service;
@@ -34,7 +38,24 @@ public final class OnDemandSessions {
     maxIdlePeriodCount = Math.ceilDiv(idleMillis, periodMillis);
   }
 
-  /** Records a use of {@code nodeId}, and dials it unless it is connected or the local node. */
+  /** Returns the access for the owner of {@code bridge}. */
+  public SessionKeeper createKeeper(LoopBridge bridge) {
+    if (bridge.isDirect()) {
+      return this;
+    }
+    IntHashSet reportedNodeIds = new IntHashSet();
+    return nodeId -> {
+      if (reportedNodeIds.add(nodeId)) {
+        bridge.runOnCore(() -> keepSession(nodeId));
+        bridge
+            .getOwnerLoop()
+            .scheduleMillis(
+                periodMillis / REPORTS_PER_PERIOD, () -> reportedNodeIds.remove(nodeId));
+      }
+    };
+  }
+
+  @Override
   public void keepSession(int nodeId) {
     Integer endedPeriodCount = endedPeriodCounts.put(nodeId, 0);
     if (endedPeriodCount == null) {

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param <Q> the request type
  * @param <R> the response type
  */
-public final class Rpc<Q extends MessageLite, R extends MessageLite> {
+public final class Rpc<Q extends MessageLite, R extends MessageLite> implements RpcCaller<Q, R> {
   private record PendingCall<R>(RpcCallback<R> callback, Timer timer) {}
 
   /** A message behind its call id: positive in a request, negated in the response. */
@@ -40,8 +41,21 @@ public final class Rpc<Q extends MessageLite, R extends MessageLite> {
     }
 
     @Override
-    public Payload createPayload() {
-      return envelope;
+    public void createPayload(Consumer<@Nullable Payload> callback) {
+      callback.accept(envelope);
+    }
+  }
+
+  private record BridgedCallback<R>(LoopBridge bridge, RpcCallback<R> callback)
+      implements RpcCallback<R> {
+    @Override
+    public void onResponse(R response) {
+      bridge.runOnOwner(() -> callback.onResponse(response));
+    }
+
+    @Override
+    public void onFailure(RpcFailure failure) {
+      bridge.runOnOwner(() -> callback.onFailure(failure));
     }
   }
 
@@ -89,7 +103,14 @@ public final class Rpc<Q extends MessageLite, R extends MessageLite> {
     maxUnchunkedResponseBytes = maxBytes;
   }
 
-  /** Sends a request on the current session. Does not dial: see {@link Transport#setInterest}. */
+  /** Returns the client side for the owner of {@code bridge}. */
+  public RpcCaller<Q, R> createCaller(LoopBridge bridge) {
+    return (nodeId, channel, request, timeoutMillis, callback) ->
+        bridge.runOnCore(() ->
+            call(nodeId, channel, request, timeoutMillis, new BridgedCallback<>(bridge, callback)));
+  }
+
+  @Override
   public void call(
       int nodeId, Channel channel, Q request, long timeoutMillis, RpcCallback<R> callback) {
     long callId = ++lastCallId;

@@ -42,6 +42,7 @@ final class SimulatedConnection implements Connection {
   private long drainThresholdBytes = -1;
   private boolean deliveryScheduled;
   private boolean stalled;
+  private boolean isReadingPaused;
   private boolean closed;
 
   private SimulatedConnection(
@@ -132,6 +133,14 @@ final class SimulatedConnection implements Connection {
   public void notifyWhenDrained(long bytes) {
     drainThresholdBytes = bytes;
     checkDrained();
+  }
+
+  @Override
+  public void setReadingPaused(boolean isPaused) {
+    isReadingPaused = isPaused;
+    if (remote != null && remote.isDeliverable()) {
+      remote.scheduleDelivery(scheduler.getNowNanos());
+    }
   }
 
   @Override
@@ -264,7 +273,11 @@ final class SimulatedConnection implements Connection {
   }
 
   private boolean isDeliverable() {
-    return !stalled && !remote.closed && !remote.node.getLoop().isKilled() && !segments.isEmpty();
+    return !stalled
+        && !remote.isReadingPaused
+        && !remote.closed
+        && !remote.node.getLoop().isKilled()
+        && !segments.isEmpty();
   }
 
   private void checkDrained() {

@@ -1,20 +1,14 @@
 package io.stretchlog.partition.backfill;
 
-import io.stretchlog.health.NodeHealth;
 import io.stretchlog.partition.backfill.BackfillProto.CopyRequest;
 import io.stretchlog.partition.backfill.BackfillProto.CopyResponse;
-import io.stretchlog.partition.backfill.BackfillProto.TransferRequest;
-import io.stretchlog.partition.backfill.BackfillProto.TransferResponse;
-import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
-import io.stretchlog.transport.Rpc;
-import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SessionListener;
-import io.stretchlog.transport.Transport;
+import io.stretchlog.transport.SessionView;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -22,11 +16,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Moves committed history between replicas, outside consensus: fills this broker's gaps, serves the
- * gaps of others, reads history for consumers, and scrubs. Runs on the event loop.
+ * Moves committed history between replicas, outside consensus: fills one loop's gaps, serves the
+ * gaps of others, reads history for consumers, and scrubs. Runs on that loop.
  */
 public final class Backfill {
-  private static final long TICK_MILLIS = 500;
 
   // Consumer reads are bounded by bytes: 8 large ones fill a link, but a read of a small gap spends
   // its time in round trips, so up to 64 of those may run.
@@ -42,58 +35,45 @@ public final class Backfill {
       Consumer<Consumer<List<StoredBatch>>> operation) {}
 
   private final EventLoop loop;
-  private final Transport transport;
-  private final NodeHealth health;
+  private final SessionView transport;
+  private final Consumer<Boolean> onBackfillingChanged;
+  private final Map<Long, ? extends BackfillReplica> replicas;
+  private final int maxConsumerReadBytes;
   private final SourceGenerations generations;
   private final DiskCongestionMonitor disk;
-  private final TransferClient client;
-  private final TransferServer server;
+  private final Transfers client;
   private final BackfillScheduler scheduler;
   private final Scrubber scrubber;
   private final ArrayDeque<QueuedRead> queuedReads = new ArrayDeque<>();
   private int reservedReadBytes;
   private long copiedBytesAtLastTick;
   private double bytesPerSecond;
+  private boolean isBackfilling;
 
-  /**
-   * Registers the {@link Service#BACKFILL} handler and starts the timers.
-   *
-   * @param replicas a live view of the local replicas by group id, with a deterministic order
-   */
-  public Backfill(
+  /** See {@link TransferService#createBackfill}. */
+  Backfill(
       EventLoop loop,
-      Transport transport,
-      NodeHealth health,
-      CongestionMonitor congestion,
+      int loopCount,
+      SessionView transport,
+      Transfers client,
       Storage storage,
       BackfillConfig config,
       SourceGenerations generations,
-      Map<Long, ? extends BackfillReplica> replicas) {
+      Map<Long, ? extends BackfillReplica> replicas,
+      Consumer<Boolean> onBackfillingChanged) {
     this.loop = loop;
     this.transport = transport;
-    this.health = health;
+    this.client = client;
     this.generations = generations;
+    this.replicas = replicas;
+    this.onBackfillingChanged = onBackfillingChanged;
+    maxConsumerReadBytes =
+        Math.max(TransferServer.MAX_TRANSFER_BYTES, MAX_CONSUMER_READ_BYTES / loopCount);
     disk = new DiskCongestionMonitor(loop, storage);
-    Rpc<TransferRequest, TransferResponse> rpc =
-        new Rpc<>(
-            loop, transport, Service.BACKFILL, TransferRequest.parser(), TransferResponse.parser());
-    server =
-        new TransferServer(
-            loop,
-            (request, maxBytes, callback) ->
-                new RangeReader(replicas::get, request, maxBytes, callback).readRemainingRanges(),
-            disk::isCongested);
-    rpc.setHandler(server);
-    client =
-        new TransferClient(
-            loop,
-            transport,
-            rpc,
-            config,
-            () -> disk.isCongested() || congestion.shouldBackfillYield());
     scheduler =
-        new BackfillScheduler(loop, transport, client, generations, storage.getWal()::isFull);
-    scrubber = new Scrubber(loop, config, replicas.values(), disk::isCongested);
+        new BackfillScheduler(
+            loop, transport, client, generations, storage.getWal()::isFull, loopCount);
+    scrubber = new Scrubber(loop, config, replicas.values(), disk::isCongested, loopCount);
     transport.addSessionListener(
         new SessionListener() {
           @Override
@@ -103,13 +83,16 @@ public final class Backfill {
 
           @Override
           public void onSessionDown(NodeInfo peer) {
-            server.discardResponsesOfNode(peer.nodeId());
-            client.onSourceLost(peer.nodeId());
             scheduler.onSourcesChanged();
           }
         });
     scrubber.start();
-    loop.scheduleAligned(TICK_MILLIS, this::runTick);
+    loop.scheduleAligned(TransferService.TICK_MILLIS, this::runTick);
+  }
+
+  /** Answers a peer's request, all of whose ranges belong to this loop. */
+  void readLocalRanges(CopyRequest request, int maxBytes, Consumer<CopyResponse> callback) {
+    new RangeReader(replicas::get, request, maxBytes, callback).readRemainingRanges();
   }
 
   /** Starts to fill those gaps of {@code replica} that are not being filled yet. */
@@ -161,15 +144,14 @@ public final class Backfill {
   }
 
   public BackfillStats getStats() {
-    return scheduler.buildStats(
-        (long) bytesPerSecond, server.getServedBytes(), scrubber.getPassCount());
+    return scheduler.buildStats((long) bytesPerSecond, scrubber.getPassCount());
   }
 
   private void startQueuedReads() {
     while (!queuedReads.isEmpty()) {
       QueuedRead read = queuedReads.getFirst();
       long waitMillis = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - read.queuedNanos());
-      if (reservedReadBytes + read.reservedBytes() <= MAX_CONSUMER_READ_BYTES) {
+      if (reservedReadBytes + read.reservedBytes() <= maxConsumerReadBytes) {
         reservedReadBytes += read.reservedBytes();
         queuedReads.removeFirst().operation().accept(batches -> finishRead(read, batches));
       } else if (waitMillis >= BackfillScheduler.READER_TIMEOUT_MILLIS
@@ -235,17 +217,20 @@ public final class Backfill {
   }
 
   private void runTick() {
-    loop.scheduleAligned(TICK_MILLIS, this::runTick);
-    // Sampling while idle keeps the usual WAL latency known when a backfill starts.
+    loop.scheduleAligned(TransferService.TICK_MILLIS, this::runTick);
+    // Sampling while idle keeps the usual WAL latency known when a scrub starts.
     disk.isCongested();
-    server.discardIdleResponses();
+
     scheduler.retryStalledTasks();
     startQueuedReads();
     long copiedBytes = scheduler.getCopiedBytes();
-    double tickRate = (copiedBytes - copiedBytesAtLastTick) * 1000.0 / TICK_MILLIS;
+    double tickRate = (copiedBytes - copiedBytesAtLastTick) * 1000.0 / TransferService.TICK_MILLIS;
     bytesPerSecond += (tickRate - bytesPerSecond) / 4;
     copiedBytesAtLastTick = copiedBytes;
     // The rate decays, so a gap that no source can fill does not keep leaders away.
-    health.setBackfilling(scheduler.hasGaps() && bytesPerSecond >= 1);
+    if (isBackfilling != (scheduler.hasGaps() && bytesPerSecond >= 1)) {
+      isBackfilling = !isBackfilling;
+      onBackfillingChanged.accept(isBackfilling);
+    }
   }
 }

@@ -5,7 +5,7 @@ import io.stretchlog.partition.backfill.BackfillProto.CopyResponse;
 import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
-import io.stretchlog.transport.Transport;
+import io.stretchlog.transport.SessionView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,7 +45,11 @@ final class BackfillScheduler {
   private static final int MIN_SPLIT_TRANSFER_COUNT = 4;
 
   private final EventLoop loop;
-  private final TransferClient client;
+
+  /** The loops that share the node-wide limits. */
+  private final int loopCount;
+
+  private final Transfers client;
   private final SourceGenerations generations;
   private final BooleanSupplier isDiskFull;
   private final CopyPlan plan = new CopyPlan();
@@ -62,10 +66,12 @@ final class BackfillScheduler {
 
   BackfillScheduler(
       EventLoop loop,
-      Transport transport,
-      TransferClient client,
+      SessionView transport,
+      Transfers client,
       SourceGenerations generations,
-      BooleanSupplier isDiskFull) {
+      BooleanSupplier isDiskFull,
+      int loopCount) {
+    this.loopCount = loopCount;
     this.loop = loop;
     this.client = client;
     this.generations = generations;
@@ -139,7 +145,7 @@ final class BackfillScheduler {
     return (long) (offsetCount * meanBytesPerOffset);
   }
 
-  BackfillStats buildStats(long bytesPerSecond, long servedBytes, long scrubPassCount) {
+  BackfillStats buildStats(long bytesPerSecond, long scrubPassCount) {
     long offsetCount = 0;
     long remainingBytes = pendingWriteBytes;
     for (CopyTask task : plan.getAllTasks()) {
@@ -155,7 +161,6 @@ final class BackfillScheduler {
         bytesPerSecond,
         plan.getPartitionCount() == 0 ? 0 : remainingSeconds,
         copiedBytes,
-        servedBytes,
         scrubPassCount);
   }
 
@@ -214,8 +219,8 @@ final class BackfillScheduler {
       isRequeueNeeded = false;
       plan.getAllTasks().forEach(this::requeueTask);
     }
-    while (transferCount < MAX_TRANSFER_COUNT
-        && pendingWriteBytes < MAX_PENDING_WRITE_BYTES
+    while (transferCount * loopCount < MAX_TRANSFER_COUNT
+        && pendingWriteBytes * loopCount < MAX_PENDING_WRITE_BYTES
         && !isDiskFull.getAsBoolean()) {
       NodeInfo source = queue.selectSource(this::isSourceAvailable, this::getTransferCount);
       if (source == null) {
@@ -238,7 +243,7 @@ final class BackfillScheduler {
   }
 
   private boolean isSourceAvailable(NodeInfo source) {
-    return getTransferCount(source) < MAX_TRANSFERS_PER_SOURCE
+    return getTransferCount(source) < Math.max(2, MAX_TRANSFERS_PER_SOURCE / loopCount)
         && !backedOffNodeIds.contains(source.nodeId());
   }
 

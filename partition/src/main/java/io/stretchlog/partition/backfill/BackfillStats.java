@@ -9,7 +9,6 @@ package io.stretchlog.partition.backfill;
  * @param bytesPerSecond the copy rate over the last few seconds
  * @param remainingSeconds 0 without gaps, and -1 while nothing is being copied
  * @param copiedBytes batch bytes that backfill has stored since the process started
- * @param servedBytes bytes sent to other brokers, for their backfill or their consumers
  * @param scrubPassCount completed passes over all stored records
  */
 public record BackfillStats(
@@ -20,5 +19,20 @@ public record BackfillStats(
     long bytesPerSecond,
     long remainingSeconds,
     long copiedBytes,
-    long servedBytes,
-    long scrubPassCount) {}
+    long scrubPassCount) {
+  /** Combines the progress of two loops. */
+  public BackfillStats add(BackfillStats other) {
+    long totalBytes = remainingBytes + other.remainingBytes;
+    long totalRate = bytesPerSecond + other.bytesPerSecond;
+    long totalSeconds = totalRate == 0 ? -1 : Math.ceilDiv(totalBytes, totalRate);
+    return new BackfillStats(
+        partitionCount + other.partitionCount,
+        stalledRangeCount + other.stalledRangeCount,
+        remainingOffsetCount + other.remainingOffsetCount,
+        totalBytes,
+        totalRate,
+        partitionCount + other.partitionCount == 0 ? 0 : totalSeconds,
+        copiedBytes + other.copiedBytes,
+        Math.min(scrubPassCount, other.scrubPassCount));
+  }
+}

@@ -1,7 +1,7 @@
 package io.stretchlog.partition.backfill;
 
 import io.stretchlog.transport.NodeInfo;
-import io.stretchlog.transport.Transport;
+import io.stretchlog.transport.SessionView;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  * whichever has capacity first, which spreads the load in proportion to each link's rate.
  */
 final class CopyQueue {
-  private final Transport transport;
+  private final SessionView transport;
   private final SortedMap<Integer, TreeSet<CopyTask>> tasksByNodeId = new TreeMap<>();
   private final TreeSet<CopyTask> stalledTasks = new TreeSet<>(CopyTask.PRIORITY);
 
-  CopyQueue(Transport transport) {
+  CopyQueue(SessionView transport) {
     this.transport = transport;
   }
 

@@ -27,6 +27,7 @@ final class Scrubber {
 
   private final EventLoop loop;
   private final BackfillConfig config;
+  private final long minBytesPerSecond;
   private final Collection<? extends BackfillReplica> replicas;
   private final BooleanSupplier isDiskCongested;
   private final ArrayDeque<BackfillReplica> remainingReplicas = new ArrayDeque<>();
@@ -43,7 +44,9 @@ final class Scrubber {
       EventLoop loop,
       BackfillConfig config,
       Collection<? extends BackfillReplica> replicas,
-      BooleanSupplier isDiskCongested) {
+      BooleanSupplier isDiskCongested,
+      int loopCount) {
+    minBytesPerSecond = Math.ceilDiv(config.scrubBytesPerSecond(), loopCount);
     this.loop = loop;
     this.config = config;
     this.replicas = replicas;
@@ -68,7 +71,7 @@ final class Scrubber {
     Collections.shuffle(order, loop.getRandom());
     remainingReplicas.addAll(order);
     long storedBytes = order.stream().mapToLong(replica -> replica.getLog().getSizeBytes()).sum();
-    bytesPerSecond = Math.max(config.scrubBytesPerSecond(), storedBytes / MAX_PASS_SECONDS);
+    bytesPerSecond = Math.max(minBytesPerSecond, storedBytes / MAX_PASS_SECONDS);
     verifyNextStep(0);
   }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * see large sequential I/O while the link sees an even flow. Callers bound the number of concurrent
  * transfers.
  */
-final class TransferClient {
+final class TransferClient implements Transfers {
   private static final long CALL_TIMEOUT_MILLIS = 20_000;
   private static final int MIN_TRANSFER_BYTES = 64 << 10;
   private static final int MIN_UNCAPPED_TRANSFER_BYTES = 256 << 10;
@@ -72,21 +72,22 @@ final class TransferClient {
     operatorCap = new RateLimiter(loop.nanoTime());
   }
 
-  /** Returns a transfer size that takes a few round trips at the current rate from a source. */
-  int getTransferBytes(int nodeId) {
-    long bytes = Math.max(MIN_UNCAPPED_TRANSFER_BYTES, 3L * getFlow(nodeId).window.getBytes());
+  @Override
+  public int getTransferBytes(int nodeId) {
+    return computeTransferBytes(getFlow(nodeId).window.getBytes());
+  }
+
+  /** Thread-safe. */
+  int computeTransferBytes(long windowBytes) {
+    long bytes = Math.max(MIN_UNCAPPED_TRANSFER_BYTES, 3 * windowBytes);
     if (config.maxBytesPerSecond() > 0) {
       bytes = Math.min(bytes, config.maxBytesPerSecond() / 4);
     }
     return Math.clamp(bytes, MIN_TRANSFER_BYTES, TransferServer.MAX_TRANSFER_BYTES);
   }
 
-  /**
-   * Copies ranges from a node. The callback receives null on any failure.
-   *
-   * @param isConsumerRead whether a consumer waits; reads and backfill share a link equally
-   */
-  void copyRanges(
+  @Override
+  public void copyRanges(
       int nodeId,
       CopyRequest request,
       boolean isConsumerRead,

@@ -31,7 +31,7 @@ final class ScrubberTest {
     BackfillReplica replica = createFake(BackfillReplica.class, (proxy, method, arguments) -> log);
     Scrubber scrubber =
         new Scrubber(
-            loop, BackfillConfig.DEFAULT, Collections.nCopies(LOG_COUNT, replica), () -> false);
+            loop, BackfillConfig.DEFAULT, Collections.nCopies(LOG_COUNT, replica), () -> false, 1);
 
     scrubber.start();
     scheduler.runUntil(() -> scrubber.getPassCount() == 1, TimeUnit.HOURS.toMillis(maxHours));
@@ -53,7 +53,8 @@ final class ScrubberTest {
               return scheduler.getNowMillis() * 6_000;
             });
     BackfillReplica replica = createFake(BackfillReplica.class, (proxy, method, arguments) -> log);
-    Scrubber scrubber = new Scrubber(loop, BackfillConfig.DEFAULT, List.of(replica), () -> false);
+    Scrubber scrubber =
+        new Scrubber(loop, BackfillConfig.DEFAULT, List.of(replica), () -> false, 1);
 
     scrubber.start();
     scheduler.runForMillis(TimeUnit.MINUTES.toMillis(3));

@@ -1,6 +1,7 @@
 package io.stretchlog.replication.api;
 
 import io.stretchlog.health.NodeHealth;
+import io.stretchlog.health.ReplicaHealth;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.storage.api.OffsetRange;
@@ -9,8 +10,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The Raft groups of one node, as the layers above use them. Every method must be called on the
- * node's event loop, and every callback runs there, possibly before the method returns.
+ * The Raft groups that one loop owns, as the layers above use them. Every method must be called on
+ * that loop, and every callback runs there, possibly before the method returns.
  */
 public interface Groups extends GroupClient {
   /** Value of a node id when no node is known. */
@@ -30,15 +31,6 @@ public interface Groups extends GroupClient {
       int preferredLeaderNodeId,
       StateMachine stateMachine);
 
-  /**
-   * Reports that every group is open that metadata newer than this process assigns to the node. A
-   * group that is opened later cannot have had state that a restore of the directory has lost.
-   */
-  void onAssignedGroupsOpened();
-
-  /** Returns whether the data directory is a copy whose replicas have not all caught up yet. */
-  boolean isUnverifiedCopy();
-
   /** Returns the groups whose local replica a peer has contradicted; those are detached. */
   List<Long> listStoppedGroupIds();
 
@@ -48,12 +40,18 @@ public interface Groups extends GroupClient {
   /** Stops the local replica, if it is open, and deletes its Raft state. */
   void deleteGroup(long groupId);
 
+  /** Returns the ids of the open groups, ascending. */
+  List<Long> listOpenGroupIds();
+
+  /** Returns this node's identity in the group, or null if the group is not open. */
+  @Nullable ReplicaId findIdentity(long groupId);
+
   /** Returns the ids of the groups that are open or have stored state. */
   List<Long> listStoredGroupIds();
 
   /**
    * Returns at least the groups that were opened or deleted, or whose {@link #getStatus} has
-   * changed, since the previous call. A node has one caller, which owns the result.
+   * changed, since the previous call. A loop has one caller, which owns the result.
    */
   Set<Long> pollChangedGroupIds();
 
@@ -115,9 +113,12 @@ public interface Groups extends GroupClient {
   /** Reports that {@link StateMachine#getGapFreeIndex} has changed. */
   void onGapsChanged(long groupId);
 
-  /** Returns the health of this node and its peers, which decides where the leaders are. */
+  /** Returns this loop's view of the nodes' health. */
+  ReplicaHealth getReplicaHealth();
+
+  /** See {@link NodeGroups#getHealth}. Only the core loop may call it. */
   NodeHealth getHealth();
 
-  /** Returns the measurements by which producers and backfill are paced. */
+  /** See {@link NodeGroups#getCongestionMonitor}. Only the core loop may call it. */
   CongestionMonitor getCongestionMonitor();
 }

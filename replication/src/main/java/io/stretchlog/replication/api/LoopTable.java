@@ -2,16 +2,24 @@ package io.stretchlog.replication.api;
 
 /**
  * Assigns each group id to the one loop that owns it on this node, whether or not the node has a
- * replica. It never changes in a process, and is not stored.
+ * replica. It is not stored. Thread-safe.
  *
- * @param replicaLoopCount the loops with the indexes 1 and up; with 0, the core loop owns all
- * @param coreGroupIdLimit the core loop owns the groups with lower ids
+ * <p>The core loop owns the ids below a limit, which covers the consumer offsets topic. Until that
+ * topic is known, the core loop owns every id. A group that has state never changes its owner.
  */
-public record LoopTable(int replicaLoopCount, long coreGroupIdLimit) {
+public final class LoopTable {
   public static final int CORE_LOOP_INDEX = 0;
 
-  /** The core loop owns every group. */
-  public static final LoopTable SINGLE_LOOP = new LoopTable(0, Long.MAX_VALUE);
+  private static final long UNKNOWN_LIMIT = Long.MAX_VALUE;
+
+  private final int replicaLoopCount;
+  private volatile long coreGroupIdLimit = UNKNOWN_LIMIT;
+  private long maxRecoveredGroupId;
+
+  /** The replica loops have the indexes from 1 to {@code replicaLoopCount}. */
+  public LoopTable(int replicaLoopCount) {
+    this.replicaLoopCount = replicaLoopCount;
+  }
 
   /** Returns the number of loops that own groups, including the core loop. */
   public int getLoopCount() {
@@ -25,5 +33,22 @@ public record LoopTable(int replicaLoopCount, long coreGroupIdLimit) {
     // Fibonacci hashing. A remainder of the id would correlate with the preferred leader's region.
     long hash = (groupId * 0x9E3779B97F4A7C15L) >>> Integer.SIZE;
     return 1 + (int) ((hash * replicaLoopCount) >>> Integer.SIZE);
+  }
+
+  /** Returns the owner of a group that recovery has found. It keeps that owner. */
+  public int assignRecoveredGroup(long groupId) {
+    maxRecoveredGroupId = Math.max(maxRecoveredGroupId, groupId);
+    return getLoopIndex(groupId);
+  }
+
+  /**
+   * Gives the replica loops the ids above {@code lastCoreGroupId} and above all recovered groups.
+   * Only the first call counts. Call it before recovery or on the core loop, before any such id is
+   * opened or proposed to.
+   */
+  public void limitCoreGroups(long lastCoreGroupId) {
+    if (coreGroupIdLimit == UNKNOWN_LIMIT) {
+      coreGroupIdLimit = Math.max(lastCoreGroupId, maxRecoveredGroupId) + 1;
+    }
   }
 }

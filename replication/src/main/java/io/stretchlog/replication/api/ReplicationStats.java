@@ -1,6 +1,6 @@
 package io.stretchlog.replication.api;
 
-/** Counters of a {@code ReplicationHost} since it started. */
+/** Counters since the node started. One loop writes them; other threads may read older values. */
 public final class ReplicationStats {
   public long electionWinCount;
   public long leadershipTransferCount;
@@ -11,6 +11,18 @@ public final class ReplicationStats {
   public long referenceMissCount;
   public long resentProposalCount;
   public long failedProposalCount;
+
+  public void addCounts(ReplicationStats other) {
+    electionWinCount += other.electionWinCount;
+    leadershipTransferCount += other.leadershipTransferCount;
+    appliedCommandCount += other.appliedCommandCount;
+    installedSnapshotCount += other.installedSnapshotCount;
+    chunkedSnapshotCount += other.chunkedSnapshotCount;
+    referenceCount += other.referenceCount;
+    referenceMissCount += other.referenceMissCount;
+    resentProposalCount += other.resentProposalCount;
+    failedProposalCount += other.failedProposalCount;
+  }
 
   /** Returns how often a local replica became leader, by transfer too. */
   public long getElectionWinCount() {

@@ -21,7 +21,7 @@ public final class CommandApplier {
   private final RaftNode raft;
   private final ReplicatedStateHolder state;
   private final ReplicaMessenger messenger;
-  private final HostContext context;
+  private final LoopContext context;
   private final Forwarder forwarder;
   private @Nullable ArrayDeque<LeaderProposal> leaderProposals;
 
@@ -33,7 +33,7 @@ public final class CommandApplier {
       RaftNode raft,
       ReplicatedStateHolder state,
       ReplicaMessenger messenger,
-      HostContext context,
+      LoopContext context,
       Forwarder forwarder) {
     this.groupId = groupId;
     this.raft = raft;

@@ -4,7 +4,7 @@ import io.stretchlog.raft.Configuration;
 import io.stretchlog.raft.Message;
 import io.stretchlog.raft.RaftNode;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.link.PeerLinks;
+import io.stretchlog.replication.link.GroupLinks;
 import io.stretchlog.replication.proto.GroupMessage;
 import io.stretchlog.replication.proto.LogEnd;
 import io.stretchlog.transport.Timer;
@@ -45,7 +45,7 @@ public final class ElectionGuard {
   private record HeldMessage(ReplicaId sender, Message message) {}
 
   private final Replica replica;
-  private final HostContext context;
+  private final LoopContext context;
   private final RequiredVoters requiredVoters;
 
   /** By node id. No voter holds a later entry that this replica had before it was opened. */
@@ -62,7 +62,7 @@ public final class ElectionGuard {
   private @Nullable Timer timer;
   private boolean hasTimedOut;
 
-  ElectionGuard(Replica replica, HostContext context, RequiredVoters requiredVoters) {
+  ElectionGuard(Replica replica, LoopContext context, RequiredVoters requiredVoters) {
     this.replica = replica;
     this.requiredVoters = requiredVoters;
     this.context = context;
@@ -70,7 +70,7 @@ public final class ElectionGuard {
 
   /** Answers a query. {@code replica} is null if this node has no replica of the group. */
   public static void sendLogEnd(
-      PeerLinks links, int nodeId, long groupId, @Nullable Replica replica) {
+      GroupLinks links, int nodeId, long groupId, @Nullable Replica replica) {
     RaftNode raft = replica == null ? null : replica.getRaft();
     LogEnd logEnd =
         raft != null && raft.getConfiguration().isVoter(raft.getSelf())

@@ -20,15 +20,14 @@ public final class FlushScheduler {
   private final ArrayDeque<Replica> dirtyReplicas = new ArrayDeque<>();
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private final ArrayDeque<Replica> throttledReplicas = new ArrayDeque<>();
-  private final long maxUnreportedBytes;
-  private long unreportedBytes;
+  private final SharedLimit.Share unreportedLimit;
   private boolean isScheduled;
   private boolean isPollingBackpressure;
   private boolean isStopped;
 
-  public FlushScheduler(
-      EventLoop loop, WriteAheadLog wal, Runnable flushPeers, long maxUnreportedBytes) {
-    this.maxUnreportedBytes = maxUnreportedBytes;
+  FlushScheduler(
+      EventLoop loop, WriteAheadLog wal, Runnable flushPeers, SharedLimit.Share unreportedLimit) {
+    this.unreportedLimit = unreportedLimit;
     this.loop = loop;
     this.wal = wal;
     this.flushPeers = flushPeers;
@@ -39,6 +38,7 @@ public final class FlushScheduler {
   }
 
   public void requestFlush() {
+    loop.assertInEventLoop();
     if (!isScheduled) {
       isScheduled = true;
       loop.executeAfterBatch(flushTask);
@@ -53,7 +53,7 @@ public final class FlushScheduler {
 
   /** Each group's window bounds only its own pending writes; this bounds their sum. */
   boolean isSaturated() {
-    return unreportedBytes > maxUnreportedBytes;
+    return unreportedLimit.isExceeded();
   }
 
   /** Lists {@code replica}, which has dropped entries, until half of the limit is free again. */
@@ -63,7 +63,7 @@ public final class FlushScheduler {
 
   void awaitDurable(long position, Replica replica, long sizeBytes) {
     pendingWrites.add(new PendingWrite(position, replica, sizeBytes));
-    unreportedBytes += sizeBytes;
+    unreportedLimit.addBytes(sizeBytes);
     requestFlush();
   }
 
@@ -79,10 +79,12 @@ public final class FlushScheduler {
     long durablePosition = wal.getDurablePosition();
     while (!pendingWrites.isEmpty() && pendingWrites.getFirst().position() <= durablePosition) {
       PendingWrite write = pendingWrites.remove();
-      unreportedBytes -= write.sizeBytes();
+      unreportedLimit.addBytes(-write.sizeBytes());
       write.replica().onDurable(durablePosition);
     }
-    while (!throttledReplicas.isEmpty() && unreportedBytes <= maxUnreportedBytes / 2) {
+    while (!throttledReplicas.isEmpty()
+        && unreportedLimit.getBytes() <= unreportedLimit.getMaxBytes() / 2
+        && !isSaturated()) {
       throttledReplicas.remove().requestDroppedEntries();
     }
   }

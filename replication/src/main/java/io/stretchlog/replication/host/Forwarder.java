@@ -15,8 +15,11 @@ import io.stretchlog.replication.host.ProposalQueue.Proposal;
 import io.stretchlog.replication.link.PeerMessage;
 import io.stretchlog.replication.proto.ForwardRefusal;
 import io.stretchlog.replication.proto.GroupMessage;
+import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.OnDemandSessions;
 import io.stretchlog.transport.Service;
+import io.stretchlog.transport.SessionKeeper;
+import io.stretchlog.transport.Transport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -39,34 +42,40 @@ public final class Forwarder {
   /** Longer than a leadership transfer; see {@link ProposalCallback#onLeaderless}. */
   private static final long LEADERLESS_MILLIS = 400;
 
-  private final HostContext context;
+  private final LoopContext context;
   private final Long2ObjectHashMap<Replica> replicas;
   private final GroupLocator locator;
   private final Long2ObjectHashMap<ProposalQueue> queues = new Long2ObjectHashMap<>();
 
   /** With the replicas of groups that have no local replica. */
-  private final OnDemandSessions remoteSessions;
+  private final SessionKeeper remoteSessions;
+
+  private final SharedLimit.Share pendingLimit;
 
   private List<ProposalQueue> watchedQueues = new ArrayList<>();
-  private long pendingBytes;
+
   private boolean isTickScheduled;
 
-  public Forwarder(
-      HostContext context, Long2ObjectHashMap<Replica> replicas, GroupLocator locator) {
+  Forwarder(
+      LoopContext context,
+      Long2ObjectHashMap<Replica> replicas,
+      SessionKeeper remoteSessions,
+      SharedLimit.Share pendingLimit) {
     this.context = context;
     this.replicas = replicas;
-    this.locator = locator;
-    remoteSessions =
-        new OnDemandSessions(
-            context.loop(),
-            context.transport(),
-            Service.REQUEST_FORWARDING,
-            REMOTE_SESSION_PERIOD_MILLIS,
-            REMOTE_SESSION_IDLE_MILLIS);
+    this.remoteSessions = remoteSessions;
+    this.pendingLimit = pendingLimit;
+    locator = context.locator();
   }
 
-  public long getPendingBytes() {
-    return pendingBytes;
+  /** Creates the node's sessions for groups that have no local replica. */
+  static OnDemandSessions createRemoteSessions(EventLoop coreLoop, Transport transport) {
+    return new OnDemandSessions(
+        coreLoop,
+        transport,
+        Service.REQUEST_FORWARDING,
+        REMOTE_SESSION_PERIOD_MILLIS,
+        REMOTE_SESSION_IDLE_MILLIS);
   }
 
   public void propose(long groupId, byte[] command, ProposalCallback callback) {
@@ -86,7 +95,7 @@ public final class Forwarder {
     boolean wasEmpty = queue.proposals.isEmpty();
     Proposal proposal = new Proposal(queue.nextSequence++, command, callback, getNanoTime());
     queue.proposals.add(proposal);
-    pendingBytes += command.length;
+    pendingLimit.addBytes(command.length);
     watch(queue);
     if (wasEmpty) {
       expediteElection(groupId);
@@ -218,7 +227,7 @@ public final class Forwarder {
 
   private @Nullable ProposalFailure findRefusal(long groupId, byte[] command) {
     Replica replica = findMemberReplica(groupId);
-    if (pendingBytes > context.options().maxPendingProposalBytes()) {
+    if (pendingLimit.isExceeded()) {
       return ProposalFailure.OVERLOADED;
     }
     if (replica == null) {
@@ -402,10 +411,10 @@ public final class Forwarder {
   private void failCommands(ProposalQueue queue) {
     List<Proposal> failed =
         queue.proposals.stream().filter(proposal -> !proposal.isPlaceholder).toList();
-    queue.proposals.forEach(proposal -> pendingBytes -= proposal.getSizeBytes());
+    queue.proposals.forEach(proposal -> pendingLimit.addBytes(-proposal.getSizeBytes()));
     queue.proposals.removeIf(proposal -> !proposal.isPlaceholder);
     queue.addPlaceholders(failed, getNanoTime());
-    queue.proposals.forEach(proposal -> pendingBytes += proposal.getSizeBytes());
+    queue.proposals.forEach(proposal -> pendingLimit.addBytes(proposal.getSizeBytes()));
     queue.isHeld = false;
     hold(queue, 0);
     context.stats().failedProposalCount += failed.size();
@@ -417,7 +426,7 @@ public final class Forwarder {
 
   private Proposal removeFirst(ProposalQueue queue) {
     Proposal proposal = queue.proposals.remove();
-    pendingBytes -= proposal.getSizeBytes();
+    pendingLimit.addBytes(-proposal.getSizeBytes());
     queue.isHeld &= !queue.proposals.isEmpty();
     return proposal;
   }

@@ -2,8 +2,8 @@ package io.stretchlog.replication.host;
 
 import static io.stretchlog.replication.api.Groups.NO_NODE;
 
-import io.stretchlog.health.NodeHealth;
 import io.stretchlog.health.NodeStatus;
+import io.stretchlog.health.ReplicaHealth;
 import io.stretchlog.health.RoutingPolicy;
 import io.stretchlog.health.RoutingPolicy.Voter;
 import io.stretchlog.raft.MemberStatus;
@@ -25,11 +25,11 @@ public final class LeaderBalancer {
   private static final int MIN_RETURN_COUNT = 8;
   private static final int MAX_HANDOVER_COUNT = 1000;
 
-  private final HostContext context;
-  private final NodeHealth health;
+  private final LoopContext context;
+  private final ReplicaHealth health;
   private int lastReturnCount;
 
-  public LeaderBalancer(HostContext context) {
+  LeaderBalancer(LoopContext context) {
     this.context = context;
     health = context.health();
   }
@@ -98,7 +98,7 @@ public final class LeaderBalancer {
     // flight.
     boolean hasLinkFault =
         !replica.isSendingSnapshot()
-            && context.transport().getFeatureLevel() >= FeatureLevel.LEVEL_1
+            && context.sessions().getFeatureLevel() >= FeatureLevel.LEVEL_1
             && raft.getConfiguration().voters().stream()
                 .anyMatch(voter -> health.hasLinkFault(voter.nodeId()));
     boolean isCatchingUp =

@@ -1,8 +1,8 @@
 package io.stretchlog.replication.host;
 
-import io.stretchlog.health.NodeHealth;
 import io.stretchlog.health.NodeStatus;
 import io.stretchlog.health.NodeStatus.Reason;
+import io.stretchlog.health.ReplicaHealth;
 import io.stretchlog.health.RoutingPolicy;
 import io.stretchlog.health.RoutingPolicy.Voter;
 import io.stretchlog.raft.RaftNode;
@@ -27,20 +27,20 @@ public final class LeaderReplacer {
 
   private static final int MAX_REQUEST_COUNT = 1000;
 
-  private final HostContext context;
-  private final NodeHealth health;
+  private final LoopContext context;
+  private final ReplicaHealth health;
 
   /** The groups with a recent attempt. */
   private final LongHashSet attemptedGroupIds = new LongHashSet();
 
-  public LeaderReplacer(HostContext context) {
+  LeaderReplacer(LoopContext context) {
     this.context = context;
     health = context.health();
   }
 
   /** Asks the other follower of each group whose leader should be replaced. */
   public void requestReplacements(Collection<Replica> replicas) {
-    if (!health.hasImpairedNode() || context.transport().getFeatureLevel() < FeatureLevel.LEVEL_1) {
+    if (!health.hasImpairedNode() || context.sessions().getFeatureLevel() < FeatureLevel.LEVEL_1) {
       return;
     }
     replicas.stream()

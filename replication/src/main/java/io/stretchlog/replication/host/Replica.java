@@ -39,7 +39,7 @@ public final class Replica implements RaftHost {
   private record DroppedEntries(ReplicaId leader, Message.Append successor) {}
 
   private final long groupId;
-  private final HostContext context;
+  private final LoopContext context;
   private final Forwarder forwarder;
   private final RaftNode raft;
   private final ReplicaMessenger messenger;
@@ -51,7 +51,7 @@ public final class Replica implements RaftHost {
   private @Nullable DroppedEntries droppedEntries;
   private RetainedEntries.@Nullable AppliedRange retainedRange;
   private int preferredLeaderNodeId;
-  private boolean isLeaderless = true;
+  private LeaderCounts.Leader reportedLeader = LeaderCounts.Leader.NONE;
 
   /** Whether a leader has reported that this replica is not a member, since it last had one. */
   private boolean isExcluded;
@@ -73,7 +73,7 @@ public final class Replica implements RaftHost {
   boolean isActive;
 
   /** {@code requiredVoters} selects the node ids for which {@link ElectionGuard} has no timeout. */
-  public Replica(
+  Replica(
       long groupId,
       ReplicaId self,
       List<ReplicaId> initialVoters,
@@ -81,7 +81,7 @@ public final class Replica implements RaftHost {
       StateMachine stateMachine,
       @Nullable GroupState stored,
       ElectionGuard.RequiredVoters requiredVoters,
-      HostContext context,
+      LoopContext context,
       Forwarder forwarder) {
     this.groupId = groupId;
     this.context = context;
@@ -126,6 +126,7 @@ public final class Replica implements RaftHost {
 
   public void close() {
     isClosed = true;
+    context.leaderCounts().addReplicas(reportedLeader, -1);
     context.activeReplicas().add(this);
     if (timer != null) {
       timer.cancel();
@@ -232,7 +233,7 @@ public final class Replica implements RaftHost {
   /** Returns whether the group has had no leader for longer than requests may be held. */
   public boolean isHoldExpired() {
     return raft.getLeader() == null
-        && isLeaderless
+        && reportedLeader == LeaderCounts.Leader.NONE
         && context.loop().nanoTime() - leaderLostNanos
             > TimeUnit.MILLISECONDS.toNanos(context.options().holdMillis());
   }
@@ -593,11 +594,13 @@ public final class Replica implements RaftHost {
 
   @Override
   public void onLeaderChanged(long term, @Nullable ReplicaId leader) {
-    if (leader == null && !isLeaderless) {
+    if (leader == null && reportedLeader != LeaderCounts.Leader.NONE) {
       leaderLostNanos = context.loop().nanoTime();
     }
-    isLeaderless = leader == null;
-    isExcluded &= isLeaderless;
+    context.leaderCounts().addReplicas(reportedLeader, -1);
+    reportedLeader = LeaderCounts.classifyLeader(leader, context.nodeId());
+    context.leaderCounts().addReplicas(reportedLeader, 1);
+    isExcluded &= leader == null;
     if (leader != null && messenger.isIgnoringNode()) {
       context.loop().executeAfterBatch(this::stopIgnoringNode);
     }

@@ -29,7 +29,7 @@ public final class ReplicaMessenger {
   private final int ownGeneration;
   private final RaftNode raft;
   private final StateMachine stateMachine;
-  private final HostContext context;
+  private final LoopContext context;
   private final Forwarder forwarder;
 
   /** On the leader: the latest attempt of each origin that has asked for its results. */
@@ -50,7 +50,7 @@ public final class ReplicaMessenger {
       long groupId,
       RaftNode raft,
       StateMachine stateMachine,
-      HostContext context,
+      LoopContext context,
       Forwarder forwarder) {
     this.groupId = groupId;
     this.raft = raft;

@@ -38,24 +38,15 @@ public final class RetainedEntries {
   /** So little is cheaper to replay than to backfill, whatever its age. */
   private static final long MIN_RETAINED_BYTES = 1 << 20;
 
-  private final long maxBytes;
+  private final SharedLimit.Share limit;
+
   private final ArrayDeque<AppliedRange> ranges = new ArrayDeque<>();
-  private long totalBytes;
-  private long pinnedBytes;
+
   private boolean isRestartExpected;
   private long restartDeadlineNanos;
 
-  public RetainedEntries(long maxBytes) {
-    this.maxBytes = maxBytes;
-  }
-
-  /** Returns the size of the dropped entries that {@link SnapshotSender}s still keep. */
-  public long getPinnedBytes() {
-    return pinnedBytes;
-  }
-
-  void addPinnedBytes(long byteCount) {
-    pinnedBytes += byteCount;
+  RetainedEntries(SharedLimit.Share limit) {
+    this.limit = limit;
   }
 
   /** Suspends the age limit, so that a peer that is about to restart returns without gaps. */
@@ -82,15 +73,15 @@ public final class RetainedEntries {
     }
     range.lastIndex = lastIndex;
     range.sizeBytes += sizeBytes;
-    totalBytes += sizeBytes;
+    limit.addBytes(sizeBytes);
     isRestartExpected &= nowNanos - restartDeadlineNanos < 0;
-    while (totalBytes > maxBytes
+    while (limit.isExceeded()
         || (!isRestartExpected
-            && totalBytes > MIN_RETAINED_BYTES
+            && limit.getBytes() > MIN_RETAINED_BYTES
             && nowNanos - ranges.element().firstAppliedNanos > MAX_AGE_NANOS)) {
       AppliedRange oldest = ranges.remove();
       oldest.isDropped = true;
-      totalBytes -= oldest.sizeBytes;
+      limit.addBytes(-oldest.sizeBytes);
       oldest.replica.compactTo(oldest.lastIndex);
     }
     return range;
@@ -98,7 +89,7 @@ public final class RetainedEntries {
 
   private boolean canGrow(AppliedRange range, long nowNanos) {
     return !range.isDropped
-        && range.sizeBytes < maxBytes / RANGE_SIZE_DIVISOR
+        && range.sizeBytes < limit.getMaxBytes() / RANGE_SIZE_DIVISOR
         && nowNanos - range.firstAppliedNanos < MAX_RANGE_SPAN_NANOS;
   }
 }

@@ -25,6 +25,7 @@ public final class SessionChanges {
   private record Watch(Replica replica, long startNanos) {}
 
   private final EventLoop loop;
+  private final int sliceSize;
   private final Long2ObjectHashMap<Replica> replicas;
 
   /** The last change of each peer, oldest first. Raft treats a start and an end alike. */
@@ -33,7 +34,8 @@ public final class SessionChanges {
   private final ArrayDeque<Watch> watches = new ArrayDeque<>();
   private long version;
 
-  public SessionChanges(EventLoop loop, Long2ObjectHashMap<Replica> replicas) {
+  SessionChanges(EventLoop loop, Long2ObjectHashMap<Replica> replicas, int loopCount) {
+    sliceSize = Math.ceilDiv(SLICE_SIZE, loopCount);
     this.loop = loop;
     this.replicas = replicas;
   }
@@ -86,7 +88,7 @@ public final class SessionChanges {
   }
 
   private void sweepSlice(long[] groupIds, int startIndex, long sweepVersion) {
-    int endIndex = Math.min(groupIds.length, startIndex + SLICE_SIZE);
+    int endIndex = Math.min(groupIds.length, startIndex + sliceSize);
     for (int i = startIndex; i < endIndex; i++) {
       Replica replica = replicas.get(groupIds[i]);
       if (replica != null) {

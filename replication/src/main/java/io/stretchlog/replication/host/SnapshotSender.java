@@ -5,11 +5,9 @@ import io.stretchlog.raft.Message.InstallSnapshot;
 import io.stretchlog.raft.RaftNode;
 import io.stretchlog.raft.RaftOptions;
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.replication.link.GroupLinks;
 import io.stretchlog.replication.link.PeerMessage;
-import io.stretchlog.transport.ChunkedMessage;
 import io.stretchlog.transport.FeatureLevel;
-import io.stretchlog.transport.Payload;
-import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,16 +37,16 @@ final class SnapshotSender {
   private final long groupId;
   private final RaftNode raft;
   private final ReplicatedStateHolder state;
-  private final HostContext context;
+  private final LoopContext context;
   private final List<Transfer> transfers = new ArrayList<>();
 
   /** The log would be compacted up to this index if there were no transfer. */
   private long compactionIndex;
 
-  /** This group's part of {@link RetainedEntries#getPinnedBytes}. */
+  /** This group's part of {@link LoopContext#pinnedEntries}. */
   private long pinnedBytes;
 
-  SnapshotSender(long groupId, RaftNode raft, ReplicatedStateHolder state, HostContext context) {
+  SnapshotSender(long groupId, RaftNode raft, ReplicatedStateHolder state, LoopContext context) {
     this.groupId = groupId;
     this.raft = raft;
     this.state = state;
@@ -63,7 +61,7 @@ final class SnapshotSender {
       }
     }
     transfers.removeIf(transfer -> transfer.member.equals(member));
-    boolean prefersChunks = context.transport().getFeatureLevel() >= FeatureLevel.LEVEL_1;
+    boolean prefersChunks = context.sessions().getFeatureLevel() >= FeatureLevel.LEVEL_1;
     int maxInlineBytes = context.options().maxInlineSnapshotBytes();
     byte[] snapshot = state.serializeUpTo(prefersChunks ? maxInlineBytes : MAX_UNCHUNKED_BYTES);
     if (snapshot != null) {
@@ -73,7 +71,7 @@ final class SnapshotSender {
         transfer.onDelivered();
       }
     } else {
-      context.transport().sendInChunks(member.nodeId(), Service.REPLICATION, addTransfer(member));
+      context.links().sendInChunks(member.nodeId(), addTransfer(member));
     }
     return snapshot;
   }
@@ -91,7 +89,8 @@ final class SnapshotSender {
       }
     }
     setPinnedBytes(raft.getRetainedBytesBetween(unpinnedIndex, compactionIndex));
-    if (pinnedBytes > 0 && isNodeLimitExceeded()) {
+    // The limit of each transfer does not bound their sum, which grows with the number of groups.
+    if (pinnedBytes > 0 && context.pinnedEntries().isExceeded()) {
       // The receivers get later snapshots instead.
       transfers.removeIf(Transfer::isStarted);
       setPinnedBytes(0);
@@ -100,14 +99,8 @@ final class SnapshotSender {
     raft.compactTo(unpinnedIndex);
   }
 
-  /** The limit of each transfer does not bound their sum, which grows with the number of groups. */
-  private boolean isNodeLimitExceeded() {
-    return context.retainedEntries().getPinnedBytes()
-        > context.options().maxPendingProposalBytes() / 2;
-  }
-
   private void setPinnedBytes(long byteCount) {
-    context.retainedEntries().addPinnedBytes(byteCount - pinnedBytes);
+    context.pinnedEntries().addBytes(byteCount - pinnedBytes);
     pinnedBytes = byteCount;
   }
 
@@ -149,7 +142,7 @@ final class SnapshotSender {
     return transfers.getLast();
   }
 
-  private final class Transfer implements ChunkedMessage {
+  private final class Transfer implements GroupLinks.LargeMessage {
     private static final long NOT_A_FOLLOWER = -1;
 
     private final ReplicaId member;
@@ -171,7 +164,7 @@ final class SnapshotSender {
     }
 
     @Override
-    public @Nullable Payload createPayload() {
+    public @Nullable PeerMessage createMessage() {
       if (!transfers.contains(this) || isFinished()) {
         transfers.remove(this);
         return null;
@@ -179,15 +172,11 @@ final class SnapshotSender {
       byte[] snapshot = state.serialize();
       pinEntries(snapshot);
       context.stats().chunkedSnapshotCount++;
-      return context
-          .links()
-          .encodeMessage(
-              member.nodeId(),
-              new PeerMessage.Raft(
-                  groupId,
-                  raft.getSelf().generation(),
-                  member.generation(),
-                  new InstallSnapshot(term, raft.getSnapshotMetadata(), snapshot)));
+      return new PeerMessage.Raft(
+          groupId,
+          raft.getSelf().generation(),
+          member.generation(),
+          new InstallSnapshot(term, raft.getSnapshotMetadata(), snapshot));
     }
 
     @Override
@@ -195,7 +184,7 @@ final class SnapshotSender {
       isDelivered = true;
       long durationNanos = context.loop().nanoTime() - startNanos;
       if (durationNanos >= MIN_MEASURED_NANOS) {
-        long roundTripNanos = context.transport().getRoundTripTime(member.nodeId()).minNanos();
+        long roundTripNanos = context.sessions().getRoundTripTime(member.nodeId()).minNanos();
         // Adding the rate of new entries lets the member gain on them.
         long byteCount =
             snapshotBytes + raft.getRetainedBytesBetween(snapshotIndex, raft.getLastIndex());

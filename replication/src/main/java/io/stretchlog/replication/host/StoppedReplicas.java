@@ -5,6 +5,7 @@ import io.stretchlog.storage.api.WriteAheadLog;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +22,8 @@ public final class StoppedReplicas {
   private final WriteAheadLog wal;
   private final SortedSet<Long> groupIds = new TreeSet<>();
 
-  public StoppedReplicas(WriteAheadLog wal, Recovery recovery) {
+  /** {@code isOwned} selects the group ids of this loop. */
+  StoppedReplicas(WriteAheadLog wal, Recovery recovery, LongPredicate isOwned) {
     this.wal = wal;
     recovery
         .nodeValues()
@@ -30,6 +32,7 @@ public final class StoppedReplicas {
             groupIds.add(Long.parseLong(key.substring(KEY_PREFIX.length())));
           }
         });
+    groupIds.removeIf(groupId -> !isOwned.test(groupId));
     // A crash or an earlier release can delete a group without clearing its value.
     listGroupIds().stream().filter(id -> !recovery.groups().containsKey(id)).forEach(this::remove);
     if (!groupIds.isEmpty()) {

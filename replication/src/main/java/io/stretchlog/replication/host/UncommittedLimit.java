@@ -9,11 +9,13 @@ import java.util.Collection;
  * behind them. The total is sampled, which keeps the count off the path of each entry.
  */
 public final class UncommittedLimit {
-  private final long maxBytes;
+  private final SharedLimit.Share limit;
+  private final int loopCount;
   private long maxGroupBytes = Long.MAX_VALUE;
 
-  public UncommittedLimit(long maxBytes) {
-    this.maxBytes = maxBytes;
+  UncommittedLimit(SharedLimit.Share limit, int loopCount) {
+    this.limit = limit;
+    this.loopCount = loopCount;
   }
 
   /** Over the limit, each group gets an equal share, so that groups that commit still continue. */
@@ -22,7 +24,9 @@ public final class UncommittedLimit {
     for (Replica replica : activeReplicas) {
       totalBytes += replica.getRaft().getUncommittedBytes();
     }
-    maxGroupBytes = totalBytes > maxBytes ? maxBytes / replicaCount : Long.MAX_VALUE;
+    limit.addBytes(totalBytes - limit.getBytes());
+    maxGroupBytes =
+        limit.isExceeded() ? limit.getMaxBytes() / loopCount / replicaCount : Long.MAX_VALUE;
   }
 
   boolean hasCapacity(RaftNode raft) {

@@ -51,6 +51,7 @@ public final class DiskHistory {
   private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
   private final IntHashSet groupPeerNodeIds = new IntHashSet();
   private final long bootRecordPosition;
+  private volatile Set<Integer> publishedPeerNodeIds;
   private long lastPeerRecordPosition;
 
   /** The last record before {@link #lastPeerRecordPosition} that is not a peer's position. */
@@ -77,6 +78,7 @@ public final class DiskHistory {
         }
       }
     }
+    publishedPeerNodeIds = Set.copyOf(groupPeerNodeIds);
     bootRecordPosition =
         wal.putNodeValue(
             BOOTS_KEY, DiskPositions.newBuilder().addAllPositions(boots).build().toByteArray());
@@ -96,6 +98,11 @@ public final class DiskHistory {
    */
   Set<Integer> getPeerNodeIds() {
     return groupPeerNodeIds;
+  }
+
+  /** Returns whether {@link #getPeerNodeIds} contains {@code nodeId}. Thread-safe. */
+  boolean isGroupPeer(int nodeId) {
+    return publishedPeerNodeIds.contains(nodeId);
   }
 
   /** Returns whether {@code seen}, the memory that {@code nodeId} has, proves a rollback. */
@@ -159,6 +166,9 @@ public final class DiskHistory {
   void recordPeer(NodeInfo sender, long peerBootId, long walPosition, boolean hasRaftMessage) {
     Peer peer = getOrCreatePeer(sender.nodeId());
     boolean isNewGroupPeer = hasRaftMessage && groupPeerNodeIds.add(sender.nodeId());
+    if (isNewGroupPeer) {
+      publishedPeerNodeIds = Set.copyOf(groupPeerNodeIds);
+    }
     int index = findDiskIndex(peer, sender.diskId());
     if (index >= 0) {
       DiskPosition known = peer.disks.get(index);
@@ -182,8 +192,11 @@ public final class DiskHistory {
         DiskPositions.newBuilder()
             .addAllPositions(peer.disks)
             .setHasSharedGroup(groupPeerNodeIds.contains(sender.nodeId()));
-    lastStatePosition = getLastStatePosition();
-    lastPeerRecordPosition = wal.putNodeValue(peer.key, value.build().toByteArray());
+    long position = wal.putNodeValue(peer.key, value.build().toByteArray());
+    if (position - 1 != lastPeerRecordPosition) {
+      lastStatePosition = position - 1;
+    }
+    lastPeerRecordPosition = position;
   }
 
   public boolean hasUnsavedPeers() {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,7 @@ final class FragmentSender {
   private final FragmentWindow window = new FragmentWindow();
 
   /** By flow, the number of messages that are queued or not completely acknowledged. */
-  private final Map<Flow, Integer> pendingCounts = new HashMap<>();
+  private final Map<Flow, Integer> pendingCounts = new ConcurrentHashMap<>();
 
   /** By flow, the number of messages in {@link #queue}. */
   private final Map<Flow, Integer> queuedCounts = new HashMap<>();
@@ -64,6 +65,12 @@ final class FragmentSender {
     return queue.isEmpty();
   }
 
+  /** Thread-safe. */
+  boolean isTransferring(long groupId) {
+    return isTransferring(groupId, false) || isTransferring(groupId, true);
+  }
+
+  /** Thread-safe. */
   boolean isTransferring(long groupId, boolean isForward) {
     return pendingCounts.containsKey(new Flow(groupId, isForward));
   }

@@ -2,16 +2,18 @@ package io.stretchlog.replication.link;
 
 import com.google.protobuf.ByteString;
 import io.stretchlog.health.NodeHealth;
+import io.stretchlog.replication.api.LoopTable;
+import io.stretchlog.replication.api.OwnerLoops;
 import io.stretchlog.replication.api.ReplicationOptions;
 import io.stretchlog.replication.congestion.BacklogShaper;
 import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.replication.proto.DiskPosition;
 import io.stretchlog.replication.proto.Fragment;
-import io.stretchlog.replication.proto.GroupMessage;
 import io.stretchlog.replication.proto.PeerBatch;
 import io.stretchlog.storage.api.WriteAheadLog;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.LoopBridge;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.Payload;
 import io.stretchlog.transport.PeerInterest;
@@ -20,13 +22,13 @@ import io.stretchlog.transport.SessionListener;
 import io.stretchlog.transport.Transport;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,15 +46,9 @@ import org.slf4j.LoggerFactory;
  * refused instead, if it lacks a boot too, or if this disk has never met it and nodes of both other
  * regions confirm this disk's boots.
  */
-public final class PeerLinks implements SessionListener {
-  /** The events that the groups see. */
-  public interface Listener {
-    void onPeerConnected(int nodeId);
-
-    void onPeerDisconnected(int nodeId);
-
-    void onMessage(NodeInfo peer, PeerMessage message) throws IOException;
-
+public final class PeerLinks implements GroupLinks, SessionListener {
+  /** The events that concern the whole node. */
+  public interface NodeListener {
     /** {@code peer} has seen writes that this disk lacks. Called at most once. */
     void onDiskRolledBack(NodeInfo peer, DiskPosition seen);
 
@@ -70,30 +66,6 @@ public final class PeerLinks implements SessionListener {
   /** Bounds the staleness of one peer's messages, whatever the heap. */
   private static final long MAX_OUTBOX_BYTES = 512L << 20;
 
-  private final class Link {
-    final NodeInfo peer;
-    final ArrayDeque<PeerMessage> outbox = new ArrayDeque<>();
-    final FragmentSender fragments =
-        new FragmentSender(message -> countQueuedBytes(this, message, -1));
-    ByteString receivedFragments = ByteString.EMPTY;
-    long outboxBytes;
-    long raftBytes;
-    boolean isListed;
-    boolean isHelloSent;
-    boolean isHelloChecked;
-    boolean isReadySent;
-    boolean isPeerReady;
-    boolean isRefusalDue;
-
-    Link(NodeInfo peer) {
-      this.peer = peer;
-    }
-
-    boolean isConnected() {
-      return isReadySent && isPeerReady;
-    }
-  }
-
   private final EventLoop loop;
   private final Transport transport;
   private final DiskHistory history;
@@ -105,7 +77,9 @@ public final class PeerLinks implements SessionListener {
   /** Of all outboxes, with forwarded proposals. Beyond it the largest one's session ends. */
   private final long maxTotalBytes;
 
-  private final Listener listener;
+  private final NodeListener listener;
+  private final LoopBridge coreBridge;
+  private final LinkRouter router;
   private final CongestionMonitor congestion;
   private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>();
   private final List<Link> linksToFlush = new ArrayList<>();
@@ -127,13 +101,16 @@ public final class PeerLinks implements SessionListener {
   private boolean isStopped;
 
   public PeerLinks(
-      EventLoop loop,
+      OwnerLoops loops,
       Transport transport,
       DiskHistory history,
       ReplicationOptions options,
       NodeHealth health,
       WriteAheadLog wal,
-      Listener listener) {
+      NodeListener listener) {
+    loop = loops.getCoreLoop();
+    coreBridge = loops.getBridge(LoopTable.CORE_LOOP_INDEX);
+    router = new LinkRouter(loops, transport, options.maxPendingProposalBytes() / 8);
     congestion =
         new CongestionMonitor(
             loop,
@@ -143,13 +120,18 @@ public final class PeerLinks implements SessionListener {
                 wal::getPressure,
                 nodeId -> health.getStatus(nodeId).isImpaired(),
                 health::getLinkLoad));
-    this.loop = loop;
+
     this.transport = transport;
     this.history = history;
     diskCheckTimeoutMillis = options.diskCheckTimeoutMillis();
     raftBudgetBytes = options.maxPendingProposalBytes() / 4;
     maxTotalBytes = options.maxPendingProposalBytes() + 2 * raftBudgetBytes;
     this.listener = listener;
+  }
+
+  /** Returns the links of the next loop. Call it for each loop, in order, before {@link #start}. */
+  public GroupLinks addLoop(GroupLinks.Listener loopListener) {
+    return router.addLoop(this, loopListener);
   }
 
   public void start() {
@@ -187,31 +169,46 @@ public final class PeerLinks implements SessionListener {
     advanceHandshakes();
   }
 
-  /** Returns the peer's identity while it is connected, otherwise null. */
+  @Override
   public @Nullable NodeInfo findConnectedPeer(int nodeId) {
     Link link = links.get(nodeId);
     return link != null && link.isConnected() ? link.peer : null;
   }
 
-  /** Returns whether the disk check has included {@code nodeId}, or has waited for it in vain. */
+  @Override
   public boolean hasAwaitedHello(int nodeId) {
-    return isConnected(nodeId) || history.getPeerNodeIds().contains(nodeId);
+    return isConnected(nodeId) || isFormerPeer(nodeId);
   }
 
-  public boolean isConnected(int nodeId) {
-    return findConnectedPeer(nodeId) != null;
+  /** Thread-safe. */
+  boolean isFormerPeer(int nodeId) {
+    return history.isGroupPeer(nodeId);
   }
 
-  public void send(int nodeId, GroupMessage message) {
-    send(nodeId, new PeerMessage.Control(message));
+  /** Thread-safe. */
+  long getRaftBudgetBytes() {
+    return raftBudgetBytes;
   }
 
-  /** Queues {@code message} for the next flush, or drops it if the peer is not connected. */
+  @Override
   public void send(int nodeId, PeerMessage message) {
     Link link = links.get(nodeId);
-    if (link == null || !link.isConnected()) {
-      return;
+    if (link != null && link.isConnected()) {
+      shapeMessage(link, message);
     }
+  }
+
+  /** Queues a replica loop's messages, of which {@code raftBytes} are Raft's, in their session. */
+  void sendMessages(Link link, List<PeerMessage> messages, long raftBytes) {
+    if (isCurrent(link)) {
+      for (int i = 0; i < messages.size(); i++) {
+        shapeMessage(link, messages.get(i));
+      }
+      link.publishRaftBytes(raftBytes);
+    }
+  }
+
+  private void shapeMessage(Link link, PeerMessage message) {
     BacklogShaper shaper = congestion.getShaper();
     if (message instanceof PeerMessage.Forward && shaper.isActive()) {
       shaper.enqueueSend(message.getMaxSize(), () -> enqueueIfCurrent(link, message));
@@ -220,10 +217,20 @@ public final class PeerLinks implements SessionListener {
     }
   }
 
-  /** No message may cross from one session into another. */
   private void enqueueIfCurrent(Link link, PeerMessage message) {
-    if (link.equals(links.get(link.peer.nodeId()))) {
+    if (isCurrent(link)) {
       enqueueMessage(link, message);
+    }
+  }
+
+  /** No message may cross from one session into another. */
+  private boolean isCurrent(Link link) {
+    return link.equals(links.get(link.peer.nodeId()));
+  }
+
+  void endSession(Link link, String reason) {
+    if (isCurrent(link)) {
+      transport.endSession(link.peer.nodeId(), reason);
     }
   }
 
@@ -251,11 +258,7 @@ public final class PeerLinks implements SessionListener {
     }
   }
 
-  /**
-   * Returns whether the queued Raft messages of all peers exceed their budget, and this peer has
-   * more than its share. Its link is then saturated, and each group must send it as little as
-   * possible: the groups' own windows do not bound their sum.
-   */
+  @Override
   public boolean isBacklogged(int nodeId) {
     Link link = totalRaftBytes > raftBudgetBytes ? links.get(nodeId) : null;
     return link != null && link.raftBytes >= totalRaftBytes / links.size();
@@ -280,9 +283,26 @@ public final class PeerLinks implements SessionListener {
     }
   }
 
-  /** Returns a batch of one message for another channel. It is valid until the next call. */
-  public Payload encodeMessage(int nodeId, PeerMessage message) {
-    return codec.encodeBatch(fillHeader(nodeId, PeerBatch.newBuilder()).build(), List.of(message));
+  @Override
+  public void sendInChunks(int nodeId, LargeMessage message) {
+    Link link = links.get(nodeId);
+    if (link != null) {
+      sendInChunks(link, coreBridge, message, message.getEstimatedBytes());
+    }
+  }
+
+  void sendInChunks(Link link, LoopBridge owner, LargeMessage message, long estimatedBytes) {
+    if (isCurrent(link) && !isStopped) {
+      int nodeId = link.peer.nodeId();
+      Function<PeerMessage, Payload> encoder =
+          created ->
+              codec.encodeBatch(
+                  fillHeader(nodeId, PeerBatch.newBuilder()).build(), List.of(created));
+      transport.sendInChunks(
+          nodeId,
+          Service.REPLICATION,
+          new ChunkedPeerMessage(owner, message, estimatedBytes, encoder));
+    }
   }
 
   public void flush() {
@@ -301,14 +321,14 @@ public final class PeerLinks implements SessionListener {
         sendBatch(link, PeerBatch.newBuilder(), messages);
       }
       sendFragments(link);
+      link.publishRaftBytes(0);
     }
     linksToFlush.clear();
   }
 
   /** Ignores the channel's writability, or a saturated link would never carry a fragment. */
   private void sendFragments(Link link) {
-    int nodeId = link.peer.nodeId();
-    while (!link.fragments.isEmpty() && link.equals(links.get(nodeId))) {
+    while (!link.fragments.isEmpty() && isCurrent(link)) {
       Fragment fragment = link.fragments.pollFragment(loop.nanoTime());
       if (fragment == null) {
         return;
@@ -317,18 +337,15 @@ public final class PeerLinks implements SessionListener {
     }
   }
 
-  /** Returns whether the group's Raft messages to {@code nodeId} wait for a large one. */
+  @Override
   public boolean isTransferringEntries(int nodeId, long groupId) {
     Link link = links.get(nodeId);
     return link != null && link.fragments.isTransferring(groupId, false);
   }
 
-  /** Returns whether a large append or proposal of the group is on its way to any peer. */
+  @Override
   public boolean isTransferring(long groupId) {
-    return links.values().stream()
-        .map(link -> link.fragments)
-        .anyMatch(sender ->
-            sender.isTransferring(groupId, false) || sender.isTransferring(groupId, true));
+    return links.values().stream().anyMatch(link -> link.fragments.isTransferring(groupId));
   }
 
   /** Sends this disk's position to the idle peers, so that any of them can detect a rollback. */
@@ -385,7 +402,8 @@ public final class PeerLinks implements SessionListener {
       hasHadRemoteSession = true;
       loop.scheduleMillis(diskCheckTimeoutMillis, this::trustDisk);
     }
-    links.put(peer.nodeId(), new Link(peer));
+    links.put(
+        peer.nodeId(), new Link(peer, (link, message) -> countQueuedBytes(link, message, -1)));
     advanceHandshakes();
   }
 
@@ -400,7 +418,7 @@ public final class PeerLinks implements SessionListener {
     totalRaftBytes -= link.raftBytes;
     if (link.isConnected() && !isStopped) {
       reportConnectivity(peer.nodeId());
-      listener.onPeerDisconnected(peer.nodeId());
+      router.reportDisconnection(link);
     }
   }
 
@@ -439,9 +457,7 @@ public final class PeerLinks implements SessionListener {
           batch.hasFragment() ? receiveFragment(link, batch.getFragment()) : decoded.messages();
       history.recordPeer(peer, batch.getBootId(), batch.getWalPosition(), hasRaftMessage(messages));
       congestion.recordPeerHeader(peer.nodeId(), peer.region(), batch);
-      for (PeerMessage message : messages) {
-        listener.onMessage(peer, message);
-      }
+      router.routeMessages(link, messages);
     }
   }
 
@@ -527,7 +543,7 @@ public final class PeerLinks implements SessionListener {
     if (link.isConnected()) {
       reportConnectivity(link.peer.nodeId());
       sendBatch(link, PeerBatch.newBuilder(), List.of());
-      listener.onPeerConnected(link.peer.nodeId());
+      router.reportConnection(link);
     }
   }
 

@@ -32,6 +32,9 @@ record FailedConnection(EventLoop loop, String reason, AtomicBoolean closed) imp
   public void flush() {}
 
   @Override
+  public void setReadingPaused(boolean isPaused) {}
+
+  @Override
   public long getQueuedBytes() {
     return 0;
   }

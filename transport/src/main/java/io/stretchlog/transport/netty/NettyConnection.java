@@ -38,6 +38,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final AtomicLong handedOffBytes = new AtomicLong();
   private volatile @Nullable SslHandler tlsHandler;
   private volatile boolean connected;
+  private volatile boolean isReadingPaused;
 
   // Owned by ownerLoop.
   private final ArrayDeque<ByteBuf> unflushedBuffers = new ArrayDeque<>();
@@ -139,6 +140,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public void setReadingPaused(boolean isPaused) {
+    isReadingPaused = isPaused;
+    socketLoop.execute(this::updateReading);
+  }
+
+  @Override
   public long getReceivedBytes() {
     return codec.getReceivedBytes();
   }
@@ -186,7 +193,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       deliverFrame(frame);
       long previousBytes = handedOffBytes.getAndAdd(-byteCount);
       if (previousBytes > MAX_HANDED_OFF_BYTES) {
-        socketLoop.execute(this::resumeReading);
+        socketLoop.execute(this::updateReading);
       }
     });
   }
@@ -204,10 +211,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     codec.discardInput();
   }
 
-  private void resumeReading() {
-    if (handedOffBytes.get() <= MAX_HANDED_OFF_BYTES) {
-      channel.config().setAutoRead(true);
-    }
+  private void updateReading() {
+    channel.config().setAutoRead(!isReadingPaused && handedOffBytes.get() <= MAX_HANDED_OFF_BYTES);
   }
 
   private void deliverFrame(ByteBuf frame) {

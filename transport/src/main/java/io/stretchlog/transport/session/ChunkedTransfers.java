@@ -43,6 +43,9 @@ final class ChunkedTransfers implements SessionListener {
     /** The rest of the first queued message, once its transfer has started. */
     @Nullable ByteBuffer unsentBytes;
 
+    /** Whether the first queued message is being created or sent. */
+    boolean isStarted;
+
     ByteString receivedBytes = ByteString.EMPTY;
 
     Stream(boolean isLarge) {
@@ -94,7 +97,8 @@ final class ChunkedTransfers implements SessionListener {
   @Override
   public void onSessionDown(NodeInfo peer) {
     Session session = sessions.remove(peer.nodeId());
-    if (session != null && session.large.unsentBytes != null) {
+    if (session != null) {
+      endTransfer(session.small);
       endTransfer(session.large);
     }
   }
@@ -180,30 +184,40 @@ final class ChunkedTransfers implements SessionListener {
     return plane.send(session.nodeId, Channel.BULK, Service.CHUNKS, Payload.of(frame));
   }
 
-  /** Serializes the next message of {@code stream}, or returns null if none can start now. */
+  /** Serializes the next message of {@code stream}, or returns null if none is ready now. */
   private @Nullable ByteBuffer startTransfer(Stream stream) {
-    if (stream.isLarge && largeTransferCount == MAX_LARGE_TRANSFER_COUNT) {
-      return null;
+    while (!stream.isStarted
+        && !stream.queue.isEmpty()
+        && !(stream.isLarge && largeTransferCount == MAX_LARGE_TRANSFER_COUNT)) {
+      stream.isStarted = true;
+      largeTransferCount += stream.isLarge ? 1 : 0;
+      stream.queue.element().message().createPayload(payload -> acceptPayload(stream, payload));
     }
-    while (!stream.queue.isEmpty()) {
-      Payload payload = stream.queue.element().message().createPayload();
-      if (payload != null) {
-        ByteBuffer bytes = ByteBuffer.allocate(payload.getSize());
-        payload.writeTo(bytes);
-        stream.unsentBytes = bytes.flip();
-        largeTransferCount += stream.isLarge ? 1 : 0;
-        return bytes;
-      }
+    return stream.unsentBytes;
+  }
+
+  private void acceptPayload(Stream stream, @Nullable Payload payload) {
+    if (!stream.isStarted) {
+      // The session has ended.
+      return;
+    }
+    if (payload == null) {
       stream.queue.remove();
+      endTransfer(stream);
+    } else {
+      ByteBuffer bytes = ByteBuffer.allocate(payload.getSize());
+      payload.writeTo(bytes);
+      stream.unsentBytes = bytes.flip();
     }
-    return null;
+    scheduleSend();
   }
 
   private void endTransfer(Stream stream) {
-    stream.unsentBytes = null;
-    if (stream.isLarge) {
+    if (stream.isLarge && stream.isStarted) {
       largeTransferCount--;
       scheduleSend();
     }
+    stream.isStarted = false;
+    stream.unsentBytes = null;
   }
 }

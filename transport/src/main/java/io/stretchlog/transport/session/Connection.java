@@ -33,6 +33,9 @@ public interface Connection {
   /** Requests one {@link ConnectionHandler#onDrained} once at most {@code bytes} are queued. */
   void notifyWhenDrained(long bytes);
 
+  /** Stops or resumes reading the socket. Frames that have been read are still delivered. */
+  void setReadingPaused(boolean isPaused);
+
   /** Returns the bytes received, including those of incomplete frames. Thread-safe. */
   long getReceivedBytes();
 

@@ -40,6 +40,7 @@ final class DataPlane {
   private long bulkSentBytes;
   private long crossRegionSentBytes;
   private long receivedBytes;
+  private boolean isLiveReadingPaused;
   private boolean stopped;
 
   DataPlane(NodeContext context) {
@@ -119,7 +120,13 @@ final class DataPlane {
     if (sessions.put(state.peer.nodeId(), session) != null) {
       throw new IllegalStateException("two sessions with node " + state.peer.nodeId());
     }
+    session.setLiveReadingPaused(isLiveReadingPaused);
     session.start();
+  }
+
+  void setLiveReadingPaused(boolean isPaused) {
+    isLiveReadingPaused = isPaused;
+    sessions.values().forEach(session -> session.setLiveReadingPaused(isPaused));
   }
 
   void endSession(SessionState state, String reason) {

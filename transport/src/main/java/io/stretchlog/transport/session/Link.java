@@ -56,6 +56,7 @@ final class Link {
   private @Nullable Timer joinTimer;
   private @Nullable Route nextRoute;
   private boolean switchReceived;
+  private boolean isReadingPaused;
   private long drainThresholdBytes = -1;
   private boolean closed;
 
@@ -149,6 +150,16 @@ final class Link {
     }
   }
 
+  /** A replacement is paused too, because its frames would otherwise be held in memory. */
+  void setReadingPaused(boolean isPaused) {
+    isReadingPaused = isPaused;
+    for (Connection connection : Arrays.asList(writer, replaced)) {
+      if (connection != null) {
+        connection.setReadingPaused(isPaused);
+      }
+    }
+  }
+
   /** Returns a value that changes whenever bytes arrive. Thread-safe. */
   long getReceiveProgress() {
     Connection connection = reader;
@@ -182,6 +193,9 @@ final class Link {
       replaced = writer;
     }
     writer = connection;
+    if (isReadingPaused) {
+      connection.setReadingPaused(true);
+    }
     for (Frame frame = unsentFrames.poll(); frame != null; frame = unsentFrames.poll()) {
       connection.write(frame.type(), Payload.of(frame.payload()));
     }

@@ -1,0 +1,181 @@
+package io.stretchlog.partition;
+
+import io.stretchlog.partition.backfill.Backfill;
+import io.stretchlog.partition.backfill.BackfillConfig;
+import io.stretchlog.partition.backfill.BackfillReplica;
+import io.stretchlog.partition.backfill.SourceGenerations;
+import io.stretchlog.partition.backfill.TransferService;
+import io.stretchlog.partition.proto.PartitionProto.ReplicaRequest;
+import io.stretchlog.partition.proto.PartitionProto.ReplicaResponse;
+import io.stretchlog.replication.api.GroupLocator;
+import io.stretchlog.replication.api.Groups;
+import io.stretchlog.replication.api.NodeGroups;
+import io.stretchlog.replication.api.OwnerLoops;
+import io.stretchlog.storage.Storage;
+import io.stretchlog.transport.Channel;
+import io.stretchlog.transport.ClusterClock;
+import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.LoopBridge;
+import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.OnDemandSessions;
+import io.stretchlog.transport.Rpc;
+import io.stretchlog.transport.RpcCaller;
+import io.stretchlog.transport.Service;
+import io.stretchlog.transport.SessionKeeper;
+import io.stretchlog.transport.SessionMirror;
+import io.stretchlog.transport.SessionView;
+import io.stretchlog.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * A broker's partitions over all its loops: one {@link PartitionHost} per loop, and the peer
+ * services and the clock that they share. Runs on the core loop.
+ */
+public final class PartitionNode {
+  private static final long STATS_INTERVAL_MILLIS = 250;
+
+  /**
+   * What one loop's host uses of the node. Each member is for that loop, or thread-safe.
+   *
+   * @param loopCount the number of loops that share the partitions, which divides node-wide limits
+   */
+  record LoopServices(
+      EventLoop loop,
+      int loopCount,
+      SessionView sessions,
+      SessionKeeper sessionKeeper,
+      RpcCaller<ReplicaRequest, ReplicaResponse> rpc,
+      Groups groups,
+      Storage storage,
+      BooleanSupplier isUnverifiedCopy,
+      ClusterClock clock,
+      SettingsSource settingsSource,
+      BiFunction<SourceGenerations, Map<Long, BackfillReplica>, Backfill> backfillFactory) {}
+
+  private final OwnerLoops loops;
+  private final Transport transport;
+  private final TransferService transfers;
+
+  /** By loop index. Complete before any replica loop runs. */
+  private final List<PartitionHost> hosts = new ArrayList<>();
+
+  private List<PartitionStats> replicaLoopStats = List.of();
+
+  /**
+   * Registers the peer services and starts the timers. Call it in the task that creates the node,
+   * before another loop runs.
+   *
+   * @param locator is called on every loop
+   * @param assignedGenerations the members that the metadata names; called on every loop
+   * @param settingsSource is called on the core loop
+   * @param worker decodes records for compaction and lookups off the loop
+   * @param maxProducerCount limit on the producer states of all replicas together
+   */
+  public PartitionNode(
+      NodeGroups groups,
+      Transport transport,
+      GroupLocator locator,
+      SourceGenerations assignedGenerations,
+      SettingsSource settingsSource,
+      Storage storage,
+      Executor worker,
+      BackfillConfig config,
+      long maxProducerCount) {
+    this.transport = transport;
+    loops = groups.getLoops();
+    EventLoop coreLoop = loops.getCoreLoop();
+    transfers = new TransferService(groups, transport, storage, config);
+    Rpc<ReplicaRequest, ReplicaResponse> rpc =
+        new Rpc<>(
+            coreLoop,
+            transport,
+            Service.PARTITION_READ,
+            ReplicaRequest.parser(),
+            ReplicaResponse.parser());
+    rpc.setHandler(this::routeRequest);
+    OnDemandSessions readSessions = ReplicaClient.createSessions(coreLoop, transport);
+    ClusterClock clock = new ClusterClock(coreLoop, transport);
+    new ClockSkewStore(coreLoop, clock, storage).startStoring();
+    for (int index = 0; index < loops.getCount(); index++) {
+      int loopIndex = index;
+      LoopBridge bridge = loops.getBridge(loopIndex);
+      SessionView sessions = SessionMirror.createView(transport, bridge);
+      LoopServices services =
+          new LoopServices(
+              bridge.getOwnerLoop(),
+              loops.getPartitionLoopCount(),
+              sessions,
+              readSessions.createKeeper(bridge),
+              rpc.createCaller(bridge),
+              groups.getGroups(loopIndex),
+              storage,
+              storage::isUnverifiedCopy,
+              clock,
+              callback -> bridge.callOnCore(settingsSource::refreshSettings, callback),
+              (generations, logs) ->
+                  transfers.createBackfill(loopIndex, sessions, generations, logs));
+      hosts.add(
+          new PartitionHost(
+              services,
+              locator,
+              assignedGenerations,
+              worker,
+              maxProducerCount / loops.getPartitionLoopCount()));
+    }
+    if (hosts.size() > 1) {
+      clock.keepRefreshed();
+      coreLoop.execute(this::collectStats);
+    }
+  }
+
+  /** Returns the partitions of one loop, to be used on that loop. Thread-safe. */
+  public PartitionHost getHost(int loopIndex) {
+    return hosts.get(loopIndex);
+  }
+
+  /**
+   * Returns the counters; those of replica loops are a fraction of a second old. Its cost grows
+   * with the number of gaps, so do not call it per request.
+   */
+  public PartitionStats getStats() {
+    PartitionStats coreStats = hosts.getFirst().getStats();
+    return replicaLoopStats.stream().reduce(coreStats, PartitionStats::add);
+  }
+
+  /** See {@link TransferService#getServedBytes}. */
+  public long getServedBytes() {
+    return transfers.getServedBytes();
+  }
+
+  private void collectStats() {
+    loops.<PartitionStats>queryAll(
+        (loopIndex, onAnswer) -> onAnswer.accept(hosts.get(loopIndex).getStats()),
+        stats -> {
+          replicaLoopStats = stats.subList(1, stats.size());
+          loops.getCoreLoop().scheduleAligned(STATS_INTERVAL_MILLIS, this::collectStats);
+        });
+  }
+
+  private void routeRequest(
+      NodeInfo peer, ReplicaRequest request, Consumer<ReplicaResponse> responder) {
+    int loopIndex = loops.getTable().getLoopIndex(request.getGroupId());
+    loops
+        .getBridge(loopIndex)
+        .<ReplicaResponse>callOnOwner(
+            onResponse -> hosts.get(loopIndex).getServer().onRequest(peer, request, onResponse),
+            response -> responder.accept(deferBatchesIfCongested(peer.nodeId(), response)));
+  }
+
+  /** Batches that would queue on the live channel are left to a paced transfer. */
+  private ReplicaResponse deferBatchesIfCongested(int nodeId, ReplicaResponse response) {
+    return response.getBatchesCount() > 0 && !transport.isWritable(nodeId, Channel.LIVE)
+        ? response.toBuilder().clearBatches().setRequiresTransfer(true).build()
+        : response;
+  }
+}
