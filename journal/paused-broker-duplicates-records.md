@@ -1,17 +1,44 @@
-# A paused broker's clients duplicate records, which Apache Kafka's do not
+# A paused broker's clients duplicated records, which Apache Kafka's do not
 
-Script: `paused-broker-duplicates-records`. **Open.** It was written to decide whether a router in front of the brokers is still needed.
+Script: `paused-broker-duplicates-records`. Six default librdkafka 2.0.2 producers write 600 records/s, and each broker of their region pauses once for 3 s. Stretchlog stored 30 of 13,860 records twice, and Apache Kafka 4.4 none of 16,200 (one run each, on an overloaded machine). Kafka reordered 12 records, which was not traced.
 
-Six default librdkafka 2.0.2 producers write 600 records/s, and each broker of their region pauses once for 3 s. Stretchlog stored 30 of 13,860 records twice, and Apache Kafka 4.4 none of 16,200 (one run each, on an overloaded machine). Kafka reordered 12 records, which was not traced, and Stretchlog none. With only one broker's pause, neither duplicated any.
+**Cause.** The other broker [moved the clients](silent-brokers.md) after about a second. They resent the batches that the paused broker had forwarded and not answered. Kafka keeps a silent leader for 9 s, so a short pause costs only time. A degraded broker lost its clients in the same way, and HAProxy closed their connections after 1.3 s.
 
-**Cause, by reading.** The other broker [moves the clients](silent-brokers.md) after about a second. They resend the batches that the paused broker had forwarded and not answered. Kafka keeps a silent leader for 9 s, and its clients wait for their request timeout, so a short pause costs only time. A broker that is degraded but responds loses its clients in the same way: [in another trace](librdkafka-duplicates-during-drain.md), one with a slow disk caused 82 duplicates.
+**Invariant:** no broker makes a producer without idempotence abandon a connection to a broker that may still answer, until that one has been silent for as long as Kafka would wait.
 
-None of these options was built:
+## Options
 
-| Option | Cost |
+| Option | Finding |
 | --- | --- |
-| Do not move producers without idempotence, and execute their queued requests after the pause | They wait 30 to 60 s for a broker that has lost power, against a target of 3 s. That is librdkafka's default mode. A Metadata request does not show whether its client is idempotent. |
+| Never move such producers | They wait 30 to 60 s for a broker that has lost power. |
 | Deduplicate by content | It can drop an acknowledged record that equals an earlier one. |
-| A router that keeps the client's connection, and replays its requests with an index for deduplication | A hop for every request. A router's own pause is the same choice again. |
+| A router that keeps the client's connection | A hop for every request, and a router's own pause is the same choice again. |
+| Hold their Metadata responses | Responses are in order, so it would stall their writes to the healthy broker too. |
+| Pin them to the gateway under a lease | Chosen. They wait 10 to 12 s for a broker that has lost power; other clients' times are unchanged. |
 
-So short waits and no duplicates together need a router or idempotence. The guarantees except a gateway's failure for producers without idempotence.
+## Design
+
+- A gateway announces the key (address and client id) of a connection before its first such write. It renews one lease of 10 s at each neighbor every 250 ms.
+- While the lease lasts, a neighbor refuses nothing to that client, starts no rebootstrap, and names the gateway in its Metadata.
+- The gateway executes the queued writes after an absence of up to 9.25 s. Commits and admin requests on the same connection are still discarded. It also ignores the verdict that outlasts its pause by 5 s: a handover and the return would give librdkafka two chances to reorder.
+- Keys are shared, so a connection's own requests decide first: one that has fetched or written with idempotence is never pinned, and one that has written without it always is. That also covers a first write that is still unread, and a client with two source addresses. The key decides only for connections that have sent nothing but Metadata. A client that it may have misdirected gets another refresh at the expiry.
+- In a handover, the gateway stays listed but loses its partitions. Otherwise one idle process would pin all others of its key to a broker that disconnects them. The price is that librdkafka's periodic refresh can fall into the handover and reorder, as at a planned restart.
+- A session that is closed, not timed out, counts as a handover. That is right for a crash, and safe for a broker with a stalled disk, which closes its sessions and lives on.
+- A degraded gateway now retries a Java producer's failed batches for up to 10 s, because that client would resend them in reverse.
+- HAProxy cannot tell the kinds of clients apart, so it waits 9.6 s for all. Java and librdkafka are moved sooner by the protocol; other libraries wait about 10 s instead of 1.4 s.
+
+## Simulation
+
+The longest waits of `PinnedProducerTest`'s workload in simulated seconds, over four seeds of the first version.
+
+| Fault | Without idempotence | With | Duplicated batches |
+| --- | --- | --- | --- |
+| Pause of 1.2, 3 and 8.9 s | 1.4, 3.2, 9.1 | 1.8 | 0 |
+| Isolation for 4 s | 4.6 | 1.8 | 0 |
+| Packet loss of 5 to 30% | 6.6 | 1.6 | 0 |
+| Pause of 15 s | 11.5 | 1.8 | 0 to 2 |
+| Crash | 0.4 | 0.4 | 0 to 2 |
+
+## What failed
+
+A loop that takes 14 ms per task, under 400 requests/s, answers no write at all, but its renewals still trickled out. Pinned producers waited up to 25.8 s in eight seeds. Treating a second pause as a degradation and limiting the handover to one lease gave 21.4 s, and no renewal in a handover 17.6 s. A late tick now renews nothing either, which took seed 0 from 15.7 to 11.9 s. Such a broker counts as silent, and its producers duplicate (70 batches in that seed).

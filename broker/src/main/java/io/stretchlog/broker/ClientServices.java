@@ -5,6 +5,7 @@ import io.stretchlog.coordinator.GroupService;
 import io.stretchlog.health.HealthView;
 import io.stretchlog.kafka.KafkaService;
 import io.stretchlog.kafka.network.PeerGateways;
+import io.stretchlog.kafka.pinning.PeerPinExchange;
 import io.stretchlog.kafka.routing.StandbySessions;
 import io.stretchlog.kafka.security.AuthorizerAdapter;
 import io.stretchlog.kafka.security.ClientSecurity;
@@ -56,7 +57,8 @@ public final class ClientServices {
                 node.getPartitions(),
                 node.getGroups().getCongestionMonitor(),
                 health,
-                new PeerGateways(loop, transport)),
+                new PeerGateways(loop, transport),
+                new PeerPinExchange(loop, transport)),
             security);
     groups =
         new GroupService(

@@ -19,6 +19,7 @@ import io.stretchlog.kafka.network.ListenerContext;
 import io.stretchlog.kafka.network.ListenerLimits;
 import io.stretchlog.kafka.network.MemoryBudget;
 import io.stretchlog.kafka.network.OtherGateways;
+import io.stretchlog.kafka.pinning.PinExchange;
 import io.stretchlog.kafka.produce.ProduceHandler;
 import io.stretchlog.kafka.produce.ProducerIdHandler;
 import io.stretchlog.kafka.routing.BrokerAliases;
@@ -55,7 +56,8 @@ public final class KafkaService {
       PartitionClient partitions,
       CongestionMonitor congestion,
       HealthView health,
-      OtherGateways otherGateways) {}
+      OtherGateways otherGateways,
+      PinExchange pins) {}
 
   /** Counters and gauges of the listener and of the two data APIs. */
   public record Stats(
@@ -113,8 +115,9 @@ public final class KafkaService {
     view.addListener(() -> listener.setDraining(view.isDraining()));
     view.addListener(() ->
         listener.shutdownAbandonedProducers(
-            backend.health().getLastAbsenceNanos(), view::mayBeAbandoned));
-    ClientFailover failover = new ClientFailover(loop, view, backend.health());
+            backend.health().getLastAbsenceNanos(), view::mayHaveAbandonedWrites));
+    ClientFailover failover = new ClientFailover(loop, view, backend.health(), backend.pins());
+    listener.setProducerAnnouncer(failover.getLocalPins()::pinProducer);
     produceHandler =
         new ProduceHandler(
             loop,

@@ -59,6 +59,7 @@ final class TestBroker implements AutoCloseable {
   final FakeController controller = new FakeController();
   final FakeHealth health = new FakeHealth();
   final FakeGateways otherGateways = new FakeGateways(loop);
+  final FakePinExchange pins = new FakePinExchange();
   final KafkaService service;
   final InetSocketAddress address;
 
@@ -96,7 +97,8 @@ final class TestBroker implements AutoCloseable {
                   nodeId,
                   new CongestionMonitor.Signals(() -> 0, () -> 0, _ -> false, () -> LinkLoad.NONE)),
               health,
-              otherGateways);
+              otherGateways,
+              pins);
       service = callOnLoop(() -> new KafkaService(config, nodeId, backend, security));
       reservation.close();
       EventLoopGroup threads =

@@ -34,6 +34,8 @@ public enum Service {
   CHUNKS(20),
   /** Queries of the controller leader for lag and load. From feature level 2. */
   INSPECTION(24),
+  /** The keys of a gateway's producers without idempotence. From feature level 2. */
+  PRODUCER_PINS(28),
   /** Round trips through the live channel and both core loops. From feature level 1. */
   HEALTH_PROBE(30);
 

@@ -5,6 +5,9 @@ import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
+import io.stretchlog.kafka.pinning.LocalPins;
+import io.stretchlog.kafka.pinning.PinExchange;
+import io.stretchlog.kafka.pinning.PinnedRouting;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.transport.EventLoop;
 import java.util.EnumSet;
@@ -32,15 +35,20 @@ public final class ClientFailover {
           ApiKeys.FETCH);
 
   private final ClusterView view;
+  private final LocalPins localPins;
+  private final PinnedRouting pinnedRouting;
   private final FailedBrokers failedBrokers;
   private final BootstrapConnections bootstrapConnections;
   private final WrongNodeConnections wrongNodeConnections;
   private final ProducerRebootstrap rebootstrap;
   private final MetadataRefreshTrigger refreshTrigger;
 
-  public ClientFailover(EventLoop loop, ClusterView view, HealthView health) {
+  public ClientFailover(EventLoop loop, ClusterView view, HealthView health, PinExchange pins) {
     this.view = view;
-    failedBrokers = new FailedBrokers(loop, view, health);
+    localPins = new LocalPins(loop, view, health, pins);
+    view.setPinPolicy(localPins);
+    pinnedRouting = new PinnedRouting(loop, view, health, pins);
+    failedBrokers = new FailedBrokers(loop, view, health, pinnedRouting);
     bootstrapConnections = new BootstrapConnections(loop);
     wrongNodeConnections = new WrongNodeConnections(view);
     rebootstrap =
@@ -58,12 +66,17 @@ public final class ClientFailover {
     registry.decorateAllHandlers(handler -> request -> handleRequest(request, handler));
   }
 
+  public LocalPins getLocalPins() {
+    return localPins;
+  }
+
   public MetadataRefreshTrigger getRefreshTrigger() {
     return refreshTrigger;
   }
 
   private void handleRequest(KafkaRequest request, RequestHandler handler) {
-    if (view.mayBeAbandoned(request.getConnection()) && isHarmfulToRepeat(request)) {
+    pinnedRouting.observeRequest(request);
+    if (mayHaveBeenRepeated(request)) {
       request.getConnection().closeWhenIdle();
       request.completeWithoutResponse();
     } else {
@@ -73,15 +86,20 @@ public final class ClientFailover {
     }
   }
 
-  private static boolean isHarmfulToRepeat(KafkaRequest request) {
+  private boolean mayHaveBeenRepeated(KafkaRequest request) {
     return request.getBody() instanceof ProduceRequest produce
-        ? produce.acks() != 0
-        : !DISCOVERY_APIS.contains(request.getHeader().apiKey());
+        ? produce.acks() != 0 && view.mayHaveAbandonedWrites(request.getConnection())
+        : !DISCOVERY_APIS.contains(request.getHeader().apiKey())
+            && view.mayBeAbandoned(request.getConnection());
   }
 
   /** Adapts a complete Metadata response to the client that gets it. */
   public void rewriteMetadata(KafkaRequest request, MetadataResponseData response) {
     refreshTrigger.recordRefresh(request.getConnection());
+    // A Java client has no writes in flight when it bootstraps.
+    if (!BootstrapConnections.isBootstrapOnly(request.getConnection())) {
+      pinnedRouting.rewriteMetadata(request, response);
+    }
     rebootstrap.rewriteMetadata(request, response);
     ClientSoftware software = ClientSoftware.of(request.getConnection());
     // Since 2.10 it disconnects from a broker that is not listed; before, only from one that moves.

@@ -2,6 +2,8 @@ package io.stretchlog.kafka.failover;
 
 import io.stretchlog.health.HealthView;
 import io.stretchlog.health.NodeStatus;
+import io.stretchlog.kafka.api.Connection;
+import io.stretchlog.kafka.pinning.PinnedRouting;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.transport.EventLoop;
 import java.util.Collection;
@@ -25,6 +27,7 @@ final class FailedBrokers {
   private final EventLoop loop;
   private final ClusterView view;
   private final HealthView health;
+  private final PinnedRouting pinnedRouting;
   private final Map<Integer, Long> failureNanosByNodeId = new TreeMap<>();
   private List<Integer> gatewayIds = List.of();
   private long lastFailureNanos;
@@ -33,7 +36,8 @@ final class FailedBrokers {
   /** The former gateways that have not been silent since. */
   private final Set<Integer> formerGatewayIds = new TreeSet<>();
 
-  FailedBrokers(EventLoop loop, ClusterView view, HealthView health) {
+  FailedBrokers(EventLoop loop, ClusterView view, HealthView health, PinnedRouting pinnedRouting) {
+    this.pinnedRouting = pinnedRouting;
     this.loop = loop;
     this.view = view;
     this.health = health;
@@ -96,6 +100,30 @@ final class FailedBrokers {
   /** Returns the failed brokers from which no response is expected. */
   List<Integer> listSilentNodeIds() {
     return getNodeIds().stream().filter(view::isSilent).toList();
+  }
+
+  /**
+   * Returns whether a failover would not help the client of {@code connection}, or would make it
+   * abandon writes that a failed broker may still answer.
+   */
+  boolean isFailoverDeferred(Connection connection) {
+    if (isEmpty()) {
+      return true;
+    }
+    boolean isPinnedToAll = true;
+    for (int nodeId : getNodeIds()) {
+      boolean isPinned = pinnedRouting.isPinnedTo(connection, nodeId);
+      if (isPinned && view.isSilent(nodeId)) {
+        return true;
+      }
+      isPinnedToAll &= isPinned;
+    }
+    return isPinnedToAll;
+  }
+
+  /** See {@link PinnedRouting#consumeLeaseExpiry}. */
+  boolean consumeLeaseExpiry(Connection connection) {
+    return !isEmpty() && pinnedRouting.consumeLeaseExpiry(connection, getNodeIds());
   }
 
   boolean hasFailedSince(long startNanos) {

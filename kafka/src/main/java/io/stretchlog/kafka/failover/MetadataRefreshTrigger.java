@@ -36,8 +36,8 @@ public final class MetadataRefreshTrigger {
   private static final long REFUSAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /**
-   * A degraded broker gets this much longer to hand over a producer without idempotence itself,
-   * because abandoning requests can duplicate them.
+   * Below feature level 2, which pins them, a degraded broker gets this much longer to hand over
+   * the producers without idempotence itself, because abandoning requests can duplicate them.
    */
   private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -76,7 +76,7 @@ public final class MetadataRefreshTrigger {
   public boolean shouldRefuseBatch(
       Connection connection, TopicRoute route, int partitionIndex, byte[] batch) {
     State state = getState(connection);
-    if (failedBrokers.isEmpty()) {
+    if (failedBrokers.isFailoverDeferred(connection)) {
       return false;
     }
     if (failedBrokers.getNodeIds().contains(route.getLocalReplicaNodeId(partitionIndex))) {
@@ -97,7 +97,7 @@ public final class MetadataRefreshTrigger {
   public boolean shouldWithholdOffset(
       Connection connection, long groupId, byte[] batch, long baseOffset) {
     State state = getState(connection);
-    if (failedBrokers.isEmpty() || !isRefusalDue(state, HANDOVER_NANOS)) {
+    if (failedBrokers.isFailoverDeferred(connection) || !isRefusalDue(state, HANDOVER_NANOS)) {
       return false;
     }
     countRefusal(state);
@@ -125,7 +125,8 @@ public final class MetadataRefreshTrigger {
   }
 
   void handleFetch(KafkaRequest request, RequestHandler handler) {
-    if (failedBrokers.isEmpty() || !isRefusalDue(getState(request.getConnection()), 0)) {
+    if (failedBrokers.isFailoverDeferred(request.getConnection())
+        || !isRefusalDue(getState(request.getConnection()), 0)) {
       handler.handle(request);
       return;
     }
@@ -159,7 +160,7 @@ public final class MetadataRefreshTrigger {
   /** Records that the client knows of the last failure. */
   void recordRefresh(Connection connection) {
     // A Java producer also needs its rebootstrap, which a refusal starts.
-    if (!failedBrokers.isEmpty() && !ClientSoftware.isJavaClient(connection)) {
+    if (!failedBrokers.isFailoverDeferred(connection) && !ClientSoftware.isJavaClient(connection)) {
       getState(connection).remainingRefusalCount = 0;
     }
   }
@@ -171,13 +172,12 @@ public final class MetadataRefreshTrigger {
         && failedBrokers.hasFailedSince(connection.getOpenNanos())) {
       state.failureNanos = failureNanos;
       state.nextRefusalNanos = failureNanos;
-      state.remainingRefusalCount =
-          switch (ClientSoftware.of(connection).getLibrary()) {
-            case JAVA -> 1;
-            case LIBRDKAFKA -> LIBRDKAFKA_REFUSAL_COUNT;
-            // A refresh does not end their wait, and some fail or stall after a refusal.
-            case OTHER -> 0;
-          };
+      state.remainingRefusalCount = getRefusalCount(connection);
+    }
+    if (failedBrokers.consumeLeaseExpiry(connection)) {
+      state.remainingRefusalCount = getRefusalCount(connection);
+      state.nextRefusalNanos = loop.nanoTime();
+      ProducerRebootstrap.resetSteps(connection);
     }
     if (state.silenceNanos != failedBrokers.getLastSilenceNanos()) {
       state.silenceNanos = failedBrokers.getLastSilenceNanos();
@@ -187,6 +187,15 @@ public final class MetadataRefreshTrigger {
       }
     }
     return state;
+  }
+
+  private static int getRefusalCount(Connection connection) {
+    return switch (ClientSoftware.of(connection).getLibrary()) {
+      case JAVA -> 1;
+      case LIBRDKAFKA -> LIBRDKAFKA_REFUSAL_COUNT;
+      // A refresh does not end their wait, and some fail or stall after a refusal.
+      case OTHER -> 0;
+    };
   }
 
   private boolean isRefusalDue(State state, long extraDelayNanos) {

@@ -130,7 +130,7 @@ final class ProducerRebootstrap {
       bootstrapConnections.releaseConnection(connection);
     } else if (failedBrokers.isEmpty() || response.brokers().find(nodeId) == null) {
       return;
-    } else if (isDue(connection)) {
+    } else if (isDue(connection) && !failedBrokers.isFailoverDeferred(connection)) {
       state.handledFailureNanos = failedBrokers.getLastFailureNanos();
       bootstrapConnections.reserveConnections(request);
       int temporaryId = MIN_TEMPORARY_ID + loop.getRandom().nextInt(TEMPORARY_ID_COUNT);

@@ -76,6 +76,7 @@ final class ClientConnection implements Connection {
   private @Nullable RequestHeader lastHeader;
   private @Nullable WriteOrderBarrier writeOrderBarrier;
   private boolean hasProduced;
+  private boolean awaitsAnnouncement;
   private boolean hasSentWithoutAcks;
   private @Nullable Consumer<ApiKeys> nextRequestListener;
   private boolean isOpen = true;
@@ -287,12 +288,30 @@ final class ClientConnection implements Connection {
   private boolean passesWriteOrderBarrier(Frame.Request produce) {
     if (!hasProduced && isAuthenticated()) {
       hasProduced = true;
-      if (ClientSoftware.isJavaClient(this) && WriteOrderBarrier.lacksIdempotence(produce)) {
-        writeOrderBarrier =
-            new WriteOrderBarrier(context.otherGateways(), encodeClientAddress(), this::advance);
+      if (WriteOrderBarrier.lacksIdempotence(produce)) {
+        prepareWritesWithoutIdempotence(produce);
       }
     }
-    return writeOrderBarrier == null || writeOrderBarrier.tryAdmitRequest(produce);
+    return !awaitsAnnouncement
+        && (writeOrderBarrier == null || writeOrderBarrier.tryAdmitRequest(produce));
+  }
+
+  private void prepareWritesWithoutIdempotence(Frame.Request produce) {
+    if (ClientSoftware.isJavaClient(this)) {
+      writeOrderBarrier =
+          new WriteOrderBarrier(context.otherGateways(), encodeClientAddress(), this::advance);
+    }
+    if (produce.expectsResponse()) {
+      awaitsAnnouncement = true;
+      Runnable onAnnounced =
+          () -> {
+            awaitsAnnouncement = false;
+            advance();
+          };
+      listener
+          .getProducerAnnouncer()
+          .announceProducer(this, clientAddress, produce.header().clientId(), onAnnounced);
+    }
   }
 
   void resetWriteOrderBarrier() {

@@ -71,6 +71,7 @@ public final class KafkaListener {
   private final long sweepIntervalMillis;
   private final ChannelGroup serverChannels =
       new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+  private ProducerAnnouncer producerAnnouncer = (_, _, _, task) -> task.run();
   private @Nullable Timer sweepTimer;
   private boolean isFlushScheduled;
   private boolean isStartingRequests = true;
@@ -110,6 +111,14 @@ public final class KafkaListener {
   private boolean hasPendingWrite(EarlierWriteQuery query) {
     return connectionsByAddress.getOrDefault(query.getClientAddress(), Set.of()).stream()
         .anyMatch(connection -> connection.hasPendingWrite(query));
+  }
+
+  public void setProducerAnnouncer(ProducerAnnouncer announcer) {
+    producerAnnouncer = announcer;
+  }
+
+  ProducerAnnouncer getProducerAnnouncer() {
+    return producerAnnouncer;
   }
 
   /** Call it when the region's gateways have changed, which can return partitions to this one. */

@@ -1,5 +1,6 @@
 package io.stretchlog.kafka.produce;
 
+import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.routing.ClusterView;
@@ -34,7 +35,9 @@ final class GatewayRetries implements Connection.Attachment {
   /** The response precedes the request's timeout by a tenth of it, at most by this time. */
   private static final long MAX_TIMEOUT_MARGIN_MILLIS = 1_000;
 
-  /** How long an unhealthy gateway keeps a client waiting in order to spare it a duplicate. */
+  /**
+   * How long an unhealthy gateway keeps a client waiting to spare it a duplicate or a reordering.
+   */
   private static final long UNHEALTHY_OUTCOME_TIMEOUT_MILLIS = 10_000;
 
   /** Exceeds the clients' default retry backoffs, so that it lasts while they are refused. */
@@ -272,8 +275,17 @@ final class GatewayRetries implements Connection.Attachment {
       return !isRetryCancelled
           && !isClosing
           && mayHold()
-          && !view.mayBeAbandoned(connection)
-          && !hasBetterGateway();
+          && !view.mayHaveAbandonedWrites(connection)
+          && (!hasBetterGateway() || mustFinishHere());
+    }
+
+    /**
+     * The Java client would resend a failed pipeline in reverse. A throttle time moves it later.
+     */
+    private boolean mustFinishHere() {
+      return needsRetryOrder
+          && ClientSoftware.isJavaClient(connection)
+          && isYoungerThan(UNHEALTHY_OUTCOME_TIMEOUT_MILLIS);
     }
 
     boolean awaitsOutcome() {
@@ -304,8 +316,7 @@ final class GatewayRetries implements Connection.Attachment {
 
     /** A drain releases only the clients that keep their order by themselves. */
     private boolean hasBetterGateway() {
-      String region = request.getClientRegion();
-      return needsRetryOrder ? !view.canForwardWrites(region) : view.shouldRedirect(region);
+      return needsRetryOrder ? !view.canForwardWrites(request) : view.shouldRedirect(request);
     }
 
     private boolean mayHold() {

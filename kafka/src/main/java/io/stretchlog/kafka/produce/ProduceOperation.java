@@ -157,9 +157,7 @@ final class ProduceOperation {
         !isGateway && context.redirector().isRedirectDue(request.getConnection(), groupId);
     isRedirected |= isRedirectDue;
     boolean isForwardedFirstBatch =
-        isRedirectDue
-            && attempt.mayBeLostIfOvertaken()
-            && context.view().canForwardWrites(request.getClientRegion());
+        isRedirectDue && attempt.mayBeLostIfOvertaken() && context.view().canForwardWrites(request);
     // A refusal would lose a batch with acks=0, and reorder one that is retried out of order.
     boolean isRefused =
         body.acks() != 0
@@ -273,7 +271,7 @@ final class ProduceOperation {
     if (lastError == Errors.NONE) {
       context.counters().latencyObserver.accept(context.loop().nanoTime() - startNanos);
     }
-    if (hasReorderableBatch && context.view().shouldRedirect(request.getClientRegion())) {
+    if (hasReorderableBatch && context.view().shouldRedirect(request)) {
       if (ClientSoftware.isJavaClient(request.getConnection())) {
         raiseThrottleTime(ProducerHandover.THROTTLE_MILLIS);
         handover.closeAfterResponse(request, requestIndex);

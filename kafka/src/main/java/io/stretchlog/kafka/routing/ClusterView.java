@@ -32,6 +32,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,7 @@ public final class ClusterView implements RoutingView {
   private final Map<String, List<Integer>> servingBrokerIdsByRegion = new HashMap<>();
 
   private boolean isDraining;
+  private PinPolicy pinPolicy = PinPolicy.NONE;
 
   /**
    * Creates the view.
@@ -141,9 +143,23 @@ public final class ClusterView implements RoutingView {
     return isDraining;
   }
 
+  public void setPinPolicy(PinPolicy policy) {
+    pinPolicy = policy;
+  }
+
   @Override
   public boolean mayBeAbandoned(Connection connection) {
-    long absenceNanos = health.getLastAbsenceNanos();
+    return precedesAbsence(connection, health.getLastAbsenceNanos());
+  }
+
+  /** Like {@link #mayBeAbandoned}, for Produce requests. A pinned producer waits longer. */
+  public boolean mayHaveAbandonedWrites(Connection connection) {
+    return mayBeAbandoned(connection)
+        && precedesAbsence(
+            connection, pinPolicy.getLastAbsenceNanos(connection, health.getLastAbsenceNanos()));
+  }
+
+  private boolean precedesAbsence(Connection connection, long absenceNanos) {
     return connection.getOpenNanos() - absenceNanos < ACCEPT_BACKLOG_NANOS
         && !ClientSoftware.of(connection).hasHandshakeAfter(absenceNanos)
         && getImage().getBrokers(localRegion).size() > 1;
@@ -205,7 +221,7 @@ public final class ClusterView implements RoutingView {
    * Returns the brokers that can be a client's gateways, ordered by id and never empty: those of
    * its region, failing that those of this region, failing that this broker, even while it drains.
    */
-  private List<Integer> getGatewayIds(String clientRegion) {
+  public List<Integer> getGatewayIds(String clientRegion) {
     List<Integer> nodeIds = getServingBrokerIds(clientRegion);
     if (nodeIds.isEmpty()) {
       nodeIds = getServingBrokerIds(localRegion);
@@ -275,7 +291,7 @@ public final class ClusterView implements RoutingView {
     return trustedAddresses.contains(new ClientAddress(broker.host(), broker.port()));
   }
 
-  private Node describeBroker(int nodeId) {
+  public Node describeBroker(int nodeId) {
     if (nodeId == self.id()) {
       return self;
     }
@@ -333,10 +349,25 @@ public final class ClusterView implements RoutingView {
 
   /** Returns the gateway of all partitions for one of the {@link SingleGatewayClients}. */
   int findSingleGatewayId(KafkaRequest request) {
+    return selectSingleGatewayId(request, getGatewayIds(request.getClientRegion()));
+  }
+
+  private int selectSingleGatewayId(KafkaRequest request, List<Integer> candidateIds) {
     return RoutingPolicy.selectClientGateway(
-        SingleGatewayClients.computeClientHash(request),
-        getGatewayIds(request.getClientRegion()),
-        health::getStatus);
+        SingleGatewayClients.computeClientHash(request), candidateIds, health::getStatus);
+  }
+
+  /**
+   * Returns the leader that {@code request} would get if the gateways were {@code candidateIds}.
+   */
+  public int selectGatewayId(
+      KafkaRequest request,
+      long groupId,
+      List<Integer> replicaNodeIds,
+      List<Integer> candidateIds) {
+    return SingleGatewayClients.needsSingleGateway(request)
+        ? selectSingleGatewayId(request, candidateIds)
+        : RoutingPolicy.selectGateway(groupId, replicaNodeIds, candidateIds, health::getStatus);
   }
 
   @Override
@@ -348,9 +379,19 @@ public final class ClusterView implements RoutingView {
         && !getGatewayIds(clientRegion).contains(self.id());
   }
 
-  /** Returns whether this broker serves {@code clientRegion}, or redirects it for a drain. */
-  public boolean canForwardWrites(String clientRegion) {
-    return isDraining || !shouldRedirect(clientRegion);
+  /** Like {@link #shouldRedirect(String)}, except for a producer that is pinned to this broker. */
+  public boolean shouldRedirect(KafkaRequest request) {
+    return shouldRedirect(request.getClientRegion())
+        && !(request.getBody() instanceof ProduceRequest
+            && request.getClientRegion().equals(localRegion)
+            && pinPolicy.keepsProducer(request.getConnection()));
+  }
+
+  /**
+   * Returns whether this broker serves the client of {@code request}, or redirects it for a drain.
+   */
+  public boolean canForwardWrites(KafkaRequest request) {
+    return isDraining || !shouldRedirect(request);
   }
 
   /**
@@ -391,16 +432,14 @@ public final class ClusterView implements RoutingView {
             && !health.getStatus(replicaNodeId).withholdsGroup(route.getGroupId(partitionIndex))
             // The source of a move may know of its end first, and would redirect back.
             && !getImage().getPartition(route.getGroupId(partitionIndex)).hasMemberOn(self.id());
-    return hasBetterGateway || shouldRedirect(request.getClientRegion())
+    return hasBetterGateway || shouldRedirect(request)
         ? Errors.NOT_LEADER_OR_FOLLOWER
         : Errors.NONE;
   }
 
   /** Only LEADER_NOT_AVAILABLE makes a client look for another broker. */
   private Errors getWriteRefusal(KafkaRequest request) {
-    return shouldRedirect(request.getClientRegion())
-        ? Errors.LEADER_NOT_AVAILABLE
-        : Errors.NOT_ENOUGH_REPLICAS;
+    return shouldRedirect(request) ? Errors.LEADER_NOT_AVAILABLE : Errors.NOT_ENOUGH_REPLICAS;
   }
 
   /**

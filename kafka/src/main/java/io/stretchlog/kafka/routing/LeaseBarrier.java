@@ -171,7 +171,7 @@ public final class LeaseBarrier {
       remainingMillis -= HOLD_MILLIS;
       if (remainingMillis < HOLD_MILLIS
           || !firstRequest.isConnected()
-          || view.shouldRedirect(firstRequest.getClientRegion())) {
+          || view.shouldRedirect(firstRequest)) {
         releaseRequests();
       } else if (!requests.isEmpty()) {
         loop.scheduleMillis(HOLD_MILLIS, this::checkTimeout);

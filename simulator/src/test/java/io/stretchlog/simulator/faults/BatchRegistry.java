@@ -100,6 +100,10 @@ final class BatchRegistry {
     return batch;
   }
 
+  List<ModelBatch> getBatches() {
+    return batches;
+  }
+
   /** Returns the batch whose marker {@code bytes} contain, or null. */
   ModelBatch findBatch(byte[] bytes) {
     List<ModelBatch> found = new ArrayList<>(2);

@@ -19,8 +19,25 @@ import java.util.SplittableRandom;
 final class DegradationScenario implements Scenario {
   private static final long NO_BOUND = Long.MAX_VALUE;
 
+  /** A producer without idempotence waits for the lease of a silent broker, which lasts 10 s. */
+  private static final long MAX_PINNED_WAIT_MILLIS = 12_000;
+
+  /** It also waits while a broker that pauses repeatedly answers its writes in flight. */
+  private static final long MAX_HANDOVER_WAIT_MILLIS = 5_000;
+
   /** {@code maxLocalWaitMillis} applies to the region of the node that has the fault. */
-  record Fault(Kind kind, long maxLocalWaitMillis) {}
+  record Fault(Kind kind, long maxLocalWaitMillis) {
+    long getMaxLocalWriteMillis(boolean isIdempotent) {
+      if (isIdempotent) {
+        return maxLocalWaitMillis;
+      }
+      return switch (kind) {
+        case ISOLATE_NODE, POWER_OFF -> MAX_PINNED_WAIT_MILLIS;
+        case FLAP_PROCESS -> MAX_HANDOVER_WAIT_MILLIS;
+        default -> maxLocalWaitMillis;
+      };
+    }
+  }
 
   /** Local and remote refer to the region of the node that has the fault. */
   enum Bound {
@@ -108,7 +125,11 @@ final class DegradationScenario implements Scenario {
     List<OffsetCommitter> committers = new ArrayList<>();
     for (String region : REGIONS) {
       for (Library library : Library.values()) {
-        checked.workload.addClient(createProducer(checked, library, region));
+        checked.workload.addClient(
+            createProducer(checked, library, library == Library.JAVA, region));
+      }
+      if (region.equals(faultyNode.region)) {
+        checked.workload.addClient(createProducer(checked, Library.LIBRDKAFKA, true, region));
       }
       checked.workload.addClient(createConsumer(checked, region));
       checked.workload.addClient(
@@ -123,16 +144,14 @@ final class DegradationScenario implements Scenario {
     checkRecoveredLatency();
   }
 
-  private ProtocolProducer createProducer(CheckedCluster checked, Library library, String region) {
+  private ProtocolProducer createProducer(
+      CheckedCluster checked, Library library, boolean isIdempotent, String region) {
     ProtocolProducer producer =
         new ProtocolProducer(
-            checked,
-            createClient(library, region),
-            library == Library.JAVA,
-            MEAN_MESSAGE_INTERVAL_MILLIS);
+            checked, createClient(library, region), isIdempotent, MEAN_MESSAGE_INTERVAL_MILLIS);
     long maxWaitMillis =
         region.equals(faultyNode.region)
-            ? getLimitMillis(Bound.LOCAL_WRITE, fault.maxLocalWaitMillis())
+            ? getLimitMillis(Bound.LOCAL_WRITE, fault.getMaxLocalWriteMillis(isIdempotent))
             : getLimitMillis(Bound.REMOTE_WRITE, MAX_REMOTE_WAIT_MILLIS);
     producer.setAcknowledgementListener(sendMillis -> {
       checkWait(producer, sendMillis, maxWaitMillis);

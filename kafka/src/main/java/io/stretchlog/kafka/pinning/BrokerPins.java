@@ -1,0 +1,74 @@
+package io.stretchlog.kafka.pinning;
+
+import io.stretchlog.kafka.pinning.proto.PinUpdate;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** The last known pins of one broker, which outlast its session until their lease expires. */
+public final class BrokerPins {
+  /** Exceeds {@link LocalPins#MAX_ABSENCE_NANOS} by the time to open a session after a pause. */
+  private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Set<Long> clientKeys = new HashSet<>();
+
+  /** The keys for which a connection of unknown kind was directed to this broker. */
+  private final Set<Long> ambiguousKeys = new HashSet<>();
+
+  private PinUpdate.Mode mode = PinUpdate.Mode.SERVING;
+  private long updateNanos;
+  private long expiryNanos;
+
+  public BrokerPins(long nowNanos) {
+    expiryNanos = nowNanos + LEASE_NANOS;
+  }
+
+  /** Applies {@code update}, which was received at {@code nowNanos}. */
+  public void applyUpdate(PinUpdate update, long nowNanos) {
+    if (update.getIsSnapshot()) {
+      clientKeys.clear();
+      ambiguousKeys.clear();
+    }
+    update.getRemovedKeysList().forEach(clientKeys::remove);
+    update.getRemovedKeysList().forEach(ambiguousKeys::remove);
+    clientKeys.addAll(update.getAddedKeysList());
+    if (update.getRenewsLease()) {
+      expiryNanos = nowNanos + LEASE_NANOS;
+    }
+    mode = update.getMode();
+    updateNanos = nowNanos;
+  }
+
+  /** Records that the broker has closed its session, as its exit does. */
+  void recordSessionClose() {
+    mode = PinUpdate.Mode.HANDING_OVER;
+  }
+
+  PinUpdate.Mode getMode() {
+    return mode;
+  }
+
+  long getUpdateNanos() {
+    return updateNanos;
+  }
+
+  long getExpiryNanos() {
+    return expiryNanos;
+  }
+
+  boolean isExpired(long nowNanos) {
+    return nowNanos - expiryNanos >= 0;
+  }
+
+  boolean hasKey(long clientKey) {
+    return clientKeys.contains(clientKey);
+  }
+
+  void addAmbiguousKey(long clientKey) {
+    ambiguousKeys.add(clientKey);
+  }
+
+  boolean hasAmbiguousKey(long clientKey) {
+    return ambiguousKeys.contains(clientKey);
+  }
+}

@@ -1,0 +1,164 @@
+package io.stretchlog.kafka.pinning;
+
+import io.stretchlog.health.HealthView;
+import io.stretchlog.health.NodeStatus;
+import io.stretchlog.kafka.api.ClientSoftware;
+import io.stretchlog.kafka.api.Connection;
+import io.stretchlog.kafka.pinning.ConnectionPin.Kind;
+import io.stretchlog.kafka.pinning.proto.PinUpdate;
+import io.stretchlog.kafka.routing.ClusterView;
+import io.stretchlog.kafka.routing.PinPolicy;
+import io.stretchlog.transport.EventLoop;
+import java.net.InetAddress;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pins this broker's producers without idempotence to it: the other brokers do not move them while
+ * its lease lasts, so it executes their queued requests after a shorter absence. Confined to the
+ * node's event loop. See journal/paused-broker-duplicates-records.md.
+ */
+public final class LocalPins implements PinPolicy {
+  private static final long RENEWAL_INTERVAL_MILLIS = 250;
+
+  /** Apache Kafka's default {@code broker.session.timeout.ms}, plus the measurement's error. */
+  static final long MAX_ABSENCE_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(9_000 + RENEWAL_INTERVAL_MILLIS);
+
+  /** A longer time between two ticks is a pause. */
+  private static final long MAX_TICK_INTERVAL_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(2 * RENEWAL_INTERVAL_MILLIS);
+
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final HealthView health;
+  private final PinExchange exchange;
+  private final long startNanos;
+  private long lastPresenceNanos;
+  private long lastLongAbsenceNanos;
+  private long lastTickNanos;
+  private long lastPauseNanos;
+  private long previousPauseNanos;
+
+  /** Set while this broker redirects the clients of its region. */
+  private @Nullable Long redirectionStartNanos;
+
+  private PinUpdate.Mode mode = PinUpdate.Mode.SERVING;
+
+  public LocalPins(EventLoop loop, ClusterView view, HealthView health, PinExchange exchange) {
+    this.loop = loop;
+    this.view = view;
+    this.health = health;
+    this.exchange = exchange;
+    startNanos = health.getLastAbsenceNanos();
+    lastLongAbsenceNanos = startNanos;
+    lastPauseNanos = startNanos;
+    previousPauseNanos = startNanos;
+    lastTickNanos = loop.nanoTime();
+    lastPresenceNanos = lastTickNanos;
+    view.addListener(() -> {
+      if (updateMode()) {
+        publishMode(false);
+      }
+    });
+    loop.scheduleMillis(RENEWAL_INTERVAL_MILLIS, this::runTick);
+  }
+
+  /**
+   * Pins {@code connection}, whose first write lacks idempotence and expects a response. That write
+   * may start when {@code task} runs, which can be at once.
+   */
+  public void pinProducer(
+      Connection connection, InetAddress address, String clientId, Runnable task) {
+    ConnectionPin pin = ConnectionPin.of(connection);
+    pin.kind = Kind.PINNED;
+    // Without an announcement, new metadata can have made the client resend this write. The Java
+    // client needs a rebootstrap for that, which no broker starts for such a producer.
+    if (view.mayBeAbandoned(connection) && !ClientSoftware.isJavaClient(connection)) {
+      task.run();
+      return;
+    }
+    long clientKey = ConnectionPin.computeClientKey(address, clientId);
+    pin.withdrawal = () -> exchange.withdrawKey(clientKey);
+    exchange.announceKey(clientKey, task);
+  }
+
+  @Override
+  public long getLastAbsenceNanos(Connection connection, long brokerAbsenceNanos) {
+    ConnectionPin pin = ConnectionPin.of(connection);
+    boolean isPinned =
+        pin.withdrawal != null
+            || (pin.kind == Kind.UNKNOWN && ClientSoftware.isJavaClient(connection));
+    return isPinned && exchange.isEnabled() ? getLastLongAbsenceNanos() : brokerAbsenceNanos;
+  }
+
+  @Override
+  public boolean keepsProducer(Connection connection) {
+    return mode == PinUpdate.Mode.SERVING
+        && exchange.isEnabled()
+        && ConnectionPin.of(connection).withdrawal != null;
+  }
+
+  /** It is correct even in the first task after a pause. */
+  private long getLastLongAbsenceNanos() {
+    long nowNanos = loop.nanoTime();
+    return nowNanos - lastPresenceNanos > MAX_ABSENCE_NANOS ? nowNanos : lastLongAbsenceNanos;
+  }
+
+  private void runTick() {
+    loop.scheduleMillis(RENEWAL_INTERVAL_MILLIS, this::runTick);
+    lastLongAbsenceNanos = getLastLongAbsenceNanos();
+    long nowNanos = loop.nanoTime();
+    boolean isLate = nowNanos - lastTickNanos > MAX_TICK_INTERVAL_NANOS;
+    if (isLate) {
+      previousPauseNanos = lastPauseNanos;
+      lastPauseNanos = nowNanos;
+    }
+    lastTickNanos = nowNanos;
+    if (!health.hasLostAllSessions()) {
+      lastPresenceNanos = nowNanos;
+    }
+    updateMode();
+    publishMode(!isLate && mode != PinUpdate.Mode.HANDING_OVER);
+  }
+
+  private void publishMode(boolean renewsLease) {
+    if (health.getStatus(view.getSelf().id()).isServingClients()) {
+      exchange.publishMode(mode, renewsLease);
+    }
+  }
+
+  /** Returns whether the mode has changed. */
+  private boolean updateMode() {
+    if (!view.shouldRedirect(view.getSelf().rack())) {
+      redirectionStartNanos = null;
+    } else if (redirectionStartNanos == null) {
+      redirectionStartNanos = loop.nanoTime();
+    }
+    PinUpdate.Mode previousMode = mode;
+    mode = selectMode();
+    return mode != previousMode;
+  }
+
+  /**
+   * The verdict of one short absence outlasts it, and would move the producers twice. Repeated
+   * pauses are a degradation.
+   */
+  private PinUpdate.Mode selectMode() {
+    if (view.isDraining()) {
+      return PinUpdate.Mode.DRAINING;
+    }
+    boolean wasAbsent =
+        health.getStatus(view.getSelf().id()).reason() == NodeStatus.Reason.ISOLATED
+            || (isRecent(health.getLastAbsenceNanos()) && !isRecent(previousPauseNanos));
+    boolean isServing =
+        redirectionStartNanos == null || (wasAbsent && isRecent(redirectionStartNanos));
+    return isServing && !isRecent(getLastLongAbsenceNanos())
+        ? PinUpdate.Mode.SERVING
+        : PinUpdate.Mode.HANDING_OVER;
+  }
+
+  private boolean isRecent(long timeNanos) {
+    return timeNanos != startNanos && loop.nanoTime() - timeNanos < MAX_ABSENCE_NANOS;
+  }
+}

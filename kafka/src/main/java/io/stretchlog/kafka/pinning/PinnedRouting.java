@@ -1,0 +1,184 @@
+package io.stretchlog.kafka.pinning;
+
+import io.stretchlog.health.HealthView;
+import io.stretchlog.kafka.api.ClientSoftware;
+import io.stretchlog.kafka.api.Connection;
+import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.kafka.pinning.ConnectionPin.Kind;
+import io.stretchlog.kafka.pinning.proto.PinUpdate;
+import io.stretchlog.kafka.routing.ClusterView;
+import io.stretchlog.kafka.routing.TopicRoute;
+import io.stretchlog.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/**
+ * Leaves a producer without idempotence at a broker that is no longer a gateway, while that broker
+ * may still answer its writes. Confined to the node's event loop. See {@link LocalPins}.
+ */
+public final class PinnedRouting {
+  /**
+   * A Java or librdkafka client that sends one of these is no pinned producer, or is known as one.
+   */
+  private static final Set<ApiKeys> IDENTIFYING_APIS =
+      EnumSet.of(
+          ApiKeys.PRODUCE,
+          ApiKeys.INIT_PRODUCER_ID,
+          ApiKeys.FETCH,
+          ApiKeys.FIND_COORDINATOR,
+          ApiKeys.JOIN_GROUP,
+          ApiKeys.HEARTBEAT,
+          ApiKeys.CONSUMER_GROUP_HEARTBEAT,
+          ApiKeys.OFFSET_COMMIT,
+          ApiKeys.OFFSET_FETCH);
+
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final HealthView health;
+  private final PinExchange exchange;
+
+  public PinnedRouting(EventLoop loop, ClusterView view, HealthView health, PinExchange exchange) {
+    this.loop = loop;
+    this.view = view;
+    this.health = health;
+    this.exchange = exchange;
+  }
+
+  /** Call it for every request, before its handler starts. */
+  public void observeRequest(KafkaRequest request) {
+    ConnectionPin pin = ConnectionPin.of(request.getConnection());
+    if (pin.clientKey == null) {
+      pin.clientKey =
+          ConnectionPin.computeClientKey(
+              request.getClientAddress(), request.getHeader().clientId());
+    }
+    // Other libraries can use one connection for a producer and a consumer.
+    if (pin.kind == Kind.UNKNOWN
+        && IDENTIFYING_APIS.contains(request.getHeader().apiKey())
+        && ClientSoftware.of(request.getConnection()).getLibrary()
+            != ClientSoftware.Library.OTHER) {
+      pin.kind = Kind.UNPINNED;
+    }
+  }
+
+  /** Returns whether the client of {@code connection} must not abandon broker {@code nodeId}. */
+  public boolean isPinnedTo(Connection connection, int nodeId) {
+    BrokerPins pins = exchange.getPinsByNodeId().get(nodeId);
+    if (pins == null || !exchange.isEnabled() || pins.isExpired(loop.nanoTime())) {
+      return false;
+    }
+    ConnectionPin pin = ConnectionPin.of(connection);
+    // Its first write may be unread there, or may have come from another address.
+    if (pin.kind == Kind.PINNED && connection.getOpenNanos() - pins.getUpdateNanos() <= 0) {
+      return true;
+    }
+    return pin.kind != Kind.UNPINNED && pin.clientKey != null && pins.hasKey(pin.clientKey);
+  }
+
+  /**
+   * Returns true once for each expired lease of {@code nodeIds}, if the client of {@code
+   * connection} can have been directed to that broker because it shares a pinned producer's key.
+   */
+  public boolean consumeLeaseExpiry(Connection connection, Collection<Integer> nodeIds) {
+    ConnectionPin pin = ConnectionPin.of(connection);
+    for (int nodeId : nodeIds) {
+      BrokerPins pins = exchange.getPinsByNodeId().get(nodeId);
+      if (pins != null
+          && pin.clientKey != null
+          && pins.hasAmbiguousKey(pin.clientKey)
+          && pins.isExpired(loop.nanoTime())
+          && (pin.handledExpiryNanos == null
+              || pins.getExpiryNanos() - pin.handledExpiryNanos > 0)) {
+        pin.handledExpiryNanos = pins.getExpiryNanos();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Adds the former gateways to which the client is pinned, and returns their partitions to them.
+   */
+  public void rewriteMetadata(KafkaRequest request, MetadataResponseData response) {
+    String region = view.getSelf().rack();
+    if (!request.getClientRegion().equals(region)) {
+      return;
+    }
+    Connection connection = request.getConnection();
+    List<Integer> gatewayIds = view.getGatewayIds(region);
+    List<Integer> candidateIds = new ArrayList<>(gatewayIds);
+    for (Map.Entry<Integer, BrokerPins> entry : exchange.getPinsByNodeId().entrySet()) {
+      int nodeId = entry.getKey();
+      if (gatewayIds.contains(nodeId) || !isPinnedTo(connection, nodeId) || isLeaving(nodeId)) {
+        continue;
+      }
+      boolean isServing = entry.getValue().getMode() == PinUpdate.Mode.SERVING;
+      if (isServing) {
+        candidateIds.add(nodeId);
+        recordAmbiguousKey(ConnectionPin.of(connection), entry.getValue());
+      }
+      // The Java client keeps its connection to a broker that is not listed.
+      if (isServing || !ClientSoftware.isJavaClient(connection)) {
+        listBroker(response, view.describeBroker(nodeId));
+      }
+    }
+    if (candidateIds.size() > gatewayIds.size()) {
+      response.topics().forEach(topic -> assignLeaders(request, topic, candidateIds));
+    }
+  }
+
+  /** A drain has its own handover. */
+  private boolean isLeaving(int nodeId) {
+    return !view.isInRegion(nodeId, view.getSelf().rack())
+        || (health.getStatus(nodeId).isDraining() && !view.isSilent(nodeId));
+  }
+
+  private static void recordAmbiguousKey(ConnectionPin pin, BrokerPins pins) {
+    if (pin.kind == Kind.UNKNOWN && pin.clientKey != null) {
+      pins.addAmbiguousKey(pin.clientKey);
+    }
+  }
+
+  private static void listBroker(MetadataResponseData response, Node broker) {
+    if (response.brokers().find(broker.id()) == null) {
+      response
+          .brokers()
+          .add(
+              new MetadataResponseBroker()
+                  .setNodeId(broker.id())
+                  .setHost(broker.host())
+                  .setPort(broker.port())
+                  .setRack(broker.rack()));
+    }
+  }
+
+  private void assignLeaders(
+      KafkaRequest request, MetadataResponseTopic topic, List<Integer> candidateIds) {
+    TopicRoute route = topic.partitions().isEmpty() ? null : view.findTopic(topic.topicId());
+    if (route == null) {
+      return;
+    }
+    // The partitions are shared with other responses.
+    topic.setPartitions(
+        topic.partitions().stream()
+            .map(partition ->
+                partition
+                    .duplicate()
+                    .setLeaderId(
+                        view.selectGatewayId(
+                            request,
+                            route.getGroupId(partition.partitionIndex()),
+                            partition.replicaNodes(),
+                            candidateIds)))
+            .toList());
+  }
+}

@@ -1,0 +1,164 @@
+package io.stretchlog.kafka;
+
+import static io.stretchlog.kafka.RawClient.createBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.health.NodeStatus.Reason;
+import io.stretchlog.kafka.pinning.BrokerPins;
+import io.stretchlog.kafka.pinning.proto.PinUpdate;
+import io.stretchlog.metadata.NewTopic;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Broker 1 has partition 0, and broker 2 has partition 1. All clients share one key. */
+class ProducerPinTest {
+  private static final NewTopic TOPIC =
+      new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21), List.of(11, 2, 21)), Map.of());
+  private static final Duration TRIGGER_DELAY = Duration.ofMillis(750);
+  private static final Duration LEASE = Duration.ofSeconds(10);
+
+  @AutoClose private final TestBroker broker = new TestBroker();
+  @AutoClose private final RawClient producer = broker.connect();
+  @AutoClose private final RawClient otherClient = broker.connect();
+  private int nextSequence;
+
+  @BeforeEach
+  void connectClients() {
+    broker.createTopic(TOPIC);
+    broker.runOnLoop(() -> {
+      broker.pins.isEnabled = true;
+      broker.health.setServing(2);
+    });
+    producer.identifyAs("librdkafka", "2.0.2");
+    otherClient.identifyAs("librdkafka", "2.13.2");
+  }
+
+  /** Broker 2 has the keys of broker 1, and has renewed its lease {@code age} ago. */
+  private void failSecondBroker(Reason reason, PinUpdate.Mode mode, Duration age) {
+    broker.runOnLoop(() -> {
+      PinUpdate update =
+          PinUpdate.newBuilder()
+              .setMode(mode)
+              .setRenewsLease(true)
+              .addAllAddedKeys(broker.pins.announcedKeys)
+              .build();
+      long renewalNanos = System.nanoTime() - age.toNanos();
+      broker
+          .pins
+          .getPinsByNodeId()
+          .computeIfAbsent(2, _ -> new BrokerPins(renewalNanos))
+          .applyUpdate(update, renewalNanos);
+      broker.health.setDegraded(reason, 2);
+    });
+  }
+
+  private static MetadataResponseData requestMetadata(RawClient client) {
+    return client.exchange(new MetadataRequestData().setTopics(null), 12);
+  }
+
+  private static int getSecondLeaderId(MetadataResponseData response) {
+    return response.topics().find("t").partitions().get(1).leaderId();
+  }
+
+  private Errors produceBatch() {
+    return Errors.forCode(producer.produceBatch("t", 0, createBatch(1)).errorCode());
+  }
+
+  private Errors produceIdempotentBatch() {
+    SimpleRecord record = new SimpleRecord(System.currentTimeMillis(), new byte[1]);
+    MemoryRecords batch =
+        MemoryRecords.withIdempotentRecords(Compression.NONE, 1, (short) 0, nextSequence, record);
+    Errors error = Errors.forCode(otherClient.produceBatch("t", 0, batch).errorCode());
+    nextSequence += error == Errors.NONE ? 1 : 0;
+    return error;
+  }
+
+  @Test
+  void firstWriteWaitsForItsAnnouncementWhichLastsUntilTheClose() throws Exception {
+    assertThat(produceIdempotentBatch()).isEqualTo(Errors.NONE);
+    broker.runOnLoop(() -> broker.pins.holdsTasks = true);
+    producer.sendBatch("t", 0, createBatch(1));
+    broker.waitUntil(() -> !broker.pins.heldTasks.isEmpty());
+    assertThat(produceIdempotentBatch()).isEqualTo(Errors.NONE);
+
+    broker.runOnLoop(() -> broker.pins.heldTasks.getFirst().run());
+    assertThat(producer.receiveProduceResult().baseOffset()).isEqualTo(2);
+    assertThat(broker.callOnLoop(broker.pins.announcedKeys::size)).isOne();
+    producer.close();
+    broker.waitUntil(broker.pins.announcedKeys::isEmpty);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNRESPONSIVE, SERVING, 2", "SLOW_DISK, HANDING_OVER, 1"})
+  void producerKeepsItsConnectionUntilTheLeaseExpires(
+      Reason reason, PinUpdate.Mode mode, int expectedLeaderId) throws Exception {
+    assertThat(produceBatch()).isEqualTo(Errors.NONE);
+    failSecondBroker(reason, mode, Duration.ZERO);
+    Thread.sleep(TRIGGER_DELAY);
+
+    assertThat(produceBatch()).isEqualTo(Errors.NONE);
+    MetadataResponseData response = requestMetadata(producer);
+    assertThat(response.brokers().find(2).port()).isNotEqualTo(broker.address.getPort());
+    assertThat(getSecondLeaderId(response)).isEqualTo(expectedLeaderId);
+
+    failSecondBroker(reason, mode, LEASE);
+    assertThat(produceBatch()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    response = requestMetadata(producer);
+    assertThat(response.brokers().find(2).port()).isEqualTo(broker.address.getPort());
+    assertThat(getSecondLeaderId(response)).isOne();
+  }
+
+  @Test
+  void idempotentProducerWithTheSameKeyMovesAtOnce() throws Exception {
+    assertThat(produceBatch()).isEqualTo(Errors.NONE);
+    assertThat(produceIdempotentBatch()).isEqualTo(Errors.NONE);
+    failSecondBroker(Reason.UNRESPONSIVE, PinUpdate.Mode.SERVING, Duration.ZERO);
+    Thread.sleep(TRIGGER_DELAY);
+
+    assertThat(produceIdempotentBatch()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    MetadataResponseData response = requestMetadata(otherClient);
+    assertThat(response.brokers().find(2)).isNull();
+    assertThat(getSecondLeaderId(response)).isOne();
+  }
+
+  @Test
+  void clientOfUnknownKindIsPinnedByItsKeyAndRefreshesAtTheExpiry() {
+    assertThat(produceBatch()).isEqualTo(Errors.NONE);
+    failSecondBroker(Reason.UNRESPONSIVE, PinUpdate.Mode.SERVING, Duration.ZERO);
+    assertThat(getSecondLeaderId(requestMetadata(otherClient))).isEqualTo(2);
+    assertThat(produceIdempotentBatch()).isEqualTo(Errors.NONE);
+    assertThat(getSecondLeaderId(requestMetadata(otherClient))).isOne();
+
+    failSecondBroker(Reason.UNRESPONSIVE, PinUpdate.Mode.SERVING, LEASE);
+    Awaitility.await().until(() -> produceIdempotentBatch() == Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void resumedBrokerExecutesOnlyTheWritesOfPinnedProducers() throws Exception {
+    assertThat(produceBatch()).isEqualTo(Errors.NONE);
+    broker.runOnLoop(() -> {
+      broker.health.lastAbsenceNanos = System.nanoTime();
+      broker.health.setDegraded(Reason.UNRESPONSIVE, 1);
+    });
+
+    assertThat(produceBatch()).isEqualTo(Errors.NONE);
+    otherClient.sendBatch("t", 0, createBatch(1));
+    assertThat(otherClient.isClosedByBroker()).isTrue();
+    producer.sendRequest(new DeleteTopicsRequestData().setTopicNames(List.of("t")), 5);
+    assertThat(producer.isClosedByBroker()).isTrue();
+  }
+}
