@@ -20,8 +20,8 @@ mutual exclusion, and no order between loops matters, so each loop kept its own 
 concurrent queue, and a loop that waits for space does not block one that is deleting a topic.
 
 It also exposed a trap. A commit that finds the disk full leaves the first blocks of its frame. The single queue
-repeated the same frame over them. Another loop writes a *different* frame at that position, and recovery then finds valid
-sectors of two frames and reports damage. The file is now truncated and synced before the commit that follows a failed one
+repeated the same frame over them. Another loop writes a *different* frame at that position. If a power loss tears it, the old
+sectors fill its holes with valid checksums, and recovery accepts a mixture. The file is now truncated and synced before the commit that follows a failed one
 (planted bug `torn-checkpoint-frame`).
 
 ## Replay start
