@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.RoutingView;
+import io.stretchlog.kafka.produce.ProducerIdHandler;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
@@ -54,6 +55,10 @@ final class GroupCluster {
   static final int BROKER_COUNT = 6;
   private static final int SHARD_COUNT = 3;
 
+  static {
+    System.setProperty("stretchlog.transactions", "true");
+  }
+
   /** One broker process. */
   record Broker(
       SimulatedNode node,
@@ -98,6 +103,8 @@ final class GroupCluster {
     replicas = nodes.defineGroup(0, 1, 2, 3);
     IntStream.range(0, BROKER_COUNT).forEach(this::registerBroker);
     putTopic(Topic.CONSUMER_OFFSETS, SHARD_COUNT);
+    IntStream.range(0, SHARD_COUNT)
+        .forEach(index -> nodes.defineGroup(getRaftGroupId(index), 1, 2, 3));
     putTopic(TOPIC, PARTITION_COUNT);
     nodes.startAll(this::startService);
     scheduler.runUntil(
@@ -187,6 +194,24 @@ final class GroupCluster {
     applyDelta(delta.putTopic(new Topic(topicId, name, groupIds, TopicConfig.DEFAULT)).build());
   }
 
+  /** Starts the Raft group of a partition of {@link #TOPIC}, until its brokers restart. */
+  MarkerRecorder openPartition(int partitionIndex) {
+    long groupId = image.findTopic(TOPIC).getGroupId(partitionIndex);
+    nodes.defineGroup(groupId, 1, 2, 3);
+    MarkerRecorder recorder = new MarkerRecorder();
+    for (int brokerIndex = 0; brokerIndex < replicas.size(); brokerIndex++) {
+      Broker broker = brokers[brokerIndex];
+      ReplicaId self = replicas.get(brokerIndex);
+      broker
+          .node()
+          .getLoop()
+          .execute(() ->
+              broker.groups().openGroup(groupId, self, replicas, partitionIndex % 3 + 1, recorder));
+    }
+    scheduler.runForMillis(1_000);
+    return recorder;
+  }
+
   /** Keeps the image of a broker at the present version, until it refreshes it. */
   void freezeMetadata(int brokerIndex) {
     frozenImages.put(brokerIndex, image);
@@ -273,6 +298,7 @@ final class GroupCluster {
             tuningByBrokerIndex.apply(brokerIndex),
             null);
     ApiRegistry apis = new ApiRegistry();
+    new ProducerIdHandler().registerHandlers(apis);
     service.registerHandlers(apis);
     brokers[brokerIndex] = new Broker(node, groups, service, apis, listeners);
     for (int shardIndex = 0; brokerIndex < 3 && shardIndex < SHARD_COUNT; shardIndex++) {

@@ -47,6 +47,7 @@ final class TestConnection implements Connection {
   private Consumer<ApiKeys> nextRequestListener = _ -> {};
   private final long openNanos;
   private boolean isOpen = true;
+  private boolean requiresStableOffsets;
   int partitionIndex;
   String clientId = "test-client";
   InetAddress clientAddress = InetAddress.ofLiteral("127.0.0.9");
@@ -113,6 +114,11 @@ final class TestConnection implements Connection {
 
   TestConnection identifyAs(String softwareName, String softwareVersion) {
     ClientSoftware.of(this).setIdentity(softwareName, softwareVersion);
+    return this;
+  }
+
+  TestConnection requireStableOffsets() {
+    requiresStableOffsets = true;
     return this;
   }
 
@@ -222,7 +228,10 @@ final class TestConnection implements Connection {
       OffsetFetchRequestGroup group, int version) {
     var request =
         OffsetFetchRequest.Builder.forTopicIdsOrNames(
-                new OffsetFetchRequestData().setGroups(List.of(group)), false)
+                new OffsetFetchRequestData()
+                    .setGroups(List.of(group))
+                    .setRequireStable(requiresStableOffsets),
+                false)
             .build((short) version);
     return this.<OffsetFetchResponseData>send(request.data(), version)
         .thenApply(

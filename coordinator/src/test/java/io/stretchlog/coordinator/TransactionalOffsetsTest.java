@@ -1,0 +1,253 @@
+package io.stretchlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.coordinator.TestMember.Protocol;
+import io.stretchlog.coordinator.TestProducer.Version;
+import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Offsets in transactions. Broker 0 leads the group's shard, and broker 1 that of the id. */
+class TransactionalOffsetsTest {
+  private static final String GROUP_ID = GroupCluster.createGroupId(0);
+  private static final String ID = GroupCluster.createGroupId(1, "producer-");
+
+  private final GroupCluster cluster = new GroupCluster(1);
+  private final TestConnection reader = cluster.connect(1);
+  private final TestConnection stableReader = cluster.connect(1).requireStableOffsets();
+
+  @ParameterizedTest
+  @CsvSource({"V1, true, 20", "V1, false, 10", "V2, true, 20", "V2, false, 10"})
+  void offsetIsUnstableUntilItsTransactionEnds(
+      Version version, boolean isCommit, long expectedOffset) {
+    reader.commit(GROUP_ID, 10);
+    TestProducer producer = TestProducer.start(cluster, version, 2, ID);
+    producer.sendOffset(GROUP_ID, 20);
+    reloadShard();
+
+    assertThat(reader.fetchOffset(GROUP_ID)).isEqualTo(10);
+    assertThat(fetchStableError()).isEqualTo(Errors.UNSTABLE_OFFSET_COMMIT);
+
+    assertThat(producer.endTransaction(isCommit)).isEqualTo(Errors.NONE);
+    assertThat(awaitStableOffset()).isEqualTo(expectedOffset);
+    reloadShard();
+    assertThat(awaitStableOffset()).isEqualTo(expectedOffset);
+  }
+
+  @Test
+  void laterOffsetWinsIfTheMarkersArriveReversedAcrossALoad() {
+    TestProducer earlier = TestProducer.start(cluster, Version.V2, 1, "earlier");
+    TestProducer later = TestProducer.start(cluster, Version.V2, 2, "later");
+    earlier.sendOffset(GROUP_ID, 10);
+    later.sendOffset(GROUP_ID, 20);
+    reloadShard();
+    later.commit();
+    cluster.scheduler.runForMillis(500);
+    reloadShard();
+    earlier.commit();
+    cluster.scheduler.runForMillis(500);
+
+    assertThat(awaitStableOffset()).isEqualTo(20);
+  }
+
+  @Test
+  void earlierCommitLeavesALaterOffsetPending() {
+    TestProducer earlier = TestProducer.start(cluster, Version.V2, 1, "earlier");
+    TestProducer later = TestProducer.start(cluster, Version.V2, 2, "later");
+    earlier.sendOffset(GROUP_ID, 10);
+    later.sendOffset(GROUP_ID, 20);
+    earlier.commit();
+    cluster.scheduler.runForMillis(500);
+    assertThat(reader.fetchOffset(GROUP_ID)).isEqualTo(10);
+    assertThat(fetchStableError()).isEqualTo(Errors.UNSTABLE_OFFSET_COMMIT);
+
+    later.commit();
+
+    assertThat(awaitStableOffset()).isEqualTo(20);
+  }
+
+  @Test
+  void commitWithoutATransactionSupersedesAnEarlierPendingOffset() {
+    TestProducer producer = TestProducer.start(cluster, Version.V2, 2, ID);
+    producer.sendOffset(GROUP_ID, 10);
+    reader.commit(GROUP_ID, 20);
+    reloadShard();
+    producer.commit();
+    cluster.scheduler.runForMillis(500);
+
+    assertThat(awaitStableOffset()).isEqualTo(20);
+  }
+
+  @Test
+  void delayedOffsetOfAnAbortedTransactionDoesNotJoinTheNext() {
+    TestProducer delayed = TestProducer.start(cluster, Version.V1, 2, ID);
+    assertThat(delayed.addGroup(GROUP_ID)).isEqualTo(Errors.NONE);
+    TestProducer producer = delayed.copyTo(1);
+    producer.abort();
+    assertThat(producer.addGroup(GROUP_ID)).isEqualTo(Errors.NONE);
+
+    assertThat(delayed.commitOffset(GROUP_ID, 99)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+    producer.commit();
+    assertThat(awaitStableOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  void delayedOffsetOfACommittedTransactionDoesNotReplaceALaterOne() {
+    TestProducer delayed = TestProducer.start(cluster, Version.V1, 2, ID);
+    TestProducer producer = delayed.copyTo(2);
+    producer.sendOffset(GROUP_ID, 10);
+    producer.commit();
+    assertThat(producer.addGroup(GROUP_ID)).isEqualTo(Errors.NONE);
+    assertThat(producer.commitOffset(GROUP_ID, 20)).isEqualTo(Errors.NONE);
+
+    assertThat(delayed.commitOffset(GROUP_ID, 10)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+    producer.commit();
+    assertThat(awaitStableOffset()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void producerContinuesOnANewConnectionAndAfterAnAbort(Version version) {
+    TestProducer first = TestProducer.start(cluster, version, 2, ID);
+    first.sendOffset(GROUP_ID, 10);
+    first.abort();
+    first.sendOffset(GROUP_ID, 20);
+    TestProducer moved = first.copyTo(4);
+    moved.sendOffset(GROUP_ID, 30);
+    moved.commit();
+
+    assertThat(awaitStableOffset()).isEqualTo(30);
+  }
+
+  @Test
+  void offsetNeedsAListedGroupACurrentEpochAndACurrentGeneration() {
+    TestMember member = cluster.startMembers(Protocol.CLASSIC, GROUP_ID, 2).getFirst();
+    TestProducer producer = TestProducer.start(cluster, Version.V1, 2, ID);
+    assertThat(producer.commitOffset(GROUP_ID, 1)).isEqualTo(Errors.INVALID_TXN_STATE);
+    assertThat(producer.addGroup(GROUP_ID)).isEqualTo(Errors.NONE);
+    assertThat(
+            producer.commitOffset(
+                TestProducer.createRequest(member).setGenerationIdOrMemberEpoch(member.epoch + 1),
+                1))
+        .isEqualTo(Errors.ILLEGAL_GENERATION);
+    TestProducer.start(cluster, Version.V1, 1, ID);
+    assertThat(producer.commitOffset(GROUP_ID, 1)).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
+
+    assertThat(awaitStableOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  void sweepKeepsTheOffsetsOfAnOpenTransaction() {
+    TestProducer producer = new TestProducer(cluster, Version.V2, 2, ID);
+    producer.timeoutMillis = 200_000;
+    assertThat(producer.initProducer()).isEqualTo(Errors.NONE);
+    producer.sendOffset(GROUP_ID, 10);
+    cluster.scheduler.runForMillis(130_000);
+    producer.commit();
+
+    assertThat(awaitStableOffset()).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void streamsInstanceIsFencedAndThenEvicted(boolean hasOpenTransaction) {
+    List<TestMember> members = startMembers("stream");
+    TestProducer producer = TestProducer.start(cluster, Version.V2, 2, ID);
+    producer.sendOffset(members.getLast(), 10);
+    producer.commit();
+    if (hasOpenTransaction) {
+      producer.sendOffset(members.getLast(), 20);
+    }
+    cluster.scheduler.runForMillis(4_000);
+    cluster.moveCoordinator(0, 0, 1);
+
+    assertThat(measureTakeoverMillis(members)).isLessThan(4_000);
+
+    assertThat(awaitStableOffset()).isEqualTo(10);
+    assertThat(producer.copyTo(1).addGroup(GROUP_ID)).isEqualTo(Errors.PRODUCER_FENCED);
+    assertThat(producer.copyTo(1).initProducer()).isEqualTo(Errors.PRODUCER_FENCED);
+  }
+
+  @Test
+  void streamsGroupWithACommitOutsideATransactionIsNotEvicted() {
+    List<TestMember> members = startMembers("stream");
+    TestProducer producer = TestProducer.start(cluster, Version.V2, 0, ID);
+    producer.sendOffset(members.getFirst(), 10);
+    producer.commit();
+    TestMember other = members.getLast();
+    assertThat(reader.await(other.connection.sendCommit(other, 20))).isEqualTo(Errors.NONE);
+
+    assertThat(measureTakeoverMillis(members)).isGreaterThan(42_000);
+  }
+
+  @Test
+  void evictionDoesNotFenceANewInstanceOfTheProducer() {
+    List<TestMember> members = startMembers("stream");
+    TestProducer.start(cluster, Version.V2, 2, ID).sendOffset(members.getLast(), 10);
+    TestProducer successor = TestProducer.start(cluster, Version.V2, 1, ID);
+    successor.sendOffset("other", 1);
+
+    assertThat(measureTakeoverMillis(members)).isLessThan(4_000);
+
+    successor.commit();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, PRODUCER_FENCED", "false, NONE"})
+  void anotherMemberIsFencedOnlyWithAnOpenTransaction(boolean isOpen, Errors expectedError) {
+    List<TestMember> members = startMembers("range");
+    TestProducer producer = TestProducer.start(cluster, Version.V2, 2, ID);
+    producer.sendOffset(members.getLast(), 10);
+    if (!isOpen) {
+      producer.abort();
+    }
+
+    assertThat(measureTakeoverMillis(members)).isLessThan(4_000);
+
+    assertThat(awaitStableOffset()).isEqualTo(-1);
+    assertThat(producer.copyTo(1).addGroup(GROUP_ID)).isEqualTo(expectedError);
+  }
+
+  private void reloadShard() {
+    cluster.scheduler.runForMillis(200);
+    int leaderIndex = cluster.getBroker(0).groups().getLeaderNodeId(cluster.getRaftGroupId(0)) - 1;
+    cluster.moveCoordinator(0, leaderIndex, (leaderIndex + 1) % 3);
+  }
+
+  /** Starts a member in region a, and one in region c. */
+  private List<TestMember> startMembers(String protocolName) {
+    List<TestMember> members =
+        List.of(
+            TestMember.start(cluster, Protocol.CLASSIC, 0, GROUP_ID),
+            TestMember.start(cluster, Protocol.CLASSIC, 2, GROUP_ID));
+    members.forEach(member -> ((ClassicTestMember) member).protocolName = protocolName);
+    cluster.awaitBalance(members, 15_000);
+    return members;
+  }
+
+  private long measureTakeoverMillis(List<TestMember> members) {
+    cluster.network.isolateRegion("c");
+    return cluster.scheduler.runUntil(
+        () -> members.getFirst().partitions.size() == GroupCluster.PARTITION_COUNT, 50_000);
+  }
+
+  private Errors fetchStableError() {
+    var response = stableReader.await(stableReader.sendFetch(GROUP_ID, 9));
+    return Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode());
+  }
+
+  private long awaitStableOffset() {
+    for (int count = 0; count < 20 && fetchStableError() != Errors.NONE; count++) {
+      cluster.scheduler.runForMillis(50);
+    }
+    assertThat(fetchStableError()).isEqualTo(Errors.NONE);
+    return stableReader.fetchOffset(GROUP_ID);
+  }
+}

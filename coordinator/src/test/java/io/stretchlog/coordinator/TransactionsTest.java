@@ -1,0 +1,352 @@
+package io.stretchlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.coordinator.TestProducer.Version;
+import io.stretchlog.metadata.config.Settings;
+import io.stretchlog.metadata.config.Tuning;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.message.ListTransactionsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The transaction coordinator's APIs, markers and timers. Broker 0 leads the shard of the id. */
+class TransactionsTest {
+  private static final String ID = GroupCluster.createGroupId(0, "producer-");
+
+  private final GroupCluster cluster =
+      new GroupCluster(
+          1,
+          Tuning.DEFAULTS
+              .with(Settings.GROUPS_MAX_STATE_MIB, 1)
+              .with(Settings.TRANSACTIONS_MAX_TIMEOUT_MS, 60_000));
+  private final MarkerRecorder first = cluster.openPartition(0);
+  private final MarkerRecorder second = cluster.openPartition(1);
+
+  @ParameterizedTest
+  @CsvSource({
+    "V1, 1, commit 1 0>0, abort 2 0>0",
+    "V2, 1, commit 1 0>1, abort 2 1>2",
+    "V2, 4, commit 1 0>1, abort 2 1>2"
+  })
+  void eachParticipantGetsTheMarkersOfItsTransactions(
+      Version version, int brokerIndex, String commitMarker, String abortMarker) {
+    TestProducer producer = TestProducer.start(cluster, version, brokerIndex, ID);
+    producer.beginWithPartitions(0, 1);
+    producer.commit();
+    producer.beginWithPartitions(1);
+    producer.abort();
+    cluster.scheduler.runForMillis(300);
+
+    assertThat(first.listMarkers()).containsExactly(commitMarker);
+    assertThat(second.listMarkers()).containsExactly(commitMarker, abortMarker);
+    assertThat(describeTransaction().transactionState()).isEqualTo("CompleteAbort");
+  }
+
+  @Test
+  void newInstanceAbortsTheOpenTransactionAndFencesItsProducer() {
+    TestProducer old = TestProducer.start(cluster, Version.V2, 1, ID);
+    old.beginWithPartitions(0);
+
+    TestProducer successor = TestProducer.start(cluster, Version.V2, 2, ID);
+
+    assertThat(first.listMarkers()).containsExactly("abort 1 0>1");
+    assertThat(successor.producerId).isEqualTo(old.producerId);
+    assertThat(old.endTransaction(true)).isEqualTo(Errors.PRODUCER_FENCED);
+    assertThat(old.endTransaction(false)).isEqualTo(Errors.PRODUCER_FENCED);
+    assertThat(old.initProducer()).isEqualTo(Errors.PRODUCER_FENCED);
+    assertThat(old.addPartitions(0)).containsOnly(Errors.PRODUCER_FENCED);
+  }
+
+  @Test
+  void delayedCommitOfVersion1HasNoEffectOnTheNextTransaction() {
+    TestProducer delayed = TestProducer.start(cluster, Version.V1, 1, ID);
+    delayed.beginWithPartitions(0);
+    TestProducer producer = delayed.copyTo(2);
+    producer.commit();
+    producer.beginWithPartitions(0);
+
+    assertThat(delayed.endTransaction(true)).isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
+
+    TestProducer reconnected = producer.copyTo(0);
+    assertThat(reconnected.endTransaction(false)).isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
+    reconnected.abort();
+    cluster.scheduler.runForMillis(300);
+    assertThat(first.listMarkers()).containsExactly("commit 1 0>0", "abort 2 0>0");
+  }
+
+  @Test
+  void version1WaitsForThePreviousMarkersAndVersion2DoesNot() {
+    first.refusesMarkers = true;
+    TestProducer producer = TestProducer.start(cluster, Version.V2, 1, ID);
+    producer.beginWithPartitions(0);
+    producer.commit();
+    producer.beginWithPartitions(0);
+    producer.version = Version.V1;
+    producer.commit();
+
+    assertThat(producer.addPartitions(1)).containsOnly(Errors.CONCURRENT_TRANSACTIONS);
+    assertThat(new TestProducer(cluster, Version.V1, 1, ID).initProducer())
+        .isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
+
+    first.refusesMarkers = false;
+    TestProducer.start(cluster, Version.V1, 1, ID);
+    assertThat(first.listMarkers()).containsExactlyInAnyOrder("commit 1 0>1", "commit 2 1>1");
+  }
+
+  /** Flink resumes a transaction with a producer that has not negotiated version 2. */
+  @Test
+  void transactionOfALostRegionStaysOpenAndCanBeCommittedRepeatedlyElsewhere() {
+    TestProducer lost = TestProducer.start(cluster, Version.V2, 0, ID);
+    lost.beginWithPartitions(0);
+    cluster.network.isolateRegion("a");
+    cluster.scheduler.runForMillis(50_000);
+    assertThat(first.listMarkers()).isEmpty();
+
+    for (int brokerIndex = 1; brokerIndex <= 2; brokerIndex++) {
+      TestProducer resumed = lost.copyTo(brokerIndex);
+      resumed.version = Version.V1;
+      resumed.commit();
+    }
+
+    cluster.scheduler.runForMillis(20_000);
+    assertThat(first.listMarkers()).containsExactly("commit 1 0>0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void survivorsSendTheMarkersOfALostRegionsDecision(int brokerIndex) {
+    TestProducer producer = TestProducer.start(cluster, Version.V2, brokerIndex, ID);
+    producer.beginWithPartitions(0, 1);
+    first.refusesMarkers = true;
+    producer.commit();
+    cluster.powerOff(brokerIndex);
+    cluster.scheduler.runForMillis(200);
+    first.refusesMarkers = false;
+
+    cluster.scheduler.runForMillis(4_000);
+
+    assertThat(first.listMarkers()).containsExactly("commit 1 0>1");
+    assertThat(second.listMarkers()).containsExactly("commit 1 0>1");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void timeoutAbortsAndTheProducerCanContinueAfterItsOwnAbort(Version version) {
+    TestProducer producer = new TestProducer(cluster, version, 1, ID);
+    producer.timeoutMillis = 10_000;
+    assertThat(producer.initProducer()).isEqualTo(Errors.NONE);
+    producer.beginWithPartitions(0);
+    cluster.scheduler.runForMillis(6_000);
+    cluster.moveCoordinator(0, 0, 2);
+
+    long waitMillis = cluster.scheduler.runUntil(() -> !first.listMarkers().isEmpty(), 10_000);
+
+    assertThat(waitMillis).isBetween(3_000L, 5_000L);
+    assertThat(first.listMarkers()).containsExactly("abort 1 0>1");
+    assertThat(producer.endTransaction(true)).isEqualTo(Errors.PRODUCER_FENCED);
+    producer.abort();
+    assertThat(producer.initProducer()).isEqualTo(Errors.NONE);
+    producer.beginWithPartitions(0);
+  }
+
+  @Test
+  void wrongClockOfTheLeaderAbortsNothing() {
+    TestProducer producer = TestProducer.start(cluster, Version.V2, 1, ID);
+    producer.beginWithPartitions(0);
+    cluster.setClockOffset(0, 86_400_000);
+    cluster.scheduler.runForMillis(10_000);
+
+    producer.commit();
+  }
+
+  @Test
+  void deletedPartitionNeedsNoMarker() {
+    TestProducer producer = TestProducer.start(cluster, Version.V1, 1, ID);
+    producer.beginWithPartitions(5);
+    producer.commit();
+    cluster.scheduler.runForMillis(3_000);
+    assertThat(describeTransaction().transactionState()).isEqualTo("PrepareCommit");
+
+    cluster.deleteTopic(GroupCluster.TOPIC);
+    cluster.scheduler.runForMillis(1_000);
+
+    assertThat(describeTransaction().transactionState()).isEqualTo("CompleteCommit");
+  }
+
+  @Test
+  void markerWaitsForAPartitionThatItsSenderDoesNotKnowYet() {
+    cluster.freezeMetadata(0);
+    cluster.freezeMetadata(2);
+    cluster.putTopic(GroupCluster.TOPIC, 7);
+    TestProducer producer = TestProducer.start(cluster, Version.V2, 1, ID);
+    producer.beginWithPartitions(6);
+    producer.copyTo(2).commit();
+    cluster.scheduler.runForMillis(3_000);
+
+    assertThat(describeTransaction().transactionState()).isEqualTo("PrepareCommit");
+  }
+
+  @Test
+  void invalidRequestsAreRefusedAndRegisterNothing() {
+    TestProducer producer = TestProducer.start(cluster, Version.V1, 1, ID);
+    assertThat(producer.addPartitions(0, 6))
+        .containsExactly(Errors.OPERATION_NOT_ATTEMPTED, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    assertThat(producer.endTransaction(true)).isEqualTo(Errors.INVALID_TXN_STATE);
+    TestProducer impostor = TestProducer.start(cluster, Version.V1, 1, "other");
+    impostor.producerId = producer.producerId;
+    assertThat(impostor.addPartitions(0)).containsOnly(Errors.INVALID_PRODUCER_ID_MAPPING);
+    for (int timeoutMillis : new int[] {0, 60_001}) {
+      producer.timeoutMillis = timeoutMillis;
+      assertThat(producer.initProducer()).isEqualTo(Errors.INVALID_TRANSACTION_TIMEOUT);
+    }
+    for (String id : List.of("", "é".repeat(513))) {
+      assertThat(new TestProducer(cluster, Version.V1, 1, id).initProducer())
+          .isEqualTo(Errors.INVALID_REQUEST);
+    }
+
+    assertThat(describeTransaction().transactionState()).isEqualTo("Empty");
+  }
+
+  @Test
+  void requestsNeedAccessToTheIdTheTopicAndTheGroup() {
+    TestProducer producer = TestProducer.start(cluster, Version.V2, 1, ID);
+    producer.connection.deny(GroupCluster.TOPIC).deny("private");
+    assertThat(producer.addPartitions(0)).containsOnly(Errors.TOPIC_AUTHORIZATION_FAILED);
+    assertThat(producer.commitOffset("public", 1)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+    assertThat(producer.addGroup("private")).isEqualTo(Errors.GROUP_AUTHORIZATION_FAILED);
+    assertThat(producer.commitOffset("private", 1)).isEqualTo(Errors.GROUP_AUTHORIZATION_FAILED);
+
+    producer.connection = cluster.connect(1).deny(ID);
+    assertThat(
+            List.of(
+                producer.initProducer(),
+                producer.addPartitions(0).getFirst(),
+                producer.addGroup("public"),
+                producer.commitOffset("public", 1),
+                producer.endTransaction(false),
+                Errors.forCode(describeTransaction(producer.connection).errorCode())))
+        .containsOnly(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
+    assertThat(describeTransaction().transactionState()).isEqualTo("Empty");
+  }
+
+  @Test
+  void descriptionHasTheVisibleParticipants() {
+    assertThat(Errors.forCode(describeTransaction().errorCode()))
+        .isEqualTo(Errors.TRANSACTIONAL_ID_NOT_FOUND);
+    TestProducer producer = TestProducer.start(cluster, Version.V1, 1, ID);
+    producer.beginWithPartitions(1, 0);
+
+    var description = describeTransaction();
+
+    assertThat(description.transactionState()).isEqualTo("Ongoing");
+    assertThat(description.producerId()).isEqualTo(producer.producerId);
+    assertThat(description.transactionTimeoutMs()).isEqualTo(60_000);
+    assertThat(description.topics().find(GroupCluster.TOPIC).partitions()).containsExactly(0, 1);
+    assertThat(describeTransaction(cluster.connect(2).deny(GroupCluster.TOPIC)).topics()).isEmpty();
+  }
+
+  @Test
+  void brokersOfARegionTogetherListEachMatchingIdOnce() {
+    cluster.openRegionSessions();
+    TestProducer open = TestProducer.start(cluster, Version.V1, 1, "open");
+    open.beginWithPartitions(0);
+    TestProducer.start(cluster, Version.V1, 1, "idle");
+    TestProducer.start(cluster, Version.V1, 1, "private");
+
+    assertThat(listIds(new ListTransactionsRequestData()))
+        .containsExactlyInAnyOrder("open", "idle");
+    assertThat(listIds(new ListTransactionsRequestData().setStateFilters(List.of("Empty"))))
+        .containsExactly("idle");
+    assertThat(listIds(new ListTransactionsRequestData().setTransactionalIdPattern("i.*")))
+        .containsExactly("idle");
+    assertThat(listIds(new ListTransactionsRequestData().setDurationFilter(100)))
+        .containsExactly("open");
+    assertThat(listIds(new ListTransactionsRequestData().setDurationFilter(50_000))).isEmpty();
+    assertThat(
+            listIds(
+                new ListTransactionsRequestData().setProducerIdFilters(List.of(open.producerId))))
+        .containsExactly("open");
+    assertThat(
+            cluster
+                .connect(1)
+                .<ListTransactionsResponseData>call(
+                    new ListTransactionsRequestData().setTransactionalIdPattern("("), 2)
+                .errorCode())
+        .isEqualTo(Errors.INVALID_REGULAR_EXPRESSION.code());
+  }
+
+  @Test
+  void idsAtTheLimitMakeRoomOnlyAfterTheMaximumTimeout() {
+    var responses =
+        IntStream.range(0, 1_000).mapToObj(index -> createLargeProducer(index).sendInit()).toList();
+    responses.forEach(cluster.connect(0)::await);
+    TestProducer refused = createLargeProducer(1_000);
+    assertThat(refused.initProducer()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    cluster.scheduler.runForMillis(1_000);
+    assertThat(refused.initProducer()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    assertThat(createLargeProducer(999).initProducer()).isEqualTo(Errors.NONE);
+
+    cluster.scheduler.runForMillis(60_000);
+    refused.initProducer();
+    cluster.scheduler.runForMillis(2_000);
+
+    assertThat(refused.initProducer()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void idleIdExpires() {
+    TestProducer producer = TestProducer.start(cluster, Version.V1, 1, ID);
+    for (int brokerIndex = 0; brokerIndex < GroupCluster.BROKER_COUNT; brokerIndex++) {
+      cluster.setClockOffset(brokerIndex, TransactionSweeper.ID_RETENTION_MILLIS - 10_000);
+    }
+    cluster.scheduler.runForMillis(5_000);
+    assertThat(describeTransaction().transactionState()).isEqualTo("Empty");
+
+    cluster.scheduler.runForMillis(10_000);
+
+    assertThat(producer.addPartitions(0)).containsOnly(Errors.INVALID_PRODUCER_ID_MAPPING);
+    assertThat(producer.initProducer()).isEqualTo(Errors.NONE);
+  }
+
+  private TestProducer createLargeProducer(int index) {
+    return new TestProducer(
+        cluster, Version.V2, 0, GroupCluster.createGroupId(0, "x".repeat(1_000) + index + "-"));
+  }
+
+  private List<String> listIds(ListTransactionsRequestData request) {
+    var responses =
+        IntStream.of(1, 4)
+            .mapToObj(
+                index -> cluster.connect(index).identifyAs("apache-kafka-java").deny("private"))
+            .map(connection -> connection.<ListTransactionsResponseData>send(request, 2))
+            .toList();
+    return responses.stream()
+        .map(cluster.connect(1)::await)
+        .peek(response -> assertThat(response.errorCode()).isZero())
+        .flatMap(response -> response.transactionStates().stream())
+        .map(ListTransactionsResponseData.TransactionState::transactionalId)
+        .toList();
+  }
+
+  private DescribeTransactionsResponseData.TransactionState describeTransaction() {
+    return describeTransaction(cluster.connect(2));
+  }
+
+  private static DescribeTransactionsResponseData.TransactionState describeTransaction(
+      TestConnection connection) {
+    return connection
+        .<DescribeTransactionsResponseData>call(
+            new DescribeTransactionsRequestData().setTransactionalIds(List.of(ID)), 0)
+        .transactionStates()
+        .getFirst();
+  }
+}
