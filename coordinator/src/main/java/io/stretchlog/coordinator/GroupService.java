@@ -61,6 +61,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
   private final Map<Long, OffsetsStateMachine> statesByGroupId = new HashMap<>();
   private final ReplicaQuotas replicaQuotas;
   private final ListedShards listedShards;
+  private final TransactionHost transactions;
   private final TransactionGateway transactionGateway;
   private final int maxTransactionTimeoutMillis;
   private final long incarnation;
@@ -100,7 +101,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     router = new ShardRouter(loop, transport, groups, metadata, routing);
     String region = transport.getLocalNode().region();
     var client = new TransactionClient(groups, metadata::getImage, clock::getTimeMillis, region);
-    var transactions =
+    transactions =
         new TransactionHost(
             loop,
             clock,
@@ -209,6 +210,14 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
         host.getEvictedMemberCount(),
         router.getResentRequestCount(),
         router.getAbandonedRequestCount());
+  }
+
+  /**
+   * Returns, by topic, the age in milliseconds of the oldest unfinished transaction that this
+   * broker coordinates.
+   */
+  public Map<String, Long> measureTransactionAges() {
+    return transactions.measureAgesMillis(metadata.getImage());
   }
 
   /** Stops the coordinators; their open requests move to the next leaders. */

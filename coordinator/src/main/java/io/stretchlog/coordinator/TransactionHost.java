@@ -3,6 +3,8 @@ package io.stretchlog.coordinator;
 import io.stretchlog.coordinator.proto.Decision;
 import io.stretchlog.coordinator.transaction.TransactionClient;
 import io.stretchlog.coordinator.transaction.TransactionTable;
+import io.stretchlog.metadata.MetadataImage;
+import io.stretchlog.metadata.Topic;
 import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.Timer;
@@ -10,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * Runs the parts of the transaction coordinator that are not deterministic, for all local shards.
@@ -76,6 +79,16 @@ final class TransactionHost implements OffsetsStateMachine.Listener {
     LedShard shard =
         Objects.requireNonNull(shardsByGroupId.get(call.getRequest().getRaftGroupId()));
     initializer.initProducer(shard.leadership(), shard.sweeper(), call);
+  }
+
+  /** Always has the offsets topic. Omits followers, whose state is stale while they are cut off. */
+  Map<String, Long> measureAgesMillis(MetadataImage image) {
+    Map<String, Long> agesByTopic = new TreeMap<>(Map.of(Topic.CONSUMER_OFFSETS, 0L));
+    for (LedShard shard : shardsByGroupId.values()) {
+      TransactionQueries.mergeAges(
+          shard.leadership().state().getTransactions(), image, clock.getTimeMillis(), agesByTopic);
+    }
+    return agesByTopic;
   }
 
   void close() {

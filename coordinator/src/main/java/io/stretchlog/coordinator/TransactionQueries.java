@@ -3,14 +3,17 @@ package io.stretchlog.coordinator;
 import com.google.re2j.Pattern;
 import io.stretchlog.coordinator.proto.Decision;
 import io.stretchlog.coordinator.proto.TransactionalIdRecord;
+import io.stretchlog.coordinator.transaction.TransactionTable;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Partition;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData;
@@ -43,7 +46,7 @@ final class TransactionQueries {
           .setTransactionTimeoutMs(record.getTimeoutMillis())
           .setTransactionStartTimeMs(getStartMillis(record))
           .topics()
-          .addAll(listTopics(record, image));
+          .addAll(listTopics(listParticipants(record), image));
     }
     runtime.respondToRead(call, response);
   }
@@ -100,12 +103,33 @@ final class TransactionQueries {
     return decisions.isEmpty() ? NO_START_TIME : decisions.getLast().getStartMillis();
   }
 
+  /** Raises each topic's entry to the age of its oldest unfinished transaction in {@code table}. */
+  static void mergeAges(
+      TransactionTable table, MetadataImage image, long nowMillis, Map<String, Long> agesByTopic) {
+    BiConsumer<List<Long>, Long> merger =
+        (groupIds, startMillis) ->
+            listTopics(groupIds, image)
+                .forEach(topic ->
+                    agesByTopic.merge(
+                        topic.topic(), Math.max(0, nowMillis - startMillis), Math::max));
+    for (TransactionalIdRecord record : table.listActiveRecords()) {
+      merger.accept(record.getOpen().getParticipantsList(), record.getOpen().getStartMillis());
+      for (Decision decision : record.getPendingDecisionsList()) {
+        merger.accept(decision.getParticipantsList(), decision.getStartMillis());
+      }
+    }
+  }
+
   /** Includes pending decisions, or {@code kafka-transactions find-hanging} would report them. */
-  private static List<TopicData> listTopics(TransactionalIdRecord record, MetadataImage image) {
+  private static Set<Long> listParticipants(TransactionalIdRecord record) {
     Set<Long> groupIds = new TreeSet<>(record.getOpen().getParticipantsList());
     record
         .getPendingDecisionsList()
         .forEach(decision -> groupIds.addAll(decision.getParticipantsList()));
+    return groupIds;
+  }
+
+  private static List<TopicData> listTopics(Collection<Long> groupIds, MetadataImage image) {
     Map<String, TopicData> topicsByName = new TreeMap<>();
     for (long groupId : groupIds) {
       Partition partition = image.findPartition(groupId);

@@ -147,6 +147,10 @@ final class TestProducer {
   }
 
   Errors commitOffset(TxnOffsetCommitRequestData request, long offset) {
+    return connection.await(sendCommit(request, offset));
+  }
+
+  CompletableFuture<Errors> sendCommit(TxnOffsetCommitRequestData request, long offset) {
     request
         .setTransactionalId(transactionalId)
         .setProducerId(producerId)
@@ -159,8 +163,10 @@ final class TestProducer {
                     .setPartitions(
                         List.of(
                             new TxnOffsetCommitRequestPartition().setCommittedOffset(offset)))));
-    TxnOffsetCommitResponseData response = connection.call(request, version == Version.V1 ? 3 : 6);
-    return Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode());
+    return connection
+        .<TxnOffsetCommitResponseData>send(request, version == Version.V1 ? 3 : 6)
+        .thenApply(response ->
+            Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode()));
   }
 
   Errors endTransaction(boolean isCommit) {

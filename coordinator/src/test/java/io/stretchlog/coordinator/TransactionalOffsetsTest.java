@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.coordinator.TestMember.Protocol;
 import io.stretchlog.coordinator.TestProducer.Version;
 import java.util.List;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +111,21 @@ class TransactionalOffsetsTest {
 
     producer.commit();
     assertThat(awaitStableOffset()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V1, INVALID_TXN_STATE", "V2, INVALID_PRODUCER_EPOCH"})
+  void offsetThatArrivesAfterItsMarkerIsRefused(Version version, Errors expectedError) {
+    TestProducer delayed = TestProducer.start(cluster, version, 2, ID);
+    assertThat(delayed.addGroup(GROUP_ID)).isEqualTo(Errors.NONE);
+    // Region c reaches the id's shard at once, and the group's after the marker.
+    cluster.network.setRoundTripMillis("a", "c", 700);
+    var error = delayed.sendCommit(new TxnOffsetCommitRequestData().setGroupId(GROUP_ID), 99);
+    cluster.scheduler.runForMillis(60);
+    delayed.copyTo(1).abort();
+
+    assertThat(reader.await(error)).isEqualTo(expectedError);
+    assertThat(awaitStableOffset()).isEqualTo(-1);
   }
 
   @ParameterizedTest

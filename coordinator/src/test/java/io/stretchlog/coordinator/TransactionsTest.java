@@ -255,6 +255,26 @@ class TransactionsTest {
   }
 
   @Test
+  void leaderReportsTheAgeOfEachTopicsOldestTransactionUntilItsMarkersAreApplied() {
+    GroupService leader = cluster.getBroker(0).service();
+    TestProducer older = TestProducer.start(cluster, Version.V2, 1, ID);
+    older.beginWithPartitions(0);
+    cluster.scheduler.runForMillis(20_000);
+    TestProducer.start(cluster, Version.V2, 1, GroupCluster.createGroupId(0))
+        .beginWithPartitions(1);
+    first.refusesMarkers = true;
+    older.commit();
+    assertThat(leader.measureTransactionAges().get(GroupCluster.TOPIC)).isBetween(20_000L, 21_000L);
+    assertThat(cluster.getBroker(1).service().measureTransactionAges())
+        .doesNotContainKey(GroupCluster.TOPIC);
+
+    first.refusesMarkers = false;
+    cluster.scheduler.runForMillis(2_000);
+
+    assertThat(leader.measureTransactionAges().get(GroupCluster.TOPIC)).isBetween(2_000L, 3_000L);
+  }
+
+  @Test
   void brokersOfARegionTogetherListEachMatchingIdOnce() {
     cluster.openRegionSessions();
     TestProducer open = TestProducer.start(cluster, Version.V1, 1, "open");
