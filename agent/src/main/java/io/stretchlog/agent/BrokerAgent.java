@@ -18,6 +18,8 @@ import io.stretchlog.replication.api.GroupLocator;
 import io.stretchlog.replication.api.LoopTable;
 import io.stretchlog.replication.api.NodeGroups;
 import io.stretchlog.storage.SmallFileStore;
+import io.stretchlog.storage.Storage;
+import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.PeerAddress;
@@ -139,6 +141,16 @@ public final class BrokerAgent {
     List<Integer> controllerIds = config.controllers().stream().map(PeerAddress::nodeId).toList();
     leases = new BrokerLeases(loop, transport, metadata, controllerIds, new LeaseHolder());
     nodeAgent.setLeaseGrantor(new LeaseGrantor(loop, transport, metadata, leases));
+  }
+
+  /** Creates the table with which to recover {@code disk}, from its stored metadata; blocks. */
+  public static LoopTable createLoopTable(Disk disk, int replicaLoopCount) throws IOException {
+    LoopTable table = new LoopTable(replicaLoopCount);
+    if (replicaLoopCount > 0) {
+      limitCoreGroups(
+          table, StoredMetadata.readFrom(name -> Storage.readSmallFile(disk, name)).image());
+    }
+    return table;
   }
 
   /** The coordinators call the groups of the consumer offsets topic synchronously. */

@@ -8,6 +8,7 @@ import io.stretchlog.metadata.config.TransportConfigs;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.metadata.rollback.RollbackCheck;
 import io.stretchlog.metadata.wire.Wire;
+import io.stretchlog.replication.api.OwnerLoops;
 import io.stretchlog.storage.DataDirectory;
 import io.stretchlog.storage.DirectoryOrigin;
 import io.stretchlog.storage.Storage;
@@ -44,11 +45,12 @@ public final class NodeRuntime implements AutoCloseable {
   private final ClusterConfig config;
   private final Disk disk;
   private final NettyEventLoop loop;
+  private final OwnerLoops ownerLoops;
   private final Storage storage;
   private final RollbackCheck rollbackCheck;
   private final NettyTransport transport;
 
-  private NodeRuntime(ClusterConfig config, int nodeId) throws IOException {
+  private NodeRuntime(ClusterConfig config, int nodeId, int replicaLoopCount) throws IOException {
     this.config = config;
     disk = new FileSystemDisk(config.getNode(nodeId).dataDirectory());
     SecureRandom random = new SecureRandom();
@@ -62,11 +64,14 @@ public final class NodeRuntime implements AutoCloseable {
             tuning.get(Settings.TRANSPORT_DEFER_COMPLETIONS),
             this::fail);
     try {
+      ownerLoops =
+          OwnerLoops.startReplicaLoops(loop, BrokerAgent.createLoopTable(disk, replicaLoopCount));
       storage =
           Storage.open(
               disk,
               StorageConfig.createForHeap(Runtime.getRuntime().maxMemory()),
               storageThreads.getExecutors(loop),
+              ownerLoops.createStorageLoops(),
               System::nanoTime,
               random);
       DirectoryOrigin origin = new DirectoryOrigin(config.getNode(nodeId).dataDirectory(), disk);
@@ -91,7 +96,17 @@ public final class NodeRuntime implements AutoCloseable {
 
   /** Recovers the data directory, formatting it if it is empty, and binds the peer port. */
   public static NodeRuntime open(ClusterConfig config, int nodeId) throws IOException {
-    return new NodeRuntime(config, nodeId);
+    return open(config, nodeId, 0);
+  }
+
+  /** Also starts replica loops, whose state {@link #constructOnLoop} must create. */
+  public static NodeRuntime open(ClusterConfig config, int nodeId, int replicaLoopCount)
+      throws IOException {
+    return new NodeRuntime(config, nodeId, replicaLoopCount);
+  }
+
+  public OwnerLoops getOwnerLoops() {
+    return ownerLoops;
   }
 
   public NettyEventLoop getLoop() {
@@ -155,6 +170,11 @@ public final class NodeRuntime implements AutoCloseable {
       }
     });
     return awaitResult(result);
+  }
+
+  /** Like {@link #callOnLoop}, before the replica loops run their first task. */
+  public <T> T constructOnLoop(Callable<T> task) throws IOException {
+    return callOnLoop(() -> loop.callBeforeChildLoops(task));
   }
 
   /** Runs {@code operation} on the loop, and waits until it has run its argument. */

@@ -6,10 +6,13 @@ import io.stretchlog.agent.FeatureLevelTracker;
 import io.stretchlog.agent.PartitionReplicaHost;
 import io.stretchlog.agent.ReplicaHost;
 import io.stretchlog.metadata.Node;
+import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.partition.PartitionHost;
 import io.stretchlog.partition.PartitionNode;
 import io.stretchlog.partition.backfill.BackfillConfig;
 import io.stretchlog.partition.backfill.BackfillStats;
+import io.stretchlog.partition.loop.LoopPartitionClient;
+import io.stretchlog.partition.loop.PartitionOwner;
 import io.stretchlog.replication.api.GroupLocator;
 import io.stretchlog.replication.api.LoopTable;
 import io.stretchlog.replication.api.OwnerLoops;
@@ -19,6 +22,7 @@ import io.stretchlog.replication.host.ReplicationNode;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.storage.StorageExecutors;
 import io.stretchlog.storage.StorageStats;
+import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.Transport;
 import io.stretchlog.transport.TransportStats;
 import java.io.IOException;
@@ -88,7 +92,8 @@ public final class BrokerNode {
                 worker,
                 onDurable ->
                     loops.runOnAll(
-                        (index, onComplete) -> storage.checkpoint(onComplete), onDurable),
+                        (index, onComplete) -> storage.getLoopStorage(index).checkpoint(onComplete),
+                        onDurable),
                 IntStream.range(0, loops.getCount())
                     .<ReplicaHost>mapToObj(index -> new PartitionReplicaHost(getPartitions(index)))
                     .toList(),
@@ -133,9 +138,26 @@ public final class BrokerNode {
     return groups.getCoreGroups();
   }
 
-  /** Returns the partitions of the core loop. */
-  public PartitionHost getPartitions() {
-    return getPartitions(LoopTable.CORE_LOOP_INDEX);
+  /** Creates the access to all partitions for {@code loop}. Call it on the core loop. */
+  public PartitionClient createPartitionClient(EventLoop loop) {
+    PartitionHost coreHost = getPartitions(LoopTable.CORE_LOOP_INDEX);
+    if (loops.getCount() == 1 && loop.equals(loops.getCoreLoop())) {
+      return coreHost;
+    }
+    List<PartitionOwner> owners = new ArrayList<>();
+    for (int index = 0; index < loops.getCount(); index++) {
+      PartitionHost host = getPartitions(index);
+      owners.add(
+          new PartitionOwner(
+              loops.getLoop(index), host, host.getPublishedReplicas(), host::renewReadLease));
+    }
+    coreHost.getClock().keepRefreshed();
+    return new LoopPartitionClient(
+        loop,
+        owners,
+        loops.getTable()::getLoopIndex,
+        coreHost.getClock(),
+        groups.getHealth()::getLastAbsenceNanos);
   }
 
   public PartitionNode getPartitionNode() {

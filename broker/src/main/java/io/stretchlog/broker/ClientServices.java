@@ -12,6 +12,7 @@ import io.stretchlog.kafka.security.ClientSecurity;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.replication.api.LoopGroupClient;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.Transport;
 import java.util.concurrent.Executor;
@@ -54,7 +55,7 @@ public final class ClientServices {
                 loop,
                 agent.getMetadata(),
                 agent.getControllerClient(),
-                node.getPartitions(),
+                node.createPartitionClient(loop),
                 node.getGroups().getCongestionMonitor(),
                 health,
                 new PeerGateways(loop, transport),
@@ -66,14 +67,14 @@ public final class ClientServices {
             groupWorker,
             transport,
             node.getGroups(),
+            new LoopGroupClient(loop, node.getReplication()),
             agent.getMetadata(),
             agent.getControllerClient()::refreshMetadata,
             kafka.getView(),
             tuning,
             security.isEnforcing() ? new AuthorizerAdapter(security) : null);
     groups.registerHandlers(kafka.getRegistry());
-    new InspectionHandler(loop, node.getPartitions(), groups, kafka.getTrafficSampler())
-        .registerService(transport);
+    new InspectionHandler(node, groups, kafka.getTrafficSampler()).registerService(transport);
     node.setOffsetsHost(groups);
     agent.addDrainListener(() -> updateRedirection(agent));
     agent.setClientDrainCondition(kafka::isDrained);

@@ -11,6 +11,7 @@ import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.metadata.wire.Inspection;
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.replication.api.GroupClient;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
@@ -71,6 +72,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
    * Creates the service and registers its peer protocol.
    *
    * @param worker matches the regular expressions of subscriptions against the topics
+   * @param partitionGroups reaches the groups of partitions, which other loops may own
    * @param regexAuthorizer limits regular expression subscriptions to the topics that the client
    *     may describe, or null to allow all; the worker calls it, and gateways authorize everything
    *     else
@@ -80,6 +82,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
       Executor worker,
       Transport transport,
       Groups groups,
+      GroupClient partitionGroups,
       MetadataSource metadata,
       MetadataRefresher refresher,
       RoutingView routing,
@@ -106,7 +109,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
             loop,
             clock,
             client,
-            new MarkerSender(loop, groups, metadata, router, client, clock),
+            new MarkerSender(loop, partitionGroups, metadata, router, client, clock),
             new ProducerInitializer(
                 loop, groups, metadata, client, replicaQuotas, maxTransactionTimeoutMillis),
             region);

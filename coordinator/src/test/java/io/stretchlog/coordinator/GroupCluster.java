@@ -284,6 +284,7 @@ final class GroupCluster {
             task -> loop.scheduleMillis(workerDelayMillis, task),
             node.getTransport(),
             groups,
+            groups,
             metadata,
             (_, callback) ->
                 loop.scheduleMillis(

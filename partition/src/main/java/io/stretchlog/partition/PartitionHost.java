@@ -9,7 +9,7 @@ import io.stretchlog.records.BatchHeader;
 import io.stretchlog.replication.api.GroupLocator;
 import io.stretchlog.replication.api.GroupStatus;
 import io.stretchlog.replication.api.Groups;
-import io.stretchlog.storage.Storage;
+import io.stretchlog.storage.LoopStorage;
 import io.stretchlog.storage.api.SegmentStore;
 import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
@@ -63,7 +63,7 @@ public final class PartitionHost implements Partitions {
     groups = node.groups();
     clock = node.clock();
     EventLoop loop = node.loop();
-    Storage storage = node.storage();
+    LoopStorage storage = node.storage();
     Backfill backfill = node.backfillFactory().apply(this::getSourceGeneration, logsById);
     services =
         new PartitionReplica.Services(

@@ -11,6 +11,7 @@ import io.stretchlog.replication.api.GroupLocator;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.replication.api.NodeGroups;
 import io.stretchlog.replication.api.OwnerLoops;
+import io.stretchlog.storage.LoopStorage;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.ClusterClock;
@@ -52,7 +53,7 @@ public final class PartitionNode {
       SessionKeeper sessionKeeper,
       RpcCaller<ReplicaRequest, ReplicaResponse> rpc,
       Groups groups,
-      Storage storage,
+      LoopStorage storage,
       BooleanSupplier isUnverifiedCopy,
       ClusterClock clock,
       SettingsSource settingsSource,
@@ -114,7 +115,7 @@ public final class PartitionNode {
               readSessions.createKeeper(bridge),
               rpc.createCaller(bridge),
               groups.getGroups(loopIndex),
-              storage,
+              storage.getLoopStorage(loopIndex),
               storage::isUnverifiedCopy,
               clock,
               callback -> bridge.callOnCore(settingsSource::refreshSettings, callback),

@@ -18,7 +18,7 @@ public record PartitionStats(
     long compactionPassCount,
     BackfillStats backfill) {
   /** Combines the counters of two loops. */
-  PartitionStats add(PartitionStats other) {
+  public PartitionStats add(PartitionStats other) {
     return new PartitionStats(
         replicaCount + other.replicaCount,
         producerCount + other.producerCount,

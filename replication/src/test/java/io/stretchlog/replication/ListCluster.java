@@ -83,10 +83,13 @@ final class ListCluster {
   }
 
   ListCluster(long seed, int groupCount, ReplicationOptions options, StorageConfig storageConfig) {
+    this(createCluster(seed, options, storageConfig), groupCount);
+  }
+
+  /** {@code cluster} has four nodes, which have not started. */
+  ListCluster(TestCluster cluster, int groupCount) {
     this.groupCount = groupCount;
-    cluster = new TestCluster(seed, 4);
-    cluster.options = options;
-    cluster.storageConfig = storageConfig;
+    this.cluster = cluster;
     scheduler = cluster.scheduler;
     List<ReplicaId> voters = cluster.defineGroup(1, 1, 2, 3);
     for (long groupId = 2; groupId <= groupCount; groupId++) {
@@ -97,6 +100,14 @@ final class ListCluster {
       cluster.awaitLeader(groupId);
     }
     scheduler.runForMillis(500);
+  }
+
+  private static TestCluster createCluster(
+      long seed, ReplicationOptions options, StorageConfig storageConfig) {
+    TestCluster cluster = new TestCluster(seed, 4);
+    cluster.options = options;
+    cluster.storageConfig = storageConfig;
+    return cluster;
   }
 
   ReplicationHost getHost(int nodeId) {

@@ -22,8 +22,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 2 goes back in time, while the peers that saw its lost writes crash or are unreachable. */
 class RollbackTest {
-  private final ListCluster list = new ListCluster(1, 1);
+  private final ListCluster list = new ListCluster(createCluster(), 1);
   private final TestCluster cluster = list.cluster;
+
+  TestCluster createCluster() {
+    return new TestCluster(1, 4);
+  }
 
   /** Node 2 commits as a follower, and its acknowledgement never reaches the leader. */
   @ParameterizedTest

@@ -3,6 +3,7 @@ package io.stretchlog.replication;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.api.GroupLocator;
+import io.stretchlog.replication.api.LoopTable;
 import io.stretchlog.replication.api.OwnerLoops;
 import io.stretchlog.replication.api.ReplicationOptions;
 import io.stretchlog.replication.host.ReplicationHost;
@@ -55,6 +56,9 @@ public final class TestCluster {
 
   public StorageConfig storageConfig = StorageConfig.SIMULATION;
   public ReplicationOptions options = ReplicationOptions.SIMULATION;
+
+  /** Whether all groups of the nodes that start from now on belong to one replica loop. */
+  public boolean hasReplicaLoop;
 
   /** The nodes whose directory is a copy that has not been confirmed. */
   public final Set<Integer> copiedNodeIds = new TreeSet<>();
@@ -122,7 +126,10 @@ public final class TestCluster {
   public TestNode start(int nodeId) {
     initializeDisk(nodeId);
     SimulatedLoop loop = scheduler.createLoop();
-    Storage storage = openStorage(nodeId, loop);
+    LoopTable table = new LoopTable(hasReplicaLoop ? 1 : 0);
+    table.limitCoreGroups(0);
+    OwnerLoops loops = OwnerLoops.startReplicaLoops(loop, table);
+    Storage storage = openStorage(nodeId, loops);
     if (copiedNodeIds.contains(nodeId)) {
       storage.markAsCopy(() -> copiedNodeIds.remove(nodeId));
     }
@@ -141,14 +148,14 @@ public final class TestCluster {
         };
     ReplicationHost host =
         new ReplicationNode(
-                OwnerLoops.createWithoutReplicaLoops(loop),
+                loops,
                 process.getTransport(),
                 Node.Role.BROKER,
                 storage,
                 getLocator(),
                 options,
                 onFatalError)
-            .getCoreGroups();
+            .getGroups(loops.getCount() - 1);
     TestNode node = new TestNode(nodeId, region, process, storage, host);
     nodes.put(nodeId, node);
     onStart.accept(node);
@@ -232,7 +239,8 @@ public final class TestCluster {
                 task));
   }
 
-  private Storage openStorage(int nodeId, SimulatedLoop loop) {
+  private Storage openStorage(int nodeId, OwnerLoops loops) {
+    SimulatedLoop loop = (SimulatedLoop) loops.getCoreLoop();
     Executor io = createIoExecutor(nodeId, loop, ioDelayNanos);
     Executor background = createIoExecutor(nodeId, loop, backgroundIoDelayNanos);
     try {
@@ -243,6 +251,7 @@ public final class TestCluster {
           getDisk(nodeId),
           storageConfig,
           new StorageExecutors(loop, io, background, io),
+          loops.createStorageLoops(),
           loop::nanoTime,
           loop.getRandom());
     } catch (IOException e) {

@@ -62,14 +62,14 @@ class AbandonedCopiesTest extends GateFixture {
     for (int step = 0; step < 600; step++) {
       cluster.scheduler.runForMillis(100);
       for (int nodeId : abandonedIds) {
-        assertThat(cluster.getProcess(nodeId).getGroups().getLeaderNodeId(groupId))
+        assertThat(cluster.getProcess(nodeId).getGroups(groupId).getLeaderNodeId(groupId))
             .isNotIn(abandonedIds);
       }
     }
 
     assertThat(load.readPartition(survivorId, groupId)).isNotEmpty().isEqualTo(records);
     for (int nodeId : abandonedIds) {
-      assertThat(cluster.getProcess(nodeId).getGroups().isDetached(groupId)).isTrue();
+      assertThat(cluster.getProcess(nodeId).getGroups(groupId).isDetached(groupId)).isTrue();
     }
     CONTROLLER_IDS.forEach(cluster::start);
     cluster.scheduler.runForMillis(10_000);
@@ -134,7 +134,7 @@ class AbandonedCopiesTest extends GateFixture {
     }
     cluster.waitUntil(
         "broker " + survivorId + " deletes its replica",
-        () -> cluster.getProcess(survivorId).getGroups().getStatus(groupId) == null,
+        () -> cluster.getProcess(survivorId).getGroups(groupId).getStatus(groupId) == null,
         60_000);
 
     CONTROLLER_IDS.forEach(cluster::kill);
@@ -158,7 +158,7 @@ class AbandonedCopiesTest extends GateFixture {
     List.of(2, 3).forEach(cluster::start);
     cluster.scheduler.runForMillis(10_000);
 
-    assertThat(cluster.getProcess(2).getGroups().getLeaderNodeId(groupId)).isIn(2, 3);
+    assertThat(cluster.getProcess(2).getGroups(groupId).getLeaderNodeId(groupId)).isIn(2, 3);
     assertThat(getCommitIndex(2, groupId)).isGreaterThan(commitIndex);
   }
 
@@ -172,6 +172,6 @@ class AbandonedCopiesTest extends GateFixture {
   }
 
   private long getCommitIndex(int nodeId, long groupId) {
-    return cluster.getProcess(nodeId).getGroups().getStatus(groupId).commitIndex();
+    return cluster.getProcess(nodeId).getGroups(groupId).getStatus(groupId).commitIndex();
   }
 }

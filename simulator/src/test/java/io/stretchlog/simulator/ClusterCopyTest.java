@@ -49,7 +49,8 @@ class ClusterCopyTest {
 
     assertSessionsOnlyBetweenCopies();
     long groupId = cluster.getPartition("orders", 0).groupId();
-    assertThat(List.of(1, 2, 3)).allMatch(id -> copies.get(id).getGroups().hasCaughtUp(groupId));
+    assertThat(List.of(1, 2, 3))
+        .allMatch(id -> copies.get(id).getGroups(groupId).hasCaughtUp(groupId));
   }
 
   /** The copy's metadata then names two of its own controllers, and one of the original. */

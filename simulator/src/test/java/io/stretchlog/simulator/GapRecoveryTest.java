@@ -150,7 +150,7 @@ class GapRecoveryTest extends GateFixture {
     SimulatedProcess process = cluster.getProcess(brokerId);
     Map<Long, String> values = new TreeMap<>();
     long position = 0;
-    while (position < process.getPartitions().getEndOffset(groupId)) {
+    while (position < process.getPartitions(groupId).getEndOffset(groupId)) {
       ReadResult result = load.readBatches(brokerId, groupId, position);
       TestBatches.decodeRecords(result)
           .forEach(record -> values.put(record.offset(), record.value()));

@@ -88,7 +88,7 @@ class GateTest extends GateFixture {
     for (int step = 0; step < 100; step++) {
       cluster.scheduler.runForMillis(50);
       if (broker.getAgent().isServing()
-          && broker.getPartitions().getStats().backfill().partitionCount() > 0) {
+          && broker.getPartitionNode().getStats().backfill().partitionCount() > 0) {
         readyButBehindCount++;
         assertThat(getState(permitId)).isEqualTo(State.RECOVERING);
         assertThat(getState(otherId)).isEqualTo(State.WAITING);
@@ -444,7 +444,7 @@ class GateTest extends GateFixture {
         () ->
             cluster
                 .getProcess(leaderId)
-                .getGroups()
+                .getGroups(partition.groupId())
                 .getStatus(partition.groupId())
                 .voters()
                 .stream()
@@ -561,7 +561,11 @@ class GateTest extends GateFixture {
     cluster.start(1001);
     cluster.awaitInSync();
     assertThat(
-            cluster.getProcess(1002).getGroups().getStatus(Partition.CONTROLLER_GROUP_ID).voters())
+            cluster
+                .getProcess(1002)
+                .getGroups(Partition.CONTROLLER_GROUP_ID)
+                .getStatus(Partition.CONTROLLER_GROUP_ID)
+                .voters())
         .contains(cluster.getImage().getNode(1002).toReplicaId(0));
     assertThat(cluster.getProcess(1002).getImage().findPermit(permitId).state())
         .isEqualTo(State.GRANTED);
@@ -610,10 +614,10 @@ class GateTest extends GateFixture {
     BrokerNode broker = cluster.getProcess(1).broker();
     Set<Integer> withheldShareCounts = new LinkedHashSet<>();
     cluster.scheduler.setAfterStep(() -> {
-      NodeStatus status = broker.getGroups().getHealth().getStatus(1);
+      NodeStatus status = broker.getReplication().getHealth().getStatus(1);
       if (status.isServingClients() && withheldShareCounts.add(status.withheldShareCount())) {
-        assertThat(broker.getPartitions().getStats().backfill().partitionCount()).isZero();
-        assertThat(broker.getPartitions().getStats().backfill().copiedBytes()).isPositive();
+        assertThat(broker.getPartitionNode().getStats().backfill().partitionCount()).isZero();
+        assertThat(broker.getPartitionNode().getStats().backfill().copiedBytes()).isPositive();
         assertThat(getState(permitId)).isEqualTo(State.RECOVERING);
       }
     });

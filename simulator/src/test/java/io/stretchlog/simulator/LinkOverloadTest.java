@@ -152,7 +152,7 @@ class LinkOverloadTest {
 
   private long countElections() {
     return IntStream.rangeClosed(1, brokerCount)
-        .mapToLong(id -> cluster.getProcess(id).getGroups().getStats().getElectionWinCount())
+        .mapToLong(id -> cluster.getProcess(id).getReplication().getStats().getElectionWinCount())
         .sum();
   }
 }

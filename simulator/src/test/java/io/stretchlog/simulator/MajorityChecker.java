@@ -59,7 +59,8 @@ final class MajorityChecker {
     GroupStatus newest =
         partition.getMembers().stream()
             .filter(member -> isOpen(member, groupId))
-            .map(member -> cluster.getProcess(member.nodeId()).getGroups().getStatus(groupId))
+            .map(
+                member -> cluster.getProcess(member.nodeId()).getGroups(groupId).getStatus(groupId))
             .max(Comparator.comparing(GroupStatus::configurationIndex))
             .orElseThrow(() -> new AssertionError("no replica of " + partition + " is running"));
     for (List<ReplicaId> voters : List.of(newest.voters(), newest.outgoingVoters())) {
@@ -88,7 +89,7 @@ final class MajorityChecker {
     SimulatedProcess process = cluster.getProcess(replica.nodeId());
     return process.node().isAlive()
         && process.getIdentity().diskId() == replica.diskId()
-        && process.getGroups().getStatus(groupId) != null;
+        && process.getGroups(groupId).getStatus(groupId) != null;
   }
 
   private boolean isInSync(ReplicaId voter, long groupId, long requiredOffset) {
@@ -97,7 +98,12 @@ final class MajorityChecker {
     }
     SimulatedProcess process = cluster.getProcess(voter.nodeId());
     return process.broker() == null
-        || (process.broker().getPartitions().getEndOffset(groupId) >= requiredOffset
-            && process.storage().getSegments().openLog(groupId).getGaps(requiredOffset).isEmpty());
+        || (process.getPartitions(groupId).getEndOffset(groupId) >= requiredOffset
+            && process
+                .getStorage(groupId)
+                .getSegments()
+                .openLog(groupId)
+                .getGaps(requiredOffset)
+                .isEmpty());
   }
 }

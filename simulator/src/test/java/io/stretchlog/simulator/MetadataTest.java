@@ -312,9 +312,9 @@ class MetadataTest {
     assertThat(cluster.getImage().findTopic("orders").groupIds())
         .doesNotContainAnyElementsOf(groupIds);
     for (int brokerId = 1; brokerId <= 6; brokerId++) {
-      assertThat(cluster.getProcess(brokerId).getGroups().listStoredGroupIds())
+      assertThat(cluster.getProcess(brokerId).listStoredGroupIds())
           .doesNotContainAnyElementsOf(groupIds);
-      assertThat(cluster.getProcess(brokerId).broker().getPartitions().listStoredPartitionIds())
+      assertThat(cluster.getProcess(brokerId).listStoredPartitionIds())
           .doesNotContainAnyElementsOf(groupIds);
     }
   }

@@ -63,7 +63,6 @@ class MoveTest {
           () ->
               !cluster
                   .getProcess(getSibling(targetId))
-                  .getGroups()
                   .listStoredGroupIds()
                   .contains(getPartition().groupId()),
           5_000);
@@ -113,7 +112,10 @@ class MoveTest {
     int step = move.phase() == Move.Phase.SWAPPING ? 2 : 0;
     for (ReplicaId replica : before.replicas()) {
       GroupStatus status =
-          cluster.getProcess(replica.nodeId()).getGroups().getStatus(before.groupId());
+          cluster
+              .getProcess(replica.nodeId())
+              .getGroups(before.groupId())
+              .getStatus(before.groupId());
       boolean isVoter = status.voters().stream().anyMatch(voter -> voter.nodeId() == targetId);
       step =
           Math.max(
@@ -137,11 +139,7 @@ class MoveTest {
     if (step != 2) {
       assertThat(hasMoved).isEqualTo(step == 4);
     }
-    assertThat(
-            cluster
-                .getProcess(hasMoved ? getSibling(targetId) : targetId)
-                .getGroups()
-                .listStoredGroupIds())
+    assertThat(cluster.getProcess(hasMoved ? getSibling(targetId) : targetId).listStoredGroupIds())
         .doesNotContain(before.groupId());
   }
 
@@ -188,7 +186,7 @@ class MoveTest {
     GroupStatus status =
         cluster
             .getProcess(cluster.findLeader(before.groupId()))
-            .getGroups()
+            .getGroups(before.groupId())
             .getStatus(before.groupId());
     assertThat(status.learners()).isEmpty();
     assertThat(status.voters()).containsExactlyInAnyOrderElementsOf(before.replicas());
@@ -233,7 +231,7 @@ class MoveTest {
     cluster.start(2);
     cluster.waitUntil(
         "the old replicas are deleted",
-        () -> cluster.getProcess(2).getGroups().listStoredGroupIds().isEmpty(),
+        () -> cluster.getProcess(2).listStoredGroupIds().isEmpty(),
         10_000);
     assertThat(cluster.getProcess(2).broker().getAgent().isDraining()).isTrue();
   }
@@ -353,7 +351,7 @@ class MoveTest {
     leader.execute(() ->
         assertThat(
                 leader
-                    .getGroups()
+                    .getGroups(partition.groupId())
                     .changeMembership(
                         partition.groupId(), partition.replicas(), List.of(foreignReplica)))
             .isNull());
@@ -362,7 +360,8 @@ class MoveTest {
         () -> cluster.getProcess(1002).controller().getLocalStatus().driftCount() == 1,
         5_000);
     cluster.awaitInSync();
-    assertThat(leader.getGroups().getStatus(partition.groupId()).learners()).isEmpty();
+    assertThat(leader.getGroups(partition.groupId()).getStatus(partition.groupId()).learners())
+        .isEmpty();
   }
 
   @Test

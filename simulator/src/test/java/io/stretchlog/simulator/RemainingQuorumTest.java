@@ -98,7 +98,7 @@ class RemainingQuorumTest extends GateFixture {
           GroupStatus status =
               cluster
                   .getProcess(partition.replicas().getLast().nodeId())
-                  .getGroups()
+                  .getGroups(partition.groupId())
                   .getStatus(partition.groupId());
           return status.outgoingVoters().isEmpty()
               && status.voters().stream().anyMatch(voter -> voter.nodeId() == targetId);

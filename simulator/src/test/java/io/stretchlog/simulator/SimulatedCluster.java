@@ -2,6 +2,7 @@ package io.stretchlog.simulator;
 
 import io.stretchlog.admin.ClusterStatus;
 import io.stretchlog.agent.AgentConfig;
+import io.stretchlog.agent.BrokerAgent;
 import io.stretchlog.agent.PartitionReplicaHost;
 import io.stretchlog.broker.BrokerNode;
 import io.stretchlog.broker.ClientServices;
@@ -23,6 +24,7 @@ import io.stretchlog.metadata.config.RegionConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.partition.backfill.BackfillConfig;
+import io.stretchlog.replication.api.LoopTable;
 import io.stretchlog.replication.api.OwnerLoops;
 import io.stretchlog.replication.api.ReplicationOptions;
 import io.stretchlog.storage.DataDirectory;
@@ -49,6 +51,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -86,6 +89,9 @@ public final class SimulatedCluster {
 
   /** If false, brokers serve no Kafka clients, and the offsets shards run as empty partitions. */
   public boolean hasKafkaLayer;
+
+  /** Gives each broker that starts its number of replica loops. */
+  public IntSupplier replicaLoopCounts = () -> 0;
 
   /** By node id, the upper bound of the time that one I/O task takes. */
   public IntToLongFunction maxIoNanos = nodeId -> 1_500_000;
@@ -169,8 +175,17 @@ public final class SimulatedCluster {
             task ->
                 loop.scheduleNanos(
                     loop.getRandom().nextLong(200_000, maxIoNanos.applyAsLong(nodeId)), task));
+    int replicaLoopCount = CONTROLLER_IDS.contains(nodeId) ? 0 : replicaLoopCounts.getAsInt();
+    OwnerLoops loops =
+        OwnerLoops.startReplicaLoops(loop, BrokerAgent.createLoopTable(disk, replicaLoopCount));
     Storage storage =
-        Storage.open(disk, storageConfig, executors, loop::nanoTime, loop.getRandom());
+        Storage.open(
+            disk,
+            createStorageConfig(loops.getCount()),
+            executors,
+            loops.createStorageLoops(),
+            loop::nanoTime,
+            loop.getRandom());
     SimulatedNode node = network.startNode(loop, address, storage.getIdentity().diskId());
     Consumer<Throwable> onFatalError = error -> fatalErrorHandler.accept(nodeId, error);
     List<PeerAddress> controllers = configuredControllers;
@@ -194,7 +209,7 @@ public final class SimulatedCluster {
     } else {
       BrokerNode broker =
           new BrokerNode(
-              OwnerLoops.createWithoutReplicaLoops(loop),
+              loops,
               node.getTransport(),
               storage,
               executors.read(),
@@ -206,12 +221,25 @@ public final class SimulatedCluster {
       if (hasKafkaLayer) {
         clientServices = createClientServices(node, broker);
       } else {
-        broker.setOffsetsHost(new PartitionReplicaHost(broker.getPartitions()));
+        broker.setOffsetsHost(
+            new PartitionReplicaHost(broker.getPartitions(LoopTable.CORE_LOOP_INDEX)));
       }
       broker.start();
       process = new SimulatedProcess(node, storage, broker, null, clientServices);
     }
     return process;
+  }
+
+  /** The checkers read each batch from the tail cache as it is applied, so it must fit a share. */
+  private StorageConfig createStorageConfig(int loopCount) {
+    return new StorageConfig(
+        storageConfig.walFileBytes(),
+        storageConfig.checkpointWalBytes(),
+        storageConfig.segmentBytes(),
+        storageConfig.indexIntervalBytes(),
+        storageConfig.tailCacheBytes() * loopCount,
+        storageConfig.writeBufferBytes(),
+        storageConfig.minFreeBytes());
   }
 
   private ClientServices createClientServices(SimulatedNode node, BrokerNode broker)
@@ -326,8 +354,8 @@ public final class SimulatedCluster {
     return processes.values().stream()
         .filter(process ->
             process.node().isAlive()
-                && process.getGroups().getLeaderNodeId(groupId) == process.nodeId())
-        .max(Comparator.comparing(process -> process.getGroups().getStatus(groupId).term()))
+                && process.getGroups(groupId).getLeaderNodeId(groupId) == process.nodeId())
+        .max(Comparator.comparing(process -> process.getGroups(groupId).getStatus(groupId).term()))
         .map(SimulatedProcess::nodeId)
         .orElse(-1);
   }

@@ -2,7 +2,6 @@ package io.stretchlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.broker.BrokerNode;
 import io.stretchlog.partition.PartitionError;
 import io.stretchlog.partition.ReadResult;
 import io.stretchlog.partition.TestBatches;
@@ -86,8 +85,8 @@ final class SimulatedLoad {
     assertThat(acknowledgedCount).isPositive();
     for (long groupId : groupIds) {
       for (ReplicaId replica : cluster.getImage().getPartition(groupId).replicas()) {
-        BrokerNode broker = cluster.getProcess(replica.nodeId()).broker();
-        assertThat(broker.getGroups().getStatus(groupId).voters())
+        SimulatedProcess broker = cluster.getProcess(replica.nodeId());
+        assertThat(broker.getGroups(groupId).getStatus(groupId).voters())
             .containsExactlyInAnyOrderElementsOf(
                 cluster.getImage().getPartition(groupId).replicas());
         Map<Long, String> stored = readPartition(replica.nodeId(), groupId);
@@ -103,7 +102,8 @@ final class SimulatedLoad {
   /** Reads everything that the broker's replica holds. */
   Map<Long, String> readPartition(int brokerId, long groupId) {
     TreeMap<Long, String> values = new TreeMap<>();
-    while (values.size() < cluster.getProcess(brokerId).getPartitions().getEndOffset(groupId)) {
+    while (values.size()
+        < cluster.getProcess(brokerId).getPartitions(groupId).getEndOffset(groupId)) {
       TestBatches.decodeRecords(readBatches(brokerId, groupId, values.size()))
           .forEach(record -> values.put(record.offset(), record.value()));
     }
@@ -114,7 +114,10 @@ final class SimulatedLoad {
   ReadResult readBatches(int brokerId, long groupId, long offset) {
     SimulatedProcess process = cluster.getProcess(brokerId);
     AtomicReference<ReadResult> result = new AtomicReference<>();
-    process.execute(() -> process.getPartitions().read(groupId, offset, 1 << 20, 0, result::set));
+    process
+        .getOwnerLoop(groupId)
+        .execute(
+            () -> process.getPartitions(groupId).read(groupId, offset, 1 << 20, 0, result::set));
     cluster.scheduler.runUntil(() -> result.get() != null, 15_000);
     assertThat(result.get().batches())
         .as("offset %d of group %d on broker %d", offset, groupId, brokerId)
@@ -146,7 +149,7 @@ final class SimulatedLoad {
     long groupId = groupIds.get(random.nextInt(groupIds.size()));
     SimulatedProcess gateway =
         gateways.stream()
-            .filter(process -> process.broker().getPartitions().hasReplica(groupId))
+            .filter(process -> process.getPartitions(groupId).hasReplica(groupId))
             .findFirst()
             .orElse(gateways.getFirst());
     long sendMillis = cluster.scheduler.getNowMillis();
@@ -154,22 +157,24 @@ final class SimulatedLoad {
     byte[] batch =
         TestBatches.createBatch(
             TestBatches.createRecord(gateway.node().getLoop().currentTimeMillis(), "key", value));
-    gateway.execute(() ->
-        gateway
-            .broker()
-            .getPartitions()
-            .append(
-                groupId,
-                batch,
-                (error, offset) -> {
-                  if (error == PartitionError.NONE) {
-                    assertThat(acknowledged.get(groupId).put(offset, value))
-                        .as("earlier value at offset %d of group %d", offset, groupId)
-                        .isNull();
-                    acknowledgedCount++;
-                    longestWaitMillis =
-                        Math.max(longestWaitMillis, cluster.scheduler.getNowMillis() - sendMillis);
-                  }
-                }));
+    gateway
+        .getOwnerLoop(groupId)
+        .execute(() ->
+            gateway
+                .getPartitions(groupId)
+                .append(
+                    groupId,
+                    batch,
+                    (error, offset) -> {
+                      if (error == PartitionError.NONE) {
+                        assertThat(acknowledged.get(groupId).put(offset, value))
+                            .as("earlier value at offset %d of group %d", offset, groupId)
+                            .isNull();
+                        acknowledgedCount++;
+                        longestWaitMillis =
+                            Math.max(
+                                longestWaitMillis, cluster.scheduler.getNowMillis() - sendMillis);
+                      }
+                    }));
   }
 }

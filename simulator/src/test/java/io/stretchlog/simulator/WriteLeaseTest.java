@@ -150,7 +150,11 @@ class WriteLeaseTest extends GateFixture {
     byte[] batch =
         TestBatches.createBatch(
             TestBatches.createRecord(cluster.scheduler.getWallClockMillis(), "key", "value"));
-    broker.execute(
-        () -> broker.getPartitions().append(groupId, batch, (error, _) -> outcomes.add(error)));
+    broker
+        .getOwnerLoop(groupId)
+        .execute(() ->
+            broker
+                .getPartitions(groupId)
+                .append(groupId, batch, (error, _) -> outcomes.add(error)));
   }
 }

@@ -54,7 +54,7 @@ public final class Storage implements LoopStorage {
   private final List<StorageShard> shards = new ArrayList<>();
   private final SmallFiles smallFiles;
   private final StorageCloser closer;
-  private SerialQueue.@Nullable Action copyConfirmation;
+  private volatile SerialQueue.@Nullable Action copyConfirmation;
   private volatile int formatVersion;
 
   // The content of the identity file once its queued writes have completed.
@@ -293,6 +293,7 @@ public final class Storage implements LoopStorage {
     copyConfirmation = confirmation;
   }
 
+  /** Thread-safe. */
   public boolean isUnverifiedCopy() {
     return copyConfirmation != null;
   }

@@ -47,6 +47,22 @@ class OnDemandSessionsTest {
   }
 
   @Test
+  void sessionStaysWhileAnotherLoopStillUsesIt() {
+    SimulatedLoop otherLoop = local.getLoop().startChildLoop("replica", 500_000);
+    SessionKeeper keeper = sessions.createKeeper(new LoopBridge(local.getLoop(), otherLoop));
+    sessions.keepSession(2);
+    for (long millis = 0; millis < 3 * IDLE_MILLIS; millis += 10) {
+      otherLoop.execute(() -> keeper.keepSession(2));
+      scheduler.runForMillis(10);
+    }
+    assertThat(transport.getStats().startedSessionCount()).isOne();
+    assertThat(transport.isUp(2)).isTrue();
+
+    scheduler.runForMillis(2 * IDLE_MILLIS);
+    assertThat(transport.isUp(2)).isFalse();
+  }
+
+  @Test
   void idleSessionStaysWhileThePeerHasAnInterest() {
     useSession(1);
     peer.getTransport().setInterest(Service.METADATA, 1, PeerInterest.SLOW);

@@ -220,7 +220,9 @@ final class SimulatedConnection implements Connection {
       via.connections.add(this);
       via.connections.add(accepted);
     }
-    accepted.loop.execute(() -> target.getSessionTransport().acceptConnection(kind, accepted));
+    accepted.loop.scheduleAt(
+        scheduler.getNowNanos(),
+        () -> target.getSessionTransport().acceptConnection(kind, accepted));
     loop.scheduleAt(scheduler.getNowNanos() + tlsNanos, this::transmitSegments);
   }
 

@@ -49,6 +49,21 @@ public final class Settings {
               "Least time between two polls of the sockets. A write waits for up to three; a longer"
                   + " interval batches more and needs less CPU."));
 
+  /**
+   * Lets a broker's partitions use several cores, for more latency and CPU at a low rate. Off until
+   * it has run under faults for longer; set it for a broker whose core loop is saturated. See
+   * journal/replica-loops.md.
+   */
+  public static final Setting<Integer> BROKER_REPLICA_LOOPS =
+      register(
+          Setting.ofInt(
+              "broker.replica_loops",
+              0,
+              0,
+              0,
+              "Event loops for the replication and the logs of partitions; 0 runs them on the core"
+                  + " event loop."));
+
   /** Saves CPU at the cost of latency; the measurements are in journal/cpu-per-message.md. */
   public static final Setting<Boolean> TRANSPORT_DEFER_COMPLETIONS =
       register(

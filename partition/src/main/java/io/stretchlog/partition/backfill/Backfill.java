@@ -2,7 +2,7 @@ package io.stretchlog.partition.backfill;
 
 import io.stretchlog.partition.backfill.BackfillProto.CopyRequest;
 import io.stretchlog.partition.backfill.BackfillProto.CopyResponse;
-import io.stretchlog.storage.Storage;
+import io.stretchlog.storage.LoopStorage;
 import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.transport.EventLoop;
@@ -56,7 +56,7 @@ public final class Backfill {
       int loopCount,
       SessionView transport,
       Transfers client,
-      Storage storage,
+      LoopStorage storage,
       BackfillConfig config,
       SourceGenerations generations,
       Map<Long, ? extends BackfillReplica> replicas,

@@ -1,7 +1,7 @@
 package io.stretchlog.partition.backfill;
 
 import io.stretchlog.replication.congestion.WindowedMinimum;
-import io.stretchlog.storage.Storage;
+import io.stretchlog.storage.LoopStorage;
 import io.stretchlog.storage.StorageStats;
 import io.stretchlog.transport.EventLoop;
 import java.util.concurrent.TimeUnit;
@@ -19,13 +19,13 @@ final class DiskCongestionMonitor {
   private static final double MAX_PRESSURE = 0.1;
 
   private final EventLoop loop;
-  private final Storage storage;
+  private final LoopStorage storage;
   private final WindowedMinimum baseLatency = new WindowedMinimum(TimeUnit.SECONDS.toNanos(30));
   private StorageStats lastStats;
   private long lastSampleNanos;
   private boolean isCongested;
 
-  DiskCongestionMonitor(EventLoop loop, Storage storage) {
+  DiskCongestionMonitor(EventLoop loop, LoopStorage storage) {
     this.loop = loop;
     this.storage = storage;
     lastStats = storage.getStats();

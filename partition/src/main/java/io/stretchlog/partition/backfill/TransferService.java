@@ -98,7 +98,7 @@ public final class TransferService {
             loops.getPartitionLoopCount(),
             sessions,
             bridge.isDirect() ? client : new BridgedTransfers(client, bridge),
-            storage,
+            storage.getLoopStorage(loopIndex),
             config,
             generations,
             replicas,

@@ -14,7 +14,7 @@ public final class LoopTable {
 
   private final int replicaLoopCount;
   private volatile long coreGroupIdLimit = UNKNOWN_LIMIT;
-  private long maxRecoveredGroupId;
+  private long maxStoredGroupId;
 
   /** The replica loops have the indexes from 1 to {@code replicaLoopCount}. */
   public LoopTable(int replicaLoopCount) {
@@ -35,20 +35,22 @@ public final class LoopTable {
     return 1 + (int) ((hash * replicaLoopCount) >>> Integer.SIZE);
   }
 
-  /** Returns the owner of a group that recovery has found. It keeps that owner. */
-  public int assignRecoveredGroup(long groupId) {
-    maxRecoveredGroupId = Math.max(maxRecoveredGroupId, groupId);
+  /** Returns the owner of a group that has stored state, which it keeps. */
+  public int assignStoredGroup(long groupId) {
+    if (coreGroupIdLimit == UNKNOWN_LIMIT) {
+      maxStoredGroupId = Math.max(maxStoredGroupId, groupId);
+    }
     return getLoopIndex(groupId);
   }
 
   /**
-   * Gives the replica loops the ids above {@code lastCoreGroupId} and above all recovered groups.
-   * Only the first call counts. Call it before recovery or on the core loop, before any such id is
+   * Gives the replica loops the ids above {@code lastCoreGroupId} and above all stored groups. Only
+   * the first call counts. Call it before recovery or on the core loop, before any such id is
    * opened or proposed to.
    */
   public void limitCoreGroups(long lastCoreGroupId) {
     if (coreGroupIdLimit == UNKNOWN_LIMIT) {
-      coreGroupIdLimit = Math.max(lastCoreGroupId, maxRecoveredGroupId) + 1;
+      coreGroupIdLimit = Math.max(lastCoreGroupId, maxStoredGroupId) + 1;
     }
   }
 }

@@ -1,10 +1,13 @@
 package io.stretchlog.replication.api;
 
+import io.stretchlog.storage.StorageLoops;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.LoopBridge;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -14,6 +17,9 @@ public final class OwnerLoops {
   public interface Query<T> {
     void run(int loopIndex, Consumer<T> onAnswer);
   }
+
+  /** A hand-off waits for at most this long, and one wake-up serves all that arrive within it. */
+  private static final long POLL_INTERVAL_NANOS = 500_000;
 
   private final LoopTable table;
   private final List<LoopBridge> bridges;
@@ -30,6 +36,22 @@ public final class OwnerLoops {
 
   public static OwnerLoops createWithoutReplicaLoops(EventLoop coreLoop) {
     return new OwnerLoops(List.of(coreLoop), new LoopTable(0));
+  }
+
+  /** Starts the replica loops that {@code table} names. They end with {@code coreLoop}. */
+  public static OwnerLoops startReplicaLoops(EventLoop coreLoop, LoopTable table) {
+    List<EventLoop> loops = new ArrayList<>(List.of(coreLoop));
+    while (loops.size() < table.getLoopCount()) {
+      loops.add(coreLoop.startChildLoop("replica-" + loops.size(), POLL_INTERVAL_NANOS));
+    }
+    return new OwnerLoops(loops, table);
+  }
+
+  /** Returns the division of the groups with which to open the storage. */
+  public StorageLoops createStorageLoops() {
+    return new StorageLoops(
+        bridges.stream().skip(1).<Executor>map(LoopBridge::getOwnerLoop).toList(),
+        table::assignStoredGroup);
   }
 
   public LoopTable getTable() {

@@ -19,7 +19,7 @@ public final class FlushScheduler {
   private final Runnable flushTask = this::flush;
   private final ArrayDeque<Replica> dirtyReplicas = new ArrayDeque<>();
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
-  private final ArrayDeque<Replica> throttledReplicas = new ArrayDeque<>();
+  private final DroppedEntries droppedEntries = new DroppedEntries();
   private final SharedLimit.Share unreportedLimit;
   private boolean isScheduled;
   private boolean isPollingBackpressure;
@@ -56,9 +56,9 @@ public final class FlushScheduler {
     return unreportedLimit.isExceeded();
   }
 
-  /** Lists {@code replica}, which has dropped entries, until half of the limit is free again. */
-  void addThrottledReplica(Replica replica) {
-    throttledReplicas.add(replica);
+  /** They are requested again when half of the limit is free. */
+  DroppedEntries getDroppedEntries() {
+    return droppedEntries;
   }
 
   void awaitDurable(long position, Replica replica, long sizeBytes) {
@@ -82,10 +82,10 @@ public final class FlushScheduler {
       unreportedLimit.addBytes(-write.sizeBytes());
       write.replica().onDurable(durablePosition);
     }
-    while (!throttledReplicas.isEmpty()
+    while (!droppedEntries.isEmpty()
         && unreportedLimit.getBytes() <= unreportedLimit.getMaxBytes() / 2
         && !isSaturated()) {
-      throttledReplicas.remove().requestDroppedEntries();
+      droppedEntries.requestOldest();
     }
   }
 

@@ -74,9 +74,9 @@ final class MessageDispatcher {
       }
       case NOT_MEMBER -> {
         if (replica != null && message.hasAbandonedGeneration()) {
-          replica.onAbandoned(message.getAbandonedGeneration());
+          replica.getLeaderTracker().onAbandoned(message.getAbandonedGeneration());
         } else if (replica != null) {
-          replica.onExcluded();
+          replica.getLeaderTracker().onExcluded();
         }
       }
       case LOG_END_QUERY -> answerLogEndQuery(peer.nodeId(), message, replica);

@@ -2,7 +2,6 @@ package io.stretchlog.replication.host;
 
 import static io.stretchlog.replication.api.Groups.NO_NODE;
 
-import io.stretchlog.raft.Configuration;
 import io.stretchlog.raft.Entry;
 import io.stretchlog.raft.HardState;
 import io.stretchlog.raft.Message;
@@ -23,7 +22,6 @@ import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.Timer;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +33,6 @@ public final class Replica implements RaftHost {
 
   private static final long MAX_RANDOM_TERM_INCREMENT = 1024;
 
-  /** {@code successor} follows the last dropped entry, so Raft rejects it while that is missing. */
-  private record DroppedEntries(ReplicaId leader, Message.Append successor) {}
-
   private final long groupId;
   private final LoopContext context;
   private final Forwarder forwarder;
@@ -45,18 +40,14 @@ public final class Replica implements RaftHost {
   private final ReplicaMessenger messenger;
   private final CommandApplier applier;
   private final SnapshotSender snapshotSender;
+  private final LeaderTracker leaderTracker;
   private @Nullable Long2ObjectHashMap<Consumer<Boolean>> pendingReads;
   private @Nullable Timer timer;
   private @Nullable ElectionGuard electionGuard;
-  private @Nullable DroppedEntries droppedEntries;
+
   private RetainedEntries.@Nullable AppliedRange retainedRange;
   private int preferredLeaderNodeId;
-  private LeaderCounts.Leader reportedLeader = LeaderCounts.Leader.NONE;
 
-  /** Whether a leader has reported that this replica is not a member, since it last had one. */
-  private boolean isExcluded;
-
-  private long leaderLostNanos;
   private long newlyAppliedBytes;
   private long commitHint;
   private long appliedSessionVersion;
@@ -104,7 +95,7 @@ public final class Replica implements RaftHost {
     electionGuard = new ElectionGuard(this, context, requiredVoters);
     commitHint = recovered.commitHint();
     appliedSessionVersion = context.sessionChanges().getVersion();
-    leaderLostNanos = context.loop().nanoTime();
+    leaderTracker = new LeaderTracker(this, context, forwarder);
   }
 
   /** Starts Raft, and applies the entries that are known to be committed. */
@@ -126,7 +117,7 @@ public final class Replica implements RaftHost {
 
   public void close() {
     isClosed = true;
-    context.leaderCounts().addReplicas(reportedLeader, -1);
+    leaderTracker.close();
     context.activeReplicas().add(this);
     if (timer != null) {
       timer.cancel();
@@ -186,19 +177,15 @@ public final class Replica implements RaftHost {
     return leader == null ? NO_NODE : leader.nodeId();
   }
 
-  /**
-   * Returns whether this replica can expect to apply new entries. A leader does not send the entry
-   * that removes a replica to that replica, so a leaderless outgoing voter assumes its removal.
-   */
+  LeaderTracker getLeaderTracker() {
+    return leaderTracker;
+  }
+
+  /** Returns whether this replica can expect to apply new entries. */
   public boolean isMember() {
-    Configuration configuration = raft.getConfiguration();
-    if (raft.getLeader() != null) {
-      return configuration.isMember(raft.getSelf());
-    }
-    return !isExcluded
-        && !raft.isStopped()
-        && (configuration.voters().contains(raft.getSelf())
-            || configuration.learners().contains(raft.getSelf()));
+    return raft.getLeader() != null
+        ? raft.getConfiguration().isMember(raft.getSelf())
+        : leaderTracker.expectsLeader();
   }
 
   /** See {@link Groups#isDetached}. */
@@ -206,36 +193,9 @@ public final class Replica implements RaftHost {
     return raft.getLeader() == null && !isMember();
   }
 
-  /** A replica that was unreachable during its removal learns of it only by asking. */
-  public void queryMembershipIfLeaderless() {
-    if (!isExcluded && isHoldExpired()) {
-      messenger.sendMembershipQueries();
-    }
-  }
-
-  /** Changes only the routing of requests, so a stale answer is harmless. */
-  public void onExcluded() {
-    if (raft.getLeader() == null) {
-      isExcluded = true;
-      applier.getState().getStateMachine().onDetached();
-      forwarder.reroute(groupId);
-    }
-  }
-
-  /** Two abandoned copies are a majority of their configuration, and would acknowledge writes. */
-  public void onAbandoned(int generation) {
-    if (generation == raft.getSelf().generation() && !raft.isStopped()) {
-      modifyRaft().stopAsDiverged("a single-copy recovery has abandoned it");
-      onExcluded();
-    }
-  }
-
   /** Returns whether the group has had no leader for longer than requests may be held. */
   public boolean isHoldExpired() {
-    return raft.getLeader() == null
-        && reportedLeader == LeaderCounts.Leader.NONE
-        && context.loop().nanoTime() - leaderLostNanos
-            > TimeUnit.MILLISECONDS.toNanos(context.options().holdMillis());
+    return raft.getLeader() == null && leaderTracker.isHoldExpired();
   }
 
   /** Appends a proposal of any gateway; returns false if this replica cannot take it now. */
@@ -257,7 +217,7 @@ public final class Replica implements RaftHost {
   }
 
   public void confirmRead(Consumer<Boolean> callback) {
-    if (isHoldExpired() || isExcluded || raft.isStopped()) {
+    if (isHoldExpired() || leaderTracker.isExcluded() || raft.isStopped()) {
       callback.accept(false);
       return;
     }
@@ -284,7 +244,11 @@ public final class Replica implements RaftHost {
     if (message instanceof Message.Append append
         && !append.entries().isEmpty()
         && context.scheduler().isSaturated()) {
-      dropEntries(sender, append);
+      context.scheduler().getDroppedEntries().recordDrop(this, sender, append);
+      // Answering probes prevents an election.
+      if (append.isProbe()) {
+        deliverMessage(sender, append.withEntries(List.of()));
+      }
     } else {
       deliverMessage(sender, message);
     }
@@ -307,29 +271,6 @@ public final class Replica implements RaftHost {
   private void notifyElectionGuard(int nodeId) {
     if (electionGuard != null) {
       electionGuard.onSessionChanged(nodeId);
-    }
-  }
-
-  private void dropEntries(ReplicaId sender, Message.Append append) {
-    if (droppedEntries == null) {
-      context.scheduler().addThrottledReplica(this);
-    }
-    droppedEntries = new DroppedEntries(sender, append.createEmptySuccessor());
-    // Answering probes prevents an election.
-    if (append.isProbe()) {
-      deliverMessage(sender, append.withEntries(List.of()));
-    }
-  }
-
-  /** Makes the leader resend the dropped entries now, instead of after two timer periods. */
-  void requestDroppedEntries() {
-    DroppedEntries dropped = droppedEntries;
-    droppedEntries = null;
-    if (dropped != null
-        && !isClosed
-        && dropped.leader().equals(raft.getLeader())
-        && dropped.successor().term() == raft.getTerm()) {
-      modifyRaft().step(dropped.leader(), dropped.successor());
     }
   }
 
@@ -594,13 +535,7 @@ public final class Replica implements RaftHost {
 
   @Override
   public void onLeaderChanged(long term, @Nullable ReplicaId leader) {
-    if (leader == null && reportedLeader != LeaderCounts.Leader.NONE) {
-      leaderLostNanos = context.loop().nanoTime();
-    }
-    context.leaderCounts().addReplicas(reportedLeader, -1);
-    reportedLeader = LeaderCounts.classifyLeader(leader, context.nodeId());
-    context.leaderCounts().addReplicas(reportedLeader, 1);
-    isExcluded &= leader == null;
+    leaderTracker.recordLeader(leader);
     if (leader != null && messenger.isIgnoringNode()) {
       context.loop().executeAfterBatch(this::stopIgnoringNode);
     }

@@ -17,7 +17,7 @@ import io.stretchlog.replication.api.StateMachine;
 import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.replication.link.GroupLinks;
 import io.stretchlog.replication.link.PeerMessage;
-import io.stretchlog.storage.Storage;
+import io.stretchlog.storage.LoopStorage;
 import io.stretchlog.storage.api.GroupState;
 import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.transport.NodeInfo;
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** The Raft groups of one loop of a {@link ReplicationNode}. Confined to that loop. */
 public final class ReplicationHost implements Groups {
   private final ReplicationNode node;
-  private final Storage storage;
+  private final LoopStorage storage;
   private final GroupLocator locator;
   private final SortedMap<Long, GroupState> unopenedGroups;
   private final Long2ObjectHashMap<Replica> replicas = new Long2ObjectHashMap<>();
@@ -50,6 +50,7 @@ public final class ReplicationHost implements Groups {
   private final Set<Long> copiedGroupIds = new TreeSet<>();
 
   private boolean isOpeningCopiedReplicas;
+  private long tickCount;
   private boolean isStopped;
 
   /**
@@ -59,7 +60,7 @@ public final class ReplicationHost implements Groups {
    */
   ReplicationHost(
       ReplicationNode node,
-      Storage storage,
+      LoopStorage storage,
       BiFunction<Long2ObjectHashMap<Replica>, GroupLinks.Listener, LoopContext> contextFactory,
       SessionKeeper remoteSessions,
       SharedLimit.Share pendingLimit,
@@ -379,8 +380,7 @@ public final class ReplicationHost implements Groups {
     }
   }
 
-  /** {@code isMaintenanceDue} holds once per {@link ReplicationNode#MAINTENANCE_MILLIS}. */
-  void runTick(boolean isMaintenanceDue) {
+  void runTick() {
     if (isStopped) {
       return;
     }
@@ -388,13 +388,14 @@ public final class ReplicationHost implements Groups {
       context.retainedEntries().expectRestart(context.loop().nanoTime());
     }
     leaderships.runTick();
-    if (isMaintenanceDue) {
+    if (++tickCount % ReplicationNode.TICKS_PER_MAINTENANCE == 0) {
       List<Replica> activeReplicas = context.activeReplicas().listOpenReplicas();
-      leaderships.returnLeaderships(activeReplicas, ReplicationNode.MAINTENANCE_MILLIS);
+      leaderships.returnLeaderships(
+          activeReplicas, ReplicationNode.TICK_MILLIS * ReplicationNode.TICKS_PER_MAINTENANCE);
       context.uncommittedLimit().sampleReplicas(activeReplicas, replicas.size());
       for (Replica replica : activeReplicas) {
         replica.saveCommitHint();
-        replica.queryMembershipIfLeaderless();
+        replica.getLeaderTracker().queryMembershipIfLeaderless();
       }
       context.activeReplicas().removeIdleReplicas(Replica::hasPeriodicWork);
       storage.runMaintenance();

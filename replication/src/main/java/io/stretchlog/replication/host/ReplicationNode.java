@@ -17,6 +17,7 @@ import io.stretchlog.replication.link.DiskHistory;
 import io.stretchlog.replication.link.GroupLinks;
 import io.stretchlog.replication.link.PeerLinks;
 import io.stretchlog.replication.proto.DiskPosition;
+import io.stretchlog.storage.LoopStorage;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.storage.api.WalListener;
 import io.stretchlog.storage.api.WriteAheadLog;
@@ -44,9 +45,8 @@ import org.agrona.collections.Long2ObjectHashMap;
  * loop. The caller declares the peers to the transport.
  */
 public final class ReplicationNode implements NodeGroups {
-  static final long MAINTENANCE_MILLIS = 1_000;
-
-  private static final long TICK_MILLIS = 100;
+  static final long TICK_MILLIS = 100;
+  static final int TICKS_PER_MAINTENANCE = 10;
 
   private final OwnerLoops loops;
   private final Transport transport;
@@ -68,6 +68,10 @@ public final class ReplicationNode implements NodeGroups {
   private final List<ReplicaHealthMirror> healthMirrors = new ArrayList<>();
 
   private final Map<Integer, Set<Integer>> activePeersByLoop = new HashMap<>();
+
+  /** By loop index, when the tick was sent that the loop has not completed. */
+  private final Map<Integer, Long> pendingTickNanos = new HashMap<>();
+
   private long tickCount;
   private boolean isBootDurable;
   private boolean isStopped;
@@ -123,14 +127,16 @@ public final class ReplicationNode implements NodeGroups {
   }
 
   private void startStorage(int loopIndex) {
-    storage.start(new WalEvents(loopIndex), groupId -> hosts.get(loopIndex).captureState(groupId));
+    storage
+        .getLoopStorage(loopIndex)
+        .start(new WalEvents(loopIndex), groupId -> hosts.get(loopIndex).captureState(groupId));
   }
 
   private ReplicationHost createHost(int loopIndex) {
     LoopBridge bridge = loops.getBridge(loopIndex);
     return new ReplicationHost(
         this,
-        storage,
+        storage.getLoopStorage(loopIndex),
         (replicas, listener) -> createContext(loopIndex, replicas, links.addLoop(listener)),
         remoteSessions.createKeeper(bridge),
         limits.pendingProposals().getShare(loopIndex),
@@ -141,7 +147,7 @@ public final class ReplicationNode implements NodeGroups {
       int loopIndex, Long2ObjectHashMap<Replica> replicas, GroupLinks loopLinks) {
     LoopBridge bridge = loops.getBridge(loopIndex);
     EventLoop loop = bridge.getOwnerLoop();
-    Storage loopStorage = storage;
+    LoopStorage loopStorage = storage.getLoopStorage(loopIndex);
     WriteAheadLog wal = loopStorage.getWal();
     int loopCount = loops.getPartitionLoopCount();
     if (!bridge.isDirect()) {
@@ -177,7 +183,15 @@ public final class ReplicationNode implements NodeGroups {
 
   private void addHealthChecks(Node.Role role) {
     long stallNanos = TimeUnit.MILLISECONDS.toNanos(options.walStallMillis());
+    long loopStallNanos =
+        TimeUnit.MILLISECONDS.toNanos(transport.getOptions().stallTimeoutMillis());
     transport.addHealthCheck("not shutting down", () -> !isStopped);
+    transport.addHealthCheck(
+        "replica loops",
+        () ->
+            pendingTickNanos.values().stream()
+                .allMatch(
+                    sentNanos -> loops.getCoreLoop().nanoTime() - sentNanos < loopStallNanos));
     transport.addHealthCheck(
         "WAL",
         () -> {
@@ -295,12 +309,21 @@ public final class ReplicationNode implements NodeGroups {
     if (history.hasUnsavedPeers()) {
       getCoreGroups().getScheduler().requestFlush();
     }
-    boolean isMaintenanceDue = ++tickCount % (MAINTENANCE_MILLIS / TICK_MILLIS) == 0;
     publishHealth();
-    runOnHosts(host -> host.runTick(isMaintenanceDue));
-    if (isMaintenanceDue) {
+    IntStream.range(0, hosts.size()).forEach(this::sendTick);
+    if (++tickCount % TICKS_PER_MAINTENANCE == 0) {
       links.announcePosition();
       confirmCopyIfVerified();
+    }
+  }
+
+  private void sendTick(int loopIndex) {
+    LoopBridge bridge = loops.getBridge(loopIndex);
+    if (pendingTickNanos.putIfAbsent(loopIndex, bridge.getCoreLoop().nanoTime()) == null) {
+      bridge.runOnOwner(() -> {
+        hosts.get(loopIndex).runTick();
+        bridge.runOnCore(() -> pendingTickNanos.remove(loopIndex));
+      });
     }
   }
 

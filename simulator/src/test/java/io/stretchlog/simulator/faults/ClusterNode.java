@@ -89,10 +89,10 @@ final class ClusterNode {
     Invariant.NO_UNEXPECTED_FAILURE.check(
         hasDamagedDisk || !recovery.damaged(), "%s reports damage on an undamaged disk", this);
     recoveryListener.accept(recovery);
-    inspector = new RaftInspector(process.getGroups());
+    inspector = new RaftInspector(process.getReplication());
     lastIncarnation = process.getIdentity().incarnation();
     cluster.trace.recordEvent("start", this, process.getIdentity().diskId());
-    cluster.registerLoop(process.getLoop(), this);
+    process.listOwnerLoops().forEach(loop -> cluster.registerLoop(loop, this));
   }
 
   /** Like SIGKILL: connections close and unsynced writes survive. */

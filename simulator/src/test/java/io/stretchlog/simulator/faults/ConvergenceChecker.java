@@ -90,9 +90,9 @@ final class ConvergenceChecker {
           || registered.state() == Node.State.DECOMMISSIONING) {
         return node + " is stopped, unregistered or being decommissioned: " + registered;
       }
-      List<Long> storedIds = new ArrayList<>(node.getProcess().getGroups().listStoredGroupIds());
+      List<Long> storedIds = new ArrayList<>(node.getProcess().listStoredGroupIds());
       if (node.isBroker()) {
-        storedIds.addAll(node.getProcess().getPartitions().listStoredPartitionIds());
+        storedIds.addAll(node.getProcess().listStoredPartitionIds());
       }
       if (storedIds.stream().anyMatch(groupId -> image.findPartition(groupId) == null)) {
         return node + " stores a deleted partition among " + storedIds;

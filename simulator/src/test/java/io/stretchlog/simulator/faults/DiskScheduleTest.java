@@ -170,7 +170,9 @@ final class DiskScheduleTest {
     long usedBytes = script.getNode(2).disk.getUsedBytes();
     script.log.allowDeletionBefore(script.log.getEndOffset());
     script.<OffsetResult>callBroker(
-        1, (partitions, callback) -> partitions.deleteRecords(script.log.groupId, -1, callback));
+        1,
+        script.log.groupId,
+        (partitions, callback) -> partitions.deleteRecords(script.log.groupId, -1, callback));
     script.runUntil(
         () -> script.getRaftNode(2).getAppliedIndex() == script.getRaftNode(1).getLastIndex());
     assertThat(script.getNode(2).disk.getUsedBytes()).isLessThan(usedBytes);
@@ -251,7 +253,7 @@ final class DiskScheduleTest {
 
   private static void writeCheckpoint(ScriptedCluster script, int nodeId) {
     AtomicBoolean isComplete = new AtomicBoolean();
-    script.getNode(nodeId).getProcess().storage().checkpoint(() -> isComplete.set(true));
+    script.getNode(nodeId).getProcess().checkpoint(() -> isComplete.set(true));
     script.runUntil(isComplete::get);
   }
 

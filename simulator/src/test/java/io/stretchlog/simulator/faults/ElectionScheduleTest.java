@@ -67,13 +67,18 @@ final class ElectionScheduleTest {
     script
         .getNode(1)
         .getProcess()
-        .getPartitions()
+        .getPartitions(script.log.groupId)
         .append(script.log.groupId, batch.bytes, (error, offset) -> {});
     for (int i = 0; i < 50; i++) {
       assertThat(script.readBatches(1, endOffset, 1)).isEqualTo(endOffset);
     }
     assertThat(batch.durableRegionBits).isEqualTo(1);
-    assertThat(script.getNode(1).getProcess().getPartitions().getLogStartOffset(script.log.groupId))
+    assertThat(
+            script
+                .getNode(1)
+                .getProcess()
+                .getPartitions(script.log.groupId)
+                .getLogStartOffset(script.log.groupId))
         .isLessThanOrEqualTo(endOffset);
     script.healAndVerify();
   }

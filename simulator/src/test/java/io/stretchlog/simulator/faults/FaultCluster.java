@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -43,6 +44,7 @@ final class FaultCluster {
   final List<ClusterNode> brokers = new ArrayList<>();
   final List<ClusterNode> controllers = new ArrayList<>();
 
+  private final long seed;
   private final SimulatedCluster base;
   private final Map<SimulatedLoop, ClusterNode> nodesByLoop = new IdentityHashMap<>();
   private final List<Consumer<ClusterNode>> stepListeners = new ArrayList<>();
@@ -51,6 +53,7 @@ final class FaultCluster {
   private MetadataImage image = MetadataImage.EMPTY;
 
   FaultCluster(long seed, ClusterOptions options, boolean isTracePrinted) {
+    this.seed = seed;
     this.options = options;
     base = new SimulatedCluster(seed, options.brokersPerRegion());
     base.hasKafkaLayer = true;
@@ -71,6 +74,12 @@ final class FaultCluster {
     nodes.addAll(controllers);
     nodes.addAll(brokers);
     scheduler.setAfterStep(this::notifyStepListeners);
+  }
+
+  /** Gives each later start of a broker from 0 to 3 replica loops. */
+  void drawReplicaLoopCounts() {
+    RandomGenerator counts = new SplittableRandom(seed);
+    base.replicaLoopCounts = () -> counts.nextInt(4);
   }
 
   /** Starts all nodes, and runs until every broker serves and knows the offsets topic. */
@@ -95,7 +104,7 @@ final class FaultCluster {
     }
   }
 
-  /** Calls {@code listener} after each task of a node's core loop. */
+  /** Calls {@code listener} after each task of a node's core or replica loops. */
   void addStepListener(Consumer<ClusterNode> listener) {
     stepListeners.add(listener);
   }
@@ -111,10 +120,11 @@ final class FaultCluster {
     imageListeners.clear();
   }
 
-  /** Calls a serving broker, and runs until it has answered. */
-  <T> T callBroker(ClusterNode broker, BiConsumer<PartitionHost, Consumer<T>> request) {
+  /** Calls the owner of {@code groupId} on a serving broker, and runs until it has answered. */
+  <T> T callBroker(
+      ClusterNode broker, long groupId, BiConsumer<PartitionHost, Consumer<T>> request) {
     List<T> responses = new ArrayList<>();
-    request.accept(broker.getProcess().getPartitions(), responses::add);
+    request.accept(broker.getProcess().getPartitions(groupId), responses::add);
     scheduler.runUntil(() -> !responses.isEmpty(), 15_000);
     return responses.getFirst();
   }
@@ -277,7 +287,7 @@ final class FaultCluster {
                       .formatted(
                           node,
                           node.getProcess().hasGaps(group.groupId()),
-                          node.getProcess().getGroups().getStatus(group.groupId())));
+                          node.getProcess().getGroups(group.groupId()).getStatus(group.groupId())));
             }
           }
         });

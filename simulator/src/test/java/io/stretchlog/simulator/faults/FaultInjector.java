@@ -154,7 +154,7 @@ final class FaultInjector {
         yield () -> network.setNodeLossPercent(node.id, 0);
       }
       case SLOW_LOOP ->
-          changeLoop(
+          changeOwnerLoop(
               node,
               loop -> loop.setTaskDurationNanos(drawSeverity(1_000_000, 30_000_000)),
               loop -> loop.setTaskDurationNanos(0));
@@ -162,7 +162,8 @@ final class FaultInjector {
           repeatFault(Kind.PAUSE_PROCESS, node, drawSeverity(50, 900), drawSeverity(50, 1_000));
       case SKEW_CLOCK -> changeLoop(node, this::skewClock, loop -> loop.setClockRate(1));
       case PAUSE_PROCESS -> changeLoop(node, SimulatedLoop::pause, SimulatedLoop::resume);
-      case PAUSE_CORE_THREAD -> changeLoop(node, SimulatedLoop::pauseThread, SimulatedLoop::resume);
+      case PAUSE_CORE_THREAD ->
+          changeOwnerLoop(node, SimulatedLoop::pauseThread, SimulatedLoop::resume);
       case KILL -> stopNodes(List.of(node), ClusterNode::kill);
       case POWER_OFF -> stopNodes(List.of(node), ClusterNode::powerOff);
       case POWER_OFF_REGION -> stopNodes(cluster.listNodes(node.region), ClusterNode::powerOff);
@@ -257,7 +258,7 @@ final class FaultInjector {
   private void stallBackfill(ClusterNode node) {
     if (node.isBroker()
         && backfillStalledNodes.contains(node)
-        && node.getProcess().getPartitions().getStats().backfill().partitionCount() > 0) {
+        && node.getProcess().getPartitionStats().backfill().partitionCount() > 0) {
       cluster.brokers.forEach(other -> network.stallChannel(node.id, other.id, Channel.BULK));
     }
   }
@@ -298,6 +299,18 @@ final class FaultInjector {
       return () -> {};
     }
     SimulatedLoop loop = node.getProcess().getLoop();
+    change.accept(loop);
+    return () -> undo.accept(loop);
+  }
+
+  /** Like {@link #changeLoop}, for the core loop or one of the replica loops. */
+  private Runnable changeOwnerLoop(
+      ClusterNode node, Consumer<SimulatedLoop> change, Consumer<SimulatedLoop> undo) {
+    List<SimulatedLoop> loops = node.isRunning() ? node.getProcess().listOwnerLoops() : List.of();
+    if (loops.size() <= 1) {
+      return changeLoop(node, change, undo);
+    }
+    SimulatedLoop loop = cluster.chooseRandom(loops);
     change.accept(loop);
     return () -> undo.accept(loop);
   }

@@ -96,7 +96,7 @@ final class LogChecker {
       if (raft.isLeader()) {
         recordEvictions(log, raft);
       }
-      PartitionHost partitions = node.getProcess().getPartitions();
+      PartitionHost partitions = node.getProcess().getPartitions(log.groupId);
       if (observedReplicas.add(raft)) {
         partitions.addAppendListener(log.groupId, new ReplicaObserver(node, partitions, log));
       }

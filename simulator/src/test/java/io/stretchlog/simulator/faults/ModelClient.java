@@ -80,10 +80,10 @@ abstract class ModelClient implements WorkloadClient {
       lastActivityMillis = cluster.scheduler.getNowMillis();
     }
     process
-        .getLoop()
+        .getOwnerLoop(log.groupId)
         .execute(() ->
             request.accept(
-                process.getPartitions(),
+                process.getPartitions(log.groupId),
                 response ->
                     cluster.scheduler.scheduleMillis(
                         0,

@@ -118,8 +118,9 @@ final class ModelOperator {
       long offset = cluster.random.nextLong(log.getEndOffset() + 1);
       log.allowDeletionBefore(offset);
       process
-          .getLoop()
-          .execute(() -> process.getPartitions().deleteRecords(log.groupId, offset, result -> {}));
+          .getOwnerLoop(log.groupId)
+          .execute(() ->
+              process.getPartitions(log.groupId).deleteRecords(log.groupId, offset, result -> {}));
     }
   }
 
@@ -129,8 +130,8 @@ final class ModelOperator {
       SimulatedProcess process = leader.getProcess();
       int targetNodeId = cluster.chooseRandom(partition.replicas()).nodeId();
       process
-          .getLoop()
-          .execute(() -> process.getGroups().transferLeadership(groupId, targetNodeId));
+          .getOwnerLoop(groupId)
+          .execute(() -> process.getGroups(groupId).transferLeadership(groupId, targetNodeId));
     }
   }
 }

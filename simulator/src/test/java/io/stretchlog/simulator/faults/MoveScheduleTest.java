@@ -67,6 +67,7 @@ final class MoveScheduleTest {
           long baseOffset =
               script.<Long>callBroker(
                   brokerId,
+                  script.log.groupId,
                   (partitions, callback) ->
                       partitions.append(
                           script.log.groupId,
@@ -100,7 +101,7 @@ final class MoveScheduleTest {
     script
         .getNode(2)
         .getProcess()
-        .getPartitions()
+        .getPartitions(script.log.groupId)
         .addAppendListener(script.log.groupId, notifiedGroupIds::add);
     script.startMove(5);
     script.runUntil(() -> script.isCommittedVoter(5));

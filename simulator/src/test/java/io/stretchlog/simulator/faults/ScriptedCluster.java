@@ -65,9 +65,9 @@ final class ScriptedCluster extends CheckedCluster {
   }
 
   /** Calls a broker, and runs until it has answered. */
-  <T> T callBroker(int brokerId, BiConsumer<PartitionHost, Consumer<T>> request) {
+  <T> T callBroker(int brokerId, long groupId, BiConsumer<PartitionHost, Consumer<T>> request) {
     runUntil(getNode(brokerId)::isServingClients);
-    return cluster.callBroker(getNode(brokerId), request);
+    return cluster.callBroker(getNode(brokerId), groupId, request);
   }
 
   PartitionError appendBatch(int brokerId, ModelLog target) {
@@ -75,6 +75,7 @@ final class ScriptedCluster extends CheckedCluster {
         registry.createBatch(target.groupId, -1, 0, cluster.scheduler.getWallClockMillis());
     return callBroker(
         brokerId,
+        target.groupId,
         (partitions, callback) ->
             partitions.append(
                 target.groupId, batch.bytes, (error, offset) -> callback.accept(error)));
@@ -95,6 +96,7 @@ final class ScriptedCluster extends CheckedCluster {
     ReadResult result =
         callBroker(
             brokerId,
+            log.groupId,
             (partitions, callback) ->
                 partitions.read(log.groupId, offset, maxBytes, 100, callback));
     assertThat(result.error()).isNotEqualTo(PartitionError.OFFSET_OUT_OF_RANGE);
@@ -147,7 +149,10 @@ final class ScriptedCluster extends CheckedCluster {
         () -> {
           ClusterNode leader = cluster.findLeader(log.groupId);
           if (leader != null) {
-            leader.getProcess().getGroups().transferLeadership(log.groupId, targetBrokerId);
+            leader
+                .getProcess()
+                .getGroups(log.groupId)
+                .transferLeadership(log.groupId, targetBrokerId);
           }
           return leader == getNode(targetBrokerId);
         });

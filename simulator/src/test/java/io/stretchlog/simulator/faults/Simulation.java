@@ -4,7 +4,7 @@ import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
 
 import io.stretchlog.metadata.Node;
 import io.stretchlog.raft.ReplicaId;
-import io.stretchlog.replication.api.ReplicationStats;
+import io.stretchlog.replication.host.ReplicationNode;
 import io.stretchlog.simulator.SimulatedProcess;
 import io.stretchlog.simulator.clients.SimulatedClient;
 import io.stretchlog.simulator.clients.SimulatedClient.Library;
@@ -49,6 +49,7 @@ final class Simulation implements Scenario {
     cluster =
         new FaultCluster(
             seed, ClusterOptions.createRandom(new SplittableRandom(~seed)), isTracePrinted);
+    cluster.drawReplicaLoopCounts();
     random = cluster.random;
   }
 
@@ -161,10 +162,10 @@ final class Simulation implements Scenario {
   private void recordChunkedSnapshots() {
     String kind =
         cluster.options.maxInlineSnapshotBytes() > 0 ? "large-snapshot" : "chunked-snapshot";
-    Set<ReplicationStats> senders = new HashSet<>();
+    Set<ReplicationNode> senders = new HashSet<>();
     cluster.addStepListener(node -> {
-      ReplicationStats stats = node.getProcess().getGroups().getStats();
-      if (stats.getChunkedSnapshotCount() > 0 && senders.add(stats)) {
+      ReplicationNode sender = node.getProcess().getReplication();
+      if (sender.getStats().getChunkedSnapshotCount() > 0 && senders.add(sender)) {
         cluster.trace.recordEvent(kind, node);
       }
     });

@@ -57,6 +57,7 @@ final class SingleCopyPhase {
     newBatch.baseOffset =
         cluster.<Long>callBroker(
             cluster.getReplicaNode(log.groupId, survivorRegion),
+            log.groupId,
             (partitions, callback) ->
                 partitions.append(
                     log.groupId, newBatch.bytes, (_, offset) -> callback.accept(offset)));
@@ -122,6 +123,7 @@ final class SingleCopyPhase {
       ReadResult result =
           cluster.callBroker(
               node,
+              unreadBatches.getFirst().groupId,
               (partitions, callback) ->
                   partitions.read(unreadBatches.getFirst().groupId, offset, 1 << 20, 0, callback));
       Invariant.SINGLE_COPY_RECOVERY.check(

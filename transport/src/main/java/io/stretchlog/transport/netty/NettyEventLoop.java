@@ -13,12 +13,15 @@ import io.stretchlog.transport.Timer;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The production {@link EventLoop}: one thread, shared with the Netty channels registered on {@link
@@ -41,6 +44,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Shared with the parent and the child loops. */
   private final AtomicBoolean failed;
 
+  private volatile @Nullable Thread suspendingThread;
   private boolean isAfterBatchPassScheduled;
 
   private NettyEventLoop(
@@ -91,6 +95,29 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     NettyEventLoop child = new NettyEventLoop(name, ioHandlers, onFatalError, failed);
     childLoops.add(child);
     return child;
+  }
+
+  /**
+   * Calls {@code task} while the present child loops run nothing, so that it may construct their
+   * state. No task may have been submitted to them before.
+   */
+  public <T> T callBeforeChildLoops(Callable<T> task) throws Exception {
+    List<NettyEventLoop> children = List.copyOf(childLoops);
+    Semaphore resumption = new Semaphore(0);
+    for (NettyEventLoop child : children) {
+      child.suspendingThread = Thread.currentThread();
+      child.execute(resumption::acquireUninterruptibly);
+    }
+    try {
+      return task.call();
+    } catch (Exception | Error e) {
+      // Their state is incomplete.
+      reportFatalError(e);
+      throw e;
+    } finally {
+      children.forEach(child -> child.suspendingThread = null);
+      resumption.release(children.size());
+    }
   }
 
   /** Creates another loop with the same fatal-error handler. */
@@ -177,6 +204,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public boolean inEventLoop() {
     return loop.inEventLoop();
+  }
+
+  @Override
+  public void assertInEventLoop() {
+    assert inEventLoop() || Thread.currentThread().equals(suspendingThread)
+        : "called outside the loop that owns this state";
   }
 
   /** Closes the loop's channels and ends its thread; waits for that unless called on the loop. */
