@@ -164,7 +164,9 @@ final class TailCache {
         chunkBatches = chunk == null ? null : chunk.batches;
         index = 0;
       }
-      return collector.toResult();
+      ReadResult result = collector.toResult();
+      // An eviction on the owner's thread can unlink the chunks that this read has yet to visit.
+      return result.nextOffset() == result.batches().getLast().getEndOffset() ? result : null;
     }
 
     /** A batch that is counted but not yet visible to this thread is beyond the read. */

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class TailCacheTest {
@@ -16,6 +18,8 @@ class TailCacheTest {
   private static final int LOG_COUNT = 8;
   private static final int BATCH_RECORD_COUNT = 3;
   private static final byte[] BATCH = TestBatches.create(BATCH_RECORD_COUNT, 1, 100, 1);
+
+  private record PublishedTail(TailCache.Chunk chunk, long endOffset) {}
 
   @Test
   void servesRecentBatchesOfBusyAndQuietLogsWithinItsLimit() {
@@ -51,6 +55,39 @@ class TailCacheTest {
           .isEqualTo(Math.min(endOffsets[readLogIndex], baseOffset + 20 * BATCH_RECORD_COUNT));
     }
     assertThat(tails[0].read(0, Long.MAX_VALUE, MAX_BYTES)).isNull();
+  }
+
+  /** On real threads, because Lincheck cannot model the byte array views of a batch's header. */
+  @Test
+  void readOnAnotherThreadSkipsNoBatchDuringAnEviction() {
+    TailCache cache = new TailCache(MAX_BYTES, new SegmentTotals(1, 0), 0);
+    AtomicReference<PublishedTail> published = new AtomicReference<>(new PublishedTail(null, 0));
+    AtomicBoolean isStopping = new AtomicBoolean();
+    Thread.ofPlatform()
+        .daemon()
+        .start(() -> {
+          while (!isStopping.get()) {
+            PublishedTail last = published.get();
+            StoredBatch batch = new StoredBatch(last.endOffset(), BATCH);
+            published.set(new PublishedTail(cache.add(last.chunk(), batch), batch.getEndOffset()));
+          }
+        });
+    int cachedCount = MAX_BYTES / (BATCH.length + 64);
+    try {
+      for (int hitCount = 0; hitCount < 100_000; ) {
+        PublishedTail tail = published.get();
+        long offset = tail.endOffset() - (long) (cachedCount - 16) * BATCH_RECORD_COUNT;
+        ReadResult result =
+            offset < 0 ? null : tail.chunk().read(offset, tail.endOffset(), MAX_BYTES);
+        if (result != null) {
+          hitCount++;
+          assertThat(result.nextOffset() - offset)
+              .isEqualTo((long) result.batches().size() * BATCH_RECORD_COUNT);
+        }
+      }
+    } finally {
+      isStopping.set(true);
+    }
   }
 
   @Test
