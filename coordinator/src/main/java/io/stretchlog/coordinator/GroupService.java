@@ -103,7 +103,9 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     replicaQuotas = new ReplicaQuotas(nodeId, metadata, quotas, statesByGroupId);
     router = new ShardRouter(loop, transport, groups, metadata, routing);
     String region = transport.getLocalNode().region();
-    var client = new TransactionClient(groups, metadata::getImage, clock::getTimeMillis, region);
+    var client =
+        new TransactionClient(
+            new RegionalProposer(groups, router), metadata::getImage, clock::getTimeMillis, region);
     transactions =
         new TransactionHost(
             loop,

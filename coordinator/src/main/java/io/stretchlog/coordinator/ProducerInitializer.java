@@ -58,7 +58,7 @@ record ProducerInitializer(
     groups.proposeAsLeader(
         shard,
         leadership.term(),
-        client.encodeCommand(command),
+        TransactionClient.encodeCommand(client.buildCommand(command)),
         TransactionClient.adaptCallback(
             result -> respondAfterMarkers(table, transactionalId, result, call, 0)));
   }

@@ -6,6 +6,7 @@ import io.stretchlog.coordinator.proto.ShardStatus;
 import io.stretchlog.kafka.api.RoutingView;
 import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.Partition;
+import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.EventLoop;
@@ -108,6 +109,8 @@ final class ShardRouter {
     rpc.setHandler((peer, request, responder) -> {
       if (request.getRequestsListingRank()) {
         responder.accept(listingRankReporter.apply(request));
+      } else if (request.hasProposedCommand()) {
+        RegionalProposer.proposeForPeer(groups, request, responder);
       } else {
         host.execute(request, peer.region(), responder);
       }
@@ -128,7 +131,7 @@ final class ShardRouter {
     sendToNode(nodeId, request, callback, _ -> {});
   }
 
-  private void sendToNode(
+  void sendToNode(
       int nodeId,
       ShardRequest request,
       Consumer<ShardResponse> callback,
@@ -162,6 +165,23 @@ final class ShardRouter {
             response.completeExceptionally(
                 new IOException("the call to node " + nodeId + " failed: " + failure)));
     return response;
+  }
+
+  /** Returns another healthy broker of this region with a replica, or {@link Groups#NO_NODE}. */
+  int findRegionalReplica(long raftGroupId) {
+    Partition shard = metadata.getImage().findPartition(raftGroupId);
+    if (shard == null || shard.hasMemberOn(localNode.nodeId())) {
+      return Groups.NO_NODE;
+    }
+    for (ReplicaId replica : shard.replicas()) {
+      if (replica.region().equals(localNode.region())) {
+        sessions.keepSession(replica.nodeId());
+        if (isReachable(replica.nodeId()) && !isImpaired(replica.nodeId())) {
+          return replica.nodeId();
+        }
+      }
+    }
+    return Groups.NO_NODE;
   }
 
   long getResentRequestCount() {

@@ -85,17 +85,18 @@ final class GroupCluster {
   private final TestCluster nodes;
   private final List<ReplicaId> replicas;
   private final Map<Integer, MetadataImage> frozenImages = new HashMap<>();
-  private MetadataImage image =
-      MetadataImage.EMPTY.apply(
-          new MetadataDelta.Builder(MetadataImage.EMPTY)
-              .setFeatureLevel(FeatureLevel.MAX_SUPPORTED)
-              .build());
+  private MetadataImage image = MetadataImage.EMPTY;
 
   GroupCluster(long seed) {
     this(seed, Tuning.DEFAULTS);
   }
 
   GroupCluster(long seed, Tuning tuning) {
+    this(seed, tuning, FeatureLevel.MAX_SUPPORTED);
+  }
+
+  GroupCluster(long seed, Tuning tuning, int featureLevel) {
+    setFeatureLevel(featureLevel);
     tuningByBrokerIndex = _ -> tuning;
     nodes = new TestCluster(seed, BROKER_COUNT);
     scheduler = nodes.scheduler;
@@ -210,6 +211,10 @@ final class GroupCluster {
     }
     scheduler.runForMillis(1_000);
     return recorder;
+  }
+
+  void setFeatureLevel(int featureLevel) {
+    applyDelta(new MetadataDelta.Builder(image).setFeatureLevel(featureLevel).build());
   }
 
   /** Keeps the image of a broker at the present version, until it refreshes it. */

@@ -9,6 +9,7 @@ import io.stretchlog.coordinator.proto.MemberState;
 import io.stretchlog.coordinator.proto.OffsetsCommand;
 import io.stretchlog.coordinator.proto.OffsetsRecord;
 import io.stretchlog.coordinator.proto.OffsetsSnapshot;
+import io.stretchlog.coordinator.proto.TransactionCommand;
 import io.stretchlog.metadata.config.Tuning;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,24 @@ import org.junit.jupiter.api.Test;
 class OffsetsStateMachineTest {
   private final OffsetsStateMachine state =
       new OffsetsStateMachine(1, null, StateQuota.Quotas.readFrom(Tuning.DEFAULTS));
+
+  @Test
+  void transactionCommandsKeepTheVersionAndSurviveASnapshot() {
+    TransactionCommand.Builder init = TransactionCommand.newBuilder().setTransactionalId("id");
+    init.getInitBuilder().setNewProducerId(1_024);
+    state.apply(1, OffsetsCommand.newBuilder().setTransaction(init).build().toByteArray());
+    var quotas = StateQuota.Quotas.readFrom(Tuning.DEFAULTS);
+    var copy = new OffsetsStateMachine(1, null, quotas);
+
+    copy.restoreSnapshot(1, state.takeSnapshot());
+
+    assertThat(copy.getVersion()).isZero();
+    assertThat(copy.getTransactions().findRecord("id").getProducerId()).isEqualTo(1_024);
+    assertThat(quotas.transactionalIds().getUsage().getUsedBytes()).isPositive();
+    copy.restoreSnapshot(2, new OffsetsStateMachine(1, null, quotas).takeSnapshot());
+    assertThat(copy.getTransactions().getRecords()).isEmpty();
+    assertThat(quotas.transactionalIds().getUsage().getUsedBytes()).isZero();
+  }
 
   @Test
   void keepsTheLatestValuesInTheOrderOfTheirLastWrites() {

@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.coordinator.TestProducer.Version;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.transport.FeatureLevel;
+import io.stretchlog.transport.SimulatedLoop;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,6 +55,36 @@ class TransactionsTest {
     assertThat(first.listMarkers()).containsExactly(commitMarker);
     assertThat(second.listMarkers()).containsExactly(commitMarker, abortMarker);
     assertThat(describeTransaction().transactionState()).isEqualTo("CompleteAbort");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3, 4})
+  void commandTakesOneRoundTripFromEveryBroker(int brokerIndex) {
+    cluster.network.setRoundTripMillis("a", "b", 50);
+    cluster.network.setRoundTripMillis("a", "c", 50);
+    cluster.network.setRoundTripMillis("b", "c", 50);
+    cluster.openRegionSessions();
+    TestProducer producer = TestProducer.start(cluster, Version.V2, brokerIndex, ID);
+    SimulatedLoop loop = cluster.getBroker(brokerIndex).node().getLoop();
+    long startNanos = loop.nanoTime();
+
+    producer.beginWithPartitions(0);
+    producer.commit();
+
+    assertThat(TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNanos)).isBetween(100L, 125L);
+  }
+
+  @Test
+  void brokerWithoutAReplicaOutlivesTheOneOfItsRegion() {
+    cluster.openRegionSessions();
+    TestProducer producer = TestProducer.start(cluster, Version.V2, 4, ID);
+    producer.beginWithPartitions(0);
+    cluster.powerOff(1);
+    cluster.scheduler.runForMillis(3_000);
+
+    producer.commit();
+
+    cluster.scheduler.runUntil(() -> !first.listMarkers().isEmpty(), 2_000);
   }
 
   @Test
@@ -320,6 +356,25 @@ class TransactionsTest {
     cluster.scheduler.runForMillis(2_000);
 
     assertThat(refused.initProducer()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void transactionsAreRefusedUntilTheUpgradeIsFinalized() {
+    GroupCluster upgraded = new GroupCluster(1, Tuning.DEFAULTS, FeatureLevel.LEVEL_1);
+    TestProducer producer = new TestProducer(upgraded, Version.V2, 1, ID);
+    var request =
+        new FindCoordinatorRequestData()
+            .setKeyType(CoordinatorType.TRANSACTION.id())
+            .setCoordinatorKeys(List.of(ID));
+    FindCoordinatorResponseData refusal = producer.connection.call(request, 4);
+    assertThat(refusal.coordinators().getFirst().errorMessage()).contains("upgrade finalize");
+    assertThat(producer.initProducer()).isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
+
+    upgraded.setFeatureLevel(FeatureLevel.LEVEL_2);
+
+    FindCoordinatorResponseData response = producer.connection.call(request, 4);
+    assertThat(response.coordinators().getFirst().nodeId()).isEqualTo(2);
+    assertThat(producer.initProducer()).isEqualTo(Errors.NONE);
   }
 
   @Test

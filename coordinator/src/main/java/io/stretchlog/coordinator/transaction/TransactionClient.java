@@ -8,7 +8,6 @@ import io.stretchlog.partition.transaction.CoordinatorClient;
 import io.stretchlog.partition.transaction.CoordinatorResult;
 import io.stretchlog.partition.transaction.CoordinatorResult.Listing;
 import io.stretchlog.partition.transaction.CoordinatorResult.Status;
-import io.stretchlog.replication.api.GroupClient;
 import io.stretchlog.replication.api.ProposalCallback;
 import io.stretchlog.replication.api.ProposalFailure;
 import io.stretchlog.transport.FeatureLevel;
@@ -19,7 +18,12 @@ import java.util.function.Supplier;
 
 /** Proposes commands to the {@link TransactionTable} of their shard. It has no mutable state. */
 public final class TransactionClient implements CoordinatorClient {
-  private final GroupClient groups;
+  /** Delivers a command to its shard at most once. */
+  public interface Proposer {
+    void propose(long shard, TransactionCommand command, ProposalCallback callback);
+  }
+
+  private final Proposer proposer;
   private final Supplier<MetadataImage> imageSupplier;
   private final LongSupplier clusterClock;
   private final String region;
@@ -27,11 +31,11 @@ public final class TransactionClient implements CoordinatorClient {
 
   /** The instance belongs to the loop on which its three collaborators may be called. */
   public TransactionClient(
-      GroupClient groups,
+      Proposer proposer,
       Supplier<MetadataImage> imageSupplier,
       LongSupplier clusterClock,
       String region) {
-    this.groups = groups;
+    this.proposer = proposer;
     this.imageSupplier = imageSupplier;
     this.clusterClock = clusterClock;
     this.region = region;
@@ -127,15 +131,16 @@ public final class TransactionClient implements CoordinatorClient {
         command.hasTransactionalId()
             ? Topic.selectOffsetsShard(shards, command.getTransactionalId())
             : shards.get(shardIndex);
-    groups.propose(shard, encodeCommand(command), adaptCallback(callback));
+    proposer.propose(shard, buildCommand(command), adaptCallback(callback));
   }
 
   /** Adds this broker's time and region. */
-  public byte[] encodeCommand(TransactionCommand.Builder command) {
-    return OffsetsCommand.newBuilder()
-        .setTransaction(command.setTimeMillis(clusterClock.getAsLong()).setRegion(region))
-        .build()
-        .toByteArray();
+  public TransactionCommand buildCommand(TransactionCommand.Builder command) {
+    return command.setTimeMillis(clusterClock.getAsLong()).setRegion(region).build();
+  }
+
+  public static byte[] encodeCommand(TransactionCommand command) {
+    return OffsetsCommand.newBuilder().setTransaction(command).build().toByteArray();
   }
 
   private static TransactionCommand.Builder createProducerCommand(long producerId, short epoch) {
