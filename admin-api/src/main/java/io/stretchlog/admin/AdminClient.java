@@ -147,6 +147,14 @@ public final class AdminClient implements AutoCloseable {
     return send("GET", GroupList.PATH + "/" + encode(name), null, GroupInfo.class);
   }
 
+  public LiveSettingList listSettings() throws IOException {
+    return send("GET", LiveSettingList.PATH, null, LiveSettingList.class);
+  }
+
+  public LiveSettingList changeSettings(LiveSettingList.ChangeRequest request) throws IOException {
+    return send("POST", LiveSettingList.PATH, request, LiveSettingList.class);
+  }
+
   public TrafficInfo getTraffic() throws IOException {
     return send("GET", TrafficInfo.PATH, null, TrafficInfo.class);
   }

@@ -4,10 +4,12 @@ import io.stretchlog.agent.lease.LeaseGrantor;
 import io.stretchlog.health.NodeHealth;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
+import io.stretchlog.metadata.LiveSettings;
 import io.stretchlog.metadata.MetadataCodec;
 import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.config.Settings;
+import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.replication.api.NodeGroups;
 import io.stretchlog.transport.EventLoop;
@@ -52,6 +54,7 @@ public final class NodeAgent {
   private final NodeGroups groups;
   private final LocalReplicas replicas;
   private final MetadataSource metadata;
+  private final Tuning fileTuning;
   private final ControllerChannel controllers;
   private final List<PeerAddress> controllerAddresses;
   private final NodeHealth health;
@@ -92,6 +95,7 @@ public final class NodeAgent {
     this.metadata = metadata;
     this.controllers = controllers;
     this.owner = owner;
+    fileTuning = config.tuning();
     controllerAddresses = config.controllers();
     controllers.setImageSupplier(metadata::getImage);
     health = groups.getHealth();
@@ -144,6 +148,7 @@ public final class NodeAgent {
     peers.start(groups.isUnverifiedCopy());
     // A later task: a controller's image changes inside the replication host's apply loop.
     metadata.addListener((previous, image, delta) -> loop.execute(this::updateDrain));
+    LiveSettings.subscribeToTuning(metadata, fileTuning, self.region(), new LogLevelUpdater());
     runPeriodicTasks();
   }
 

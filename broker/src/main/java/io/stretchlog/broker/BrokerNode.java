@@ -125,6 +125,10 @@ public final class BrokerNode {
     groups.close(onClosed);
   }
 
+  public void setBackfillConfig(BackfillConfig config) {
+    partitions.setBackfillConfig(config);
+  }
+
   public OwnerLoops getLoops() {
     return loops;
   }

@@ -24,7 +24,8 @@ final class GroupCommand {
         "GROUP STATE MEMBERS LAG-RECORDS LAG-SECONDS TOPICS",
         groups,
         group -> {
-          String bound = group.unknownPartitionCount() > 0 ? ">=" : "";
+          // A group without commits has no partitions while it rebalances.
+          String bound = group.unknownPartitionCount() > 0 || group.topics().isEmpty() ? ">=" : "";
           return List.of(
               group.name(),
               group.state(),

@@ -1,14 +1,28 @@
 package io.stretchlog.cli;
 
+import io.stretchlog.admin.AdminClient;
+import io.stretchlog.admin.LiveSettingList;
 import io.stretchlog.metadata.config.Settings;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code stretchlog settings}. */
-@Command(name = "settings", description = "List the keys of the configuration's tuning section.")
+@Command(
+    name = "settings",
+    description = "List the keys of the configuration's tuning section, or change live settings.",
+    subcommands = {
+      SettingsCommand.Show.class,
+      SettingsCommand.SetValues.class,
+      SettingsCommand.Reset.class
+    })
 final class SettingsCommand implements Callable<Integer> {
   private record SettingRow(String name, Object defaultValue, String description) {}
 
@@ -31,5 +45,64 @@ final class SettingsCommand implements Callable<Integer> {
                     List.of(
                         setting.name(), setting.defaultValue().toString(), setting.description())));
     return 0;
+  }
+
+  private static void printValues(Output output, LiveSettingList list) throws IOException {
+    output.print(
+        list,
+        () ->
+            output.printTable(
+                "SETTING REGION VALUE",
+                list.settings(),
+                entry ->
+                    List.of(entry.name(), Objects.toString(entry.region(), "*"), entry.value())));
+  }
+
+  @Command(name = "show", description = "List the values that override the configuration files.")
+  static final class Show extends AdminCommand {
+    @Override
+    void execute() throws IOException, InterruptedException {
+      printValues(output, cluster.call(AdminClient::listSettings));
+    }
+  }
+
+  private abstract static class Change extends AdminCommand {
+    @Option(
+        names = "--for-region",
+        paramLabel = "REGION",
+        description = "Change only this region's value. Default: the cluster's.")
+    private @Nullable String region;
+
+    void changeValues(Map<String, String> values, List<String> resetNames)
+        throws IOException, InterruptedException {
+      var request = new LiveSettingList.ChangeRequest(region, values, resetNames);
+      printValues(output, cluster.call(client -> client.changeSettings(request)));
+    }
+  }
+
+  @Command(name = "set", description = "Change settings without a restart: all of them, or none.")
+  static final class SetValues extends Change {
+    @Parameters(
+        arity = "1..*",
+        paramLabel = "NAME=VALUE",
+        description =
+            "Such as backfill.max_bytes_per_second=10000000 or topic.retention.ms=86400000.")
+    private Map<String, String> values = Map.of();
+
+    @Override
+    void execute() throws IOException, InterruptedException {
+      changeValues(values, List.of());
+    }
+  }
+
+  @Command(name = "reset", description = "Remove values that 'settings set' has stored.")
+  static final class Reset extends Change {
+    @Parameters(arity = "1..*", paramLabel = "NAME", description = "The settings.")
+    private List<String> names = List.of();
+
+    @Override
+    void execute() throws IOException, InterruptedException {
+      changeValues(Map.of(), names);
+    }
   }
 }

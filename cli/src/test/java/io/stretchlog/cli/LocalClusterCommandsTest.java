@@ -49,6 +49,7 @@ class LocalClusterCommandsTest {
     assertThat(Path.of(region.at("/brokers/0/dataDir").asText())).isNotEmptyDirectory();
 
     runOnCluster("local", "isolate", "c").assertSuccess();
+    checkLiveSettings();
     runOnCluster("broker", "restart", 1, "--timeout", "5s").assertFailure(1, "timed out");
     assertThat(readRegion("a").at("/brokers/0/pid")).isEqualTo(region.at("/brokers/0/pid"));
 
@@ -99,6 +100,27 @@ class LocalClusterCommandsTest {
       Thread.sleep(500);
     }
     runOnCluster("recover-controllers", "--accept-data-loss").assertSuccess();
+  }
+
+  private void checkLiveSettings() throws IOException {
+    runOnCluster("settings", "set", "log.level=warn", "scrub.interval_ms=soon")
+        .assertFailure(1, "'soon' is not an integer");
+    runOnCluster("settings", "set", "--for-region", "a", "topic.retention.ms=1")
+        .assertFailure(1, "applies to the whole cluster");
+    assertThat(runOnCluster("settings", "show", "--json").readJson().get("settings")).isEmpty();
+
+    runOnCluster(
+            "settings",
+            "set",
+            "topic.retention.ms=123456789",
+            "controller.default_partition_count=2")
+        .assertSuccess();
+    runOnCluster("topic", "create", "scans").assertSuccess();
+    JsonNode topic = runOnCluster("topic", "describe", "scans", "--json").readJson();
+    assertThat(topic.get("partitionCount").asInt()).isEqualTo(2);
+    assertThat(topic.at("/configs/retention.ms").asText()).isEqualTo("123456789");
+    assertThat(runOnCluster("topic", "describe", "orders", "--json").readJson().get("configs"))
+        .isEmpty();
   }
 
   private JsonNode readRegion(String name) throws IOException {

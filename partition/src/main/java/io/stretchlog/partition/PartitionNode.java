@@ -149,6 +149,10 @@ public final class PartitionNode {
     return replicaLoopStats.stream().reduce(coreStats, PartitionStats::add);
   }
 
+  public void setBackfillConfig(BackfillConfig config) {
+    transfers.setConfig(config);
+  }
+
   /** See {@link TransferService#getServedBytes}. */
   public long getServedBytes() {
     return transfers.getServedBytes();

@@ -1,5 +1,6 @@
 package io.stretchlog.controller.admin;
 
+import io.stretchlog.admin.LiveSettingList;
 import io.stretchlog.admin.MoveInfo;
 import io.stretchlog.admin.PermitInfo;
 import io.stretchlog.admin.PermitRequest;
@@ -99,6 +100,9 @@ public final class AdminRouter {
                 status.describeLiveness(PermitChanges.requireNode(getImage(), call.getNumber(0)))));
     addRoute("POST", UpgradeStatus.FINALIZE_PATH, upgrade::finalizeUpgrade);
     inspection.createHandlers().forEach((path, handler) -> addRoute("GET", path, handler));
+    SettingRoutes settings = new SettingRoutes(writer);
+    addRoute("GET", LiveSettingList.PATH, call -> call.respond(settings.listSettings()));
+    addRouteWithBody("POST", LiveSettingList.PATH, settings::changeSettings);
     addTopicRoutes();
     addPermitRoutes();
     addMoveRoutes();

@@ -3,6 +3,7 @@ package io.stretchlog.controller.move;
 import io.stretchlog.controller.state.MetadataWriter;
 import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.controller.state.ReportedHealth;
+import io.stretchlog.metadata.LiveSettings;
 import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
@@ -46,8 +47,7 @@ public final class Rebalancer {
   private final EventLoop loop;
   private final MetadataWriter writer;
   private final NodeReports reports;
-  private final long delayNanos;
-  private final int maxMoveCount;
+  private final Tuning fileTuning;
   private final Map<Long, Double> rates = new HashMap<>();
   private final Map<String, Long> unbalancedSinceNanos = new HashMap<>();
   private MetadataImage sampledImage = MetadataImage.EMPTY;
@@ -56,8 +56,7 @@ public final class Rebalancer {
     this.loop = loop;
     this.writer = writer;
     this.reports = reports;
-    delayNanos = TimeUnit.MILLISECONDS.toNanos(tuning.get(Settings.CONTROLLER_REBALANCE_DELAY_MS));
-    maxMoveCount = tuning.get(Settings.CONTROLLER_MAX_REBALANCE_MOVES);
+    fileTuning = tuning;
   }
 
   public static boolean isEnabled(MetadataImage image) {
@@ -99,9 +98,13 @@ public final class Rebalancer {
         image.getMovingGroups().stream()
             .map(Partition::groupId)
             .collect(Collectors.toCollection(HashSet::new));
+    Tuning tuning = LiveSettings.overrideTuning(fileTuning, image, null);
+    long delayNanos =
+        TimeUnit.MILLISECONDS.toNanos(tuning.get(Settings.CONTROLLER_REBALANCE_DELAY_MS));
+    int maxMoveCount = tuning.get(Settings.CONTROLLER_MAX_REBALANCE_MOVES);
     for (String region : image.getRegions()) {
       List<Node> brokers = image.getActiveBrokers(region);
-      if (!isDue(region, getImbalance(loads, brokers))) {
+      if (!isDue(region, getImbalance(loads, brokers), delayNanos)) {
         continue;
       }
       while (movingGroupIds.size() < maxMoveCount
@@ -151,7 +154,7 @@ public final class Rebalancer {
    * Returns whether the region has been unbalanced for the configured delay, and has not been
    * evened out since.
    */
-  private boolean isDue(String region, double imbalance) {
+  private boolean isDue(String region, double imbalance, long delayNanos) {
     Long sinceNanos = unbalancedSinceNanos.get(region);
     boolean isDue = sinceNanos != null && loop.nanoTime() - sinceNanos >= delayNanos;
     if (imbalance <= (isDue ? STOP_IMBALANCE : START_IMBALANCE)) {

@@ -2,6 +2,7 @@ package io.stretchlog.controller.placement;
 
 import io.stretchlog.controller.state.RequestException;
 import io.stretchlog.metadata.ControllerError;
+import io.stretchlog.metadata.LiveSettings;
 import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
@@ -78,16 +79,16 @@ public final class TopicChanges {
       partitionCount =
           request.getAssignmentsCount() > 0
               ? request.getAssignmentsCount()
-              : tuning.get(Settings.CONTROLLER_DEFAULT_PARTITION_COUNT);
+              : LiveSettings.overrideTuning(tuning, image, null)
+                  .get(Settings.CONTROLLER_DEFAULT_PARTITION_COUNT);
     }
+    Map<String, String> settings = LiveSettings.getTopicDefaults(image);
+    settings.putAll(request.getConfigsMap());
     addPartitions(
         image,
         delta,
         new Topic(
-            generateTopicId(),
-            name,
-            List.of(),
-            parseConfig(image, TopicConfig.DEFAULT, request.getConfigsMap())),
+            generateTopicId(), name, List.of(), parseConfig(image, TopicConfig.DEFAULT, settings)),
         partitionCount,
         request.getAssignmentsList());
   }
@@ -142,6 +143,10 @@ public final class TopicChanges {
         new TreeMap<>(request.getReplaceAll() ? Map.of() : topic.config().overrides());
     request.getRemovalsList().forEach(settings::remove);
     settings.putAll(request.getUpdatesMap());
+    // Otherwise a reset could shorten the retention below the default that the operator has chosen.
+    Map<String, String> defaults = LiveSettings.getTopicDefaults(image);
+    defaults.keySet().retainAll(topic.config().overrides().keySet());
+    defaults.forEach(settings::putIfAbsent);
     TopicConfig config = parseConfig(image, topic.config(), settings);
     if (!config.equals(topic.config())) {
       putTopic(image, delta, new Topic(topic.id(), topic.name(), topic.groupIds(), config));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stretchlog.controller.TestImages;
+import io.stretchlog.metadata.LiveSettings;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.TopicConfig;
@@ -48,6 +49,25 @@ class ObjectStorageSettingsTest {
     assertThat(
             alterTopic(image, Map.of("retention.ms", "5")).findTopic("scans").config().overrides())
         .isEqualTo(Map.of("remote.storage.enable", "true", "retention.ms", "5"));
+  }
+
+  @Test
+  void resetSettingTakesTheClustersDefault() {
+    MetadataImage image =
+        TestImages.applyChange(
+            createTopic(Map.of("retention.ms", "5")),
+            (base, delta) -> {
+              LiveSettings.changeValue(base, delta, null, "topic.retention.ms", "7");
+              LiveSettings.changeValue(base, delta, null, "topic.retention.bytes", "9");
+            });
+    var request =
+        Wire.AlterTopicConfig.newBuilder().setTopic("scans").addRemovals("retention.ms").build();
+
+    image =
+        TestImages.applyChange(image, (base, delta) -> topics.alterConfig(base, delta, request));
+
+    assertThat(image.findTopic("scans").config().overrides())
+        .isEqualTo(Map.of("retention.ms", "7"));
   }
 
   private MetadataImage createTopic(Map<String, String> settings) {

@@ -8,6 +8,7 @@ import io.stretchlog.kafka.security.AuthorizedOperations;
 import io.stretchlog.metadata.ControllerClient;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
+import io.stretchlog.metadata.LiveSettings;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Topic;
@@ -70,6 +71,7 @@ public final class ConfigHandlers {
                 .map(Node::region)
                 .findAny()
                 .orElse(view.getSelf().rack()));
+    TopicConfig defaults = new TopicConfig(LiveSettings.getTopicDefaults(view.getImage()));
     return new TreeMap<>(
         Map.of(
             "auto.create.topics.enable", tuning.get(Settings.KAFKA_AUTO_CREATE_TOPICS).toString(),
@@ -77,8 +79,8 @@ public final class ConfigHandlers {
             "default.replication.factor", Integer.toString(Partition.REPLICA_COUNT),
             "fetch.max.bytes", tuning.get(Settings.KAFKA_MAX_FETCH_BYTES).toString(),
             "max.connections", tuning.get(Settings.KAFKA_MAX_CONNECTIONS).toString(),
-            "message.max.bytes", TopicConfigKey.MAX_MESSAGE_BYTES.getDefaultValue(),
-            "min.insync.replicas", TopicConfigKey.MIN_INSYNC_REPLICAS.getDefaultValue(),
+            "message.max.bytes", defaults.getString(TopicConfigKey.MAX_MESSAGE_BYTES),
+            "min.insync.replicas", defaults.getString(TopicConfigKey.MIN_INSYNC_REPLICAS),
             "socket.request.max.bytes", tuning.get(Settings.KAFKA_MAX_REQUEST_BYTES).toString()));
   }
 

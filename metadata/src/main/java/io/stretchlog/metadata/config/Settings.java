@@ -86,6 +86,15 @@ public final class Settings {
               "Whether the sockets and TLS of replication run on their own thread instead of the"
                   + " core event loop."));
 
+  // Section: log
+
+  public static final Setting<String> LOG_LEVEL =
+      register(
+          Setting.ofChoice(
+              "log.level",
+              List.of("info", "error", "warn", "debug", "trace"),
+              "The level of a node's log; if set, it overrides STRETCHLOG_LOG_LEVEL."));
+
   // Section: storage
 
   // Section: replication
@@ -499,7 +508,7 @@ public final class Settings {
     return List.copyOf(BY_NAME.values());
   }
 
-  static Optional<Setting<?>> find(String name) {
+  public static Optional<Setting<?>> find(String name) {
     return Optional.ofNullable(BY_NAME.get(name));
   }
 

@@ -34,7 +34,7 @@ public record Tuning(@JsonValue Map<String, Map<String, String>> sections) {
     return findOverride(setting).orElse(setting.defaultValue());
   }
 
-  <T> Optional<T> findOverride(Setting<T> setting) {
+  public <T> Optional<T> findOverride(Setting<T> setting) {
     String[] parts = setting.name().split("\\.", 2);
     String text = sections.getOrDefault(parts[0], Map.of()).get(parts[1]);
     return Optional.ofNullable(text).map(setting.parser());

@@ -95,6 +95,10 @@ public final class Backfill {
     new RangeReader(replicas::get, request, maxBytes, callback).readRemainingRanges();
   }
 
+  void setConfig(BackfillConfig config) {
+    scrubber.setConfig(config);
+  }
+
   /** Starts to fill those gaps of {@code replica} that are not being filled yet. */
   public void scheduleGaps(BackfillReplica replica) {
     scheduler.scheduleGaps(replica);

@@ -23,16 +23,16 @@ final class Scrubber {
   private static final long MAX_PASS_SECONDS = TimeUnit.DAYS.toSeconds(5);
 
   private static final long MAX_FIRST_DELAY_MILLIS = 60_000;
-  private static final long CONGESTION_PAUSE_MILLIS = 1_000;
+  private static final long PAUSE_MILLIS = 1_000;
 
   private final EventLoop loop;
-  private final BackfillConfig config;
-  private final long minBytesPerSecond;
+  private final int loopCount;
   private final Collection<? extends BackfillReplica> replicas;
   private final BooleanSupplier isDiskCongested;
   private final ArrayDeque<BackfillReplica> remainingReplicas = new ArrayDeque<>();
+  private BackfillConfig config;
   private long passStartNanos;
-  private long bytesPerSecond;
+  private long storedBytes;
   private long stepBytes;
 
   /** Where the current log ended when its scrub began. Writes can outrun the scrub. */
@@ -46,7 +46,7 @@ final class Scrubber {
       Collection<? extends BackfillReplica> replicas,
       BooleanSupplier isDiskCongested,
       int loopCount) {
-    minBytesPerSecond = Math.ceilDiv(config.scrubBytesPerSecond(), loopCount);
+    this.loopCount = loopCount;
     this.loop = loop;
     this.config = config;
     this.replicas = replicas;
@@ -54,14 +54,26 @@ final class Scrubber {
   }
 
   void start() {
-    if (config.scrubBytesPerSecond() > 0) {
-      loop.scheduleMillis(
-          Math.min(config.scrubIntervalMillis(), MAX_FIRST_DELAY_MILLIS), this::startPass);
-    }
+    loop.scheduleMillis(
+        Math.min(config.scrubIntervalMillis(), MAX_FIRST_DELAY_MILLIS), this::startPass);
+  }
+
+  /** Applies from the next step. A rate of 0 suspends the current pass. */
+  void setConfig(BackfillConfig config) {
+    this.config = config;
   }
 
   long getPassCount() {
     return passCount;
+  }
+
+  private void startPassIfDue() {
+    if (TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - passStartNanos)
+        >= config.scrubIntervalMillis()) {
+      startPass();
+    } else {
+      loop.scheduleMillis(PAUSE_MILLIS, this::startPassIfDue);
+    }
   }
 
   private void startPass() {
@@ -70,40 +82,48 @@ final class Scrubber {
     List<BackfillReplica> order = new ArrayList<>(replicas);
     Collections.shuffle(order, loop.getRandom());
     remainingReplicas.addAll(order);
-    long storedBytes = order.stream().mapToLong(replica -> replica.getLog().getSizeBytes()).sum();
-    bytesPerSecond = Math.max(minBytesPerSecond, storedBytes / MAX_PASS_SECONDS);
+    storedBytes = order.stream().mapToLong(replica -> replica.getLog().getSizeBytes()).sum();
     verifyNextStep(0);
   }
 
   private void verifyNextStep(long offset) {
     BackfillReplica replica = remainingReplicas.peekFirst();
-    if (replica == null) {
+    if (config.scrubBytesPerSecond() == 0 || (replica != null && isDiskCongested.getAsBoolean())) {
+      loop.scheduleMillis(PAUSE_MILLIS, () -> verifyNextStep(offset));
+    } else if (replica == null) {
       passCount++;
-      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - passStartNanos);
-      loop.scheduleMillis(
-          Math.max(CONGESTION_PAUSE_MILLIS, config.scrubIntervalMillis() - elapsedMillis),
-          this::startPass);
-    } else if (isDiskCongested.getAsBoolean()) {
-      loop.scheduleMillis(CONGESTION_PAUSE_MILLIS, () -> verifyNextStep(offset));
+      loop.scheduleMillis(PAUSE_MILLIS, this::startPassIfDue);
     } else {
       if (offset == 0) {
         endOffset = replica.getLog().getEndOffset();
         stepBytes = Math.clamp(replica.getLog().getSizeBytes(), MIN_STEP_BYTES, STEP_BYTES);
       }
-      long nextStepNanos = loop.nanoTime() + TimeUnit.SECONDS.toNanos(stepBytes) / bytesPerSecond;
+      long startNanos = loop.nanoTime();
       replica
           .getLog()
-          .verify(
-              offset, STEP_BYTES, next -> finishStep(next < endOffset ? next : -1, nextStepNanos));
+          .verify(offset, STEP_BYTES, next -> finishStep(next < endOffset ? next : -1, startNanos));
     }
   }
 
-  private void finishStep(long nextOffset, long nextStepNanos) {
+  private void finishStep(long nextOffset, long startNanos) {
     if (nextOffset < 0) {
       remainingReplicas.removeFirst();
     }
-    loop.scheduleNanos(
-        Math.max(0, nextStepNanos - loop.nanoTime()),
-        () -> verifyNextStep(Math.max(0, nextOffset)));
+    scheduleStep(Math.max(0, nextOffset), startNanos);
+  }
+
+  /** Waits in short intervals, so that a higher rate applies to the current wait. */
+  private void scheduleStep(long offset, long previousStartNanos) {
+    long bytesPerSecond =
+        Math.max(
+            Math.ceilDiv(config.scrubBytesPerSecond(), loopCount),
+            1 + storedBytes / MAX_PASS_SECONDS);
+    long waitNanos =
+        previousStartNanos + TimeUnit.SECONDS.toNanos(stepBytes) / bytesPerSecond - loop.nanoTime();
+    if (waitNanos > TimeUnit.MILLISECONDS.toNanos(PAUSE_MILLIS)) {
+      loop.scheduleMillis(PAUSE_MILLIS, () -> scheduleStep(offset, previousStartNanos));
+    } else {
+      loop.scheduleNanos(Math.max(0, waitNanos), () -> verifyNextStep(offset));
+    }
   }
 }

@@ -35,9 +35,12 @@ final class TransferClient implements Transfers {
    */
   private static final int MAX_RESPONSE_BYTES = 80 << 20;
 
+  /** Bounds the time for which a wait under an earlier cap continues. */
+  private static final long MAX_TIMER_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** The transfers from one source. */
   private final class Flow {
-    final TransferWindow window = new TransferWindow((long) (config.targetDelayMillis() * 1e6));
+    TransferWindow window = createWindow();
     final RateLimiter spacing = new RateLimiter(loop.nanoTime());
     final ArrayDeque<Transfer> readQueue = new ArrayDeque<>();
     final ArrayDeque<Transfer> backfillQueue = new ArrayDeque<>();
@@ -53,10 +56,10 @@ final class TransferClient implements Transfers {
   private final EventLoop loop;
   private final Transport transport;
   private final Rpc<TransferRequest, TransferResponse> rpc;
-  private final BackfillConfig config;
   private final BooleanSupplier isDiskCongested;
-  private final RateLimiter operatorCap;
   private final Map<Integer, Flow> flowsByNodeId = new HashMap<>();
+  private volatile BackfillConfig config;
+  private RateLimiter operatorCap;
 
   TransferClient(
       EventLoop loop,
@@ -70,6 +73,23 @@ final class TransferClient implements Transfers {
     this.config = config;
     this.isDiskCongested = isDiskCongested;
     operatorCap = new RateLimiter(loop.nanoTime());
+  }
+
+  /** Applies {@code newConfig} to the running transfers too. */
+  void setConfig(BackfillConfig newConfig) {
+    BackfillConfig previous = config;
+    config = newConfig;
+    if (config.maxBytesPerSecond() != previous.maxBytesPerSecond()) {
+      operatorCap = new RateLimiter(loop.nanoTime());
+      flowsByNodeId.values().forEach(flow -> flow.capDeadlineNanos = loop.nanoTime());
+    }
+    if (config.targetDelayMillis() != previous.targetDelayMillis()) {
+      flowsByNodeId.values().forEach(flow -> flow.window = createWindow());
+    }
+  }
+
+  private TransferWindow createWindow() {
+    return new TransferWindow((long) (config.targetDelayMillis() * 1e6));
   }
 
   @Override
@@ -147,7 +167,7 @@ final class TransferClient implements Transfers {
       if (waitNanos > 0) {
         flow.hasTimer = true;
         loop.scheduleNanos(
-            waitNanos,
+            Math.min(waitNanos, MAX_TIMER_NANOS),
             () -> {
               flow.hasTimer = false;
               requestSlices(flow);

@@ -107,6 +107,17 @@ public final class TransferService {
     return backfill;
   }
 
+  /** Applies {@code newConfig} to the transfers and to each loop's scrub. */
+  public void setConfig(BackfillConfig newConfig) {
+    client.setConfig(newConfig);
+    loops.runOnAll(
+        (loopIndex, onComplete) -> {
+          Objects.requireNonNull(backfillsByLoop.get(loopIndex)).setConfig(newConfig);
+          onComplete.run();
+        },
+        () -> {});
+  }
+
   /** Returns the bytes sent to other brokers, for their backfill or their consumers. */
   public long getServedBytes() {
     return server.getServedBytes();

@@ -125,6 +125,19 @@ class PacingTest {
   }
 
   @Test
+  void changedSettingsApplyToRunningTransfers() {
+    var simulation =
+        new SharedLinkSimulation(1, 3, LINK_BYTES_PER_SECOND, 40, new BackfillConfig(0, 1, 0, 0));
+    simulation.startBackfill(0);
+    simulation.measureFor(2_000);
+
+    simulation.setConfig(new BackfillConfig(3, 1_000_000, 0, 0));
+    simulation.measureFor(3_000);
+
+    assertThat(simulation.measureFor(3_000).bytesPerSecond()).isBetween(2.7e6, 3.05e6);
+  }
+
+  @Test
   void slowWalReducesBackfillToItsMinimumRateUntilItRecovers() {
     var simulation =
         new SharedLinkSimulation(1, 3, LINK_BYTES_PER_SECOND * 3, 20, BackfillConfig.DEFAULT);

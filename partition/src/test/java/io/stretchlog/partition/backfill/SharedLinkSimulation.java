@@ -87,6 +87,10 @@ final class SharedLinkSimulation {
     clients.getFirst().onSourceLost(0);
   }
 
+  void setConfig(BackfillConfig config) {
+    clients.forEach(client -> client.setConfig(config));
+  }
+
   void setDiskCongested(boolean isDiskCongested) {
     this.isDiskCongested = isDiskCongested;
   }
