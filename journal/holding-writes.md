@@ -58,3 +58,15 @@ One run each, on four overloaded cores; Kafka 4.4 with `--kafka`. Single runs gi
 The first keyless workload was unequal. After one kill, one Kafka broker led every partition, so at the later kills the sends ran out of retries and failed: 3 per
 producer, and none on Stretchlog. In the second, 12 sends are expected in flight at the killed brokers of either system. Nearly all of ours have already
 reached another region, and half of Kafka's still wait for the follower's next fetch, so Stretchlog does provoke this one more often.
+
+## Holds without a lease
+
+An independent model tester found three ways in which `LeaseBarrier` undid these holds. Each has a test in `LeaseBarrierTest` that failed before its fix.
+
+| Script | Cause | Fix |
+| --- | --- | --- |
+| `metadata-reorders-held-writes` | A connection's held requests shared the first one's timeout: 1 s for Metadata | A deadline per request |
+| `lease-release-overtakes-held-write` | Released writes had started before the connection's suspension, and passed its failed batches | `GatewayRetries` queues a batch behind its partition's failed ones, whoever delayed it |
+| `lease-refusal-lowers-offset` | A commit was refused after 1 s, unknown to `CommitResends` | It is held for 29 s, and then its connection is closed |
+
+Suspending the connection for one held request was rejected by reasoning: a redirected producer's pipelined requests would then wait 1 s each.

@@ -11,14 +11,16 @@ Short outages [no longer cause it](holding-writes.md); a crash of the gateway do
 **Claim:** no server can, for every KafkaJS application, store each record once without failing a valid send. Let a gateway store record r in partition P, write the response, and crash.
 
 1. The response is lost. The client retries r, and its partitioner selects Q.
-2. The response arrives. The application sends another record that equals r, and the partitioner selects Q.
+2. The response arrives. The application sends another record that equals r, for partition Q. It is written to the dead gateway's socket, and retried.
 
 The crashed gateway cannot know which happened. In both histories the next broker gets a new connection, and r for Q with Q's next sequence and the current time. Storing it duplicates in the first, acknowledging
 it without storing loses a record in the second, and refusing it fails a valid send in the second. The histories differ only in the client's next sequence for P, which it reveals when it next writes to P. An application that awaits
 the send does that only after the answer. Retriable errors make the partitioner run again, but nothing obliges it to select P within the client's five retries: the default one visits all other partitions first.
 
-**Limit of the claim.** For the default partitioner alone, Metadata that falsely lists only P as available would steer a retry there. That fails the same producer's concurrent sends with keys, moves the records of history 2, and does
+**Limit of the claim.** For the default partitioner alone, Metadata that falsely lists only P as available would steer a retry there. That uses up retries of the same producer's sends with keys, and does
 not work for a partitioner that ignores availability. It was not built. The default stores the record, because a duplicate loses nothing.
+
+An independent model tester tried to refute the claim from the client's source, and did not. It corrected history 2: a connection that closes while idle causes other requests than one that closes in flight.
 
 ## Overlapping sends
 

@@ -5,18 +5,25 @@ import static io.stretchlog.kafka.RawClient.createProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.metadata.config.ClientSecurityConfig;
+import io.stretchlog.partition.AppendCallback;
+import io.stretchlog.partition.PartitionClient;
+import io.stretchlog.partition.PartitionError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.security.scram.internals.ScramFormatter;
@@ -72,13 +79,90 @@ class LeaseBarrierTest {
   }
 
   @Test
-  void appliesNoAclAndChecksNoPassword() throws Exception {
+  void releasedWriteDoesNotOvertakeAFailedOne() throws Exception {
+    connectWithAcls();
+    broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
+    sendWriteWithLongTimeout();
+    broker.waitUntil(() -> broker.partitions.heldAppends.size() == 1);
+    setHoldsLease(false);
+    sendWriteWithLongTimeout();
+    waitForOneHold();
+    LongConsumer outcome =
+        broker.callOnLoop(() -> {
+          broker.partitions.holdsAppends = false;
+          AppendCallback callback = broker.partitions.heldAppends.removeFirst().callback();
+          LongConsumer listener = callback.createOutcomeListener();
+          callback.onComplete(PartitionError.OUTCOME_UNKNOWN, PartitionClient.UNKNOWN);
+          return listener;
+        });
+
+    setHoldsLease(true);
+    try (RawClient other = broker.connect()) {
+      other.identifyAsJavaClient();
+    }
+    broker.runOnLoop(() -> outcome.accept(PartitionClient.UNKNOWN));
+
+    assertThat(client.receiveProduceResult().baseOffset()).isEqualTo(0);
+    assertThat(client.receiveProduceResult().baseOffset()).isEqualTo(1);
+  }
+
+  @Test
+  void writeBehindAMetadataRequestKeepsItsOwnTimeout() throws Exception {
+    connectWithAcls();
+    setHoldsLease(false);
+    client.sendRequest(
+        new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName("t"))), 12);
+    sendWriteWithLongTimeout();
+    client.receiveResponse();
+
+    setHoldsLease(true);
+
+    assertThat(client.receiveProduceResult().errorCode()).isEqualTo(Errors.NONE.code());
+  }
+
+  @Test
+  void commitOutlastsTheHoldOfOtherRequests() throws Exception {
+    connectWithAcls();
+    broker.runOnLoop(() ->
+        broker
+            .service
+            .getRegistry()
+            .register(
+                ApiKeys.OFFSET_COMMIT, request -> request.respond(new OffsetCommitResponseData())));
+    setHoldsLease(false);
+    client.sendRequest(new OffsetCommitRequestData().setGroupId("g"), 8);
+    waitForOneHold();
+    waitForOneHold();
+
+    assertThat(client.hasResponse()).isFalse();
+    setHoldsLease(true);
+    assertThat(client.<OffsetCommitResponseData>receiveResponse().topics()).isEmpty();
+  }
+
+  private void sendWriteWithLongTimeout() {
+    client.sendRequest(createProduce("t", 0, createBatch(1)).setTimeoutMs(60_000), 9);
+  }
+
+  /** Returns once another connection's request has been held, and refused by a disconnection. */
+  private void waitForOneHold() throws IOException {
+    try (RawClient other = broker.connect()) {
+      other.sendRequest(HANDSHAKE, 1);
+      assertThat(other.isClosedByBroker()).isTrue();
+    }
+  }
+
+  private void connectWithAcls() throws IOException, GeneralSecurityException {
     Path passwordFile = Files.writeString(directory.resolve("password"), PASSWORD);
     var user = new ClientSecurityConfig.BootstrapUser("root", passwordFile);
     connectTo(
         new TestBroker(config ->
             config.withClientSecurity(new ClientSecurityConfig(null, true, user, List.of()))));
     authenticateClient();
+  }
+
+  @Test
+  void appliesNoAclAndChecksNoPassword() throws Exception {
+    connectWithAcls();
     setHoldsLease(false);
 
     MetadataResponseData metadata = requestMetadata();

@@ -97,8 +97,18 @@ final class GatewayRetries implements Connection.Attachment {
       byte[] bytes,
       boolean needsRetryOrder,
       AppendCallback callback) {
-    partitions.appendInOrder(
-        this, groupId, bytes, new Batch(request, groupId, bytes, needsRetryOrder, callback));
+    Batch batch = new Batch(request, groupId, bytes, needsRetryOrder, callback);
+    // A request that started before the suspension can arrive here after it, as from LeaseBarrier.
+    if (isClosing || hasFailedBatch(groupId)) {
+      batch.onComplete(PartitionError.UNAVAILABLE, PartitionClient.UNKNOWN);
+    } else {
+      partitions.appendInOrder(this, groupId, bytes, batch);
+    }
+  }
+
+  private boolean hasFailedBatch(long groupId) {
+    return !failedBatchesByIndex.isEmpty()
+        && failedBatchesByIndex.values().stream().anyMatch(batch -> batch.groupId == groupId);
   }
 
   /**

@@ -11,12 +11,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.resource.ResourceType;
 
@@ -31,6 +33,9 @@ public final class LeaseBarrier {
   /** A refused write can be overtaken by its successor, so it waits for most of its timeout. */
   private static final int PRODUCE_HOLD_PERCENT = 90;
 
+  /** A refused commit is resent behind newer ones. Clients time out after 30 s by default. */
+  private static final long COMMIT_HOLD_MILLIS = 29_000;
+
   /** Without ACLs, no other API depends on what the lease covers. */
   private static final Set<ApiKeys> SETTINGS_APIS =
       EnumSet.of(
@@ -41,7 +46,8 @@ public final class LeaseBarrier {
           ApiKeys.DESCRIBE_CLIENT_QUOTAS);
 
   /** {@code awaitsLease} is false for a request that only follows held ones. */
-  private record HeldRequest(KafkaRequest request, RequestHandler handler, boolean awaitsLease) {}
+  private record HeldRequest(
+      KafkaRequest request, RequestHandler handler, boolean awaitsLease, long deadlineNanos) {}
 
   private final EventLoop loop;
   private final ClusterView view;
@@ -76,11 +82,12 @@ public final class LeaseBarrier {
         handler.handle(request);
         return;
       }
-      queue = new HeldQueue(request);
+      queue = new HeldQueue(request.getConnection());
       queues.put(request.getConnection(), queue);
-      loop.scheduleMillis(HOLD_MILLIS, queue::checkTimeout);
+      loop.scheduleMillis(HOLD_MILLIS, queue::checkTimeouts);
     }
-    queue.requests.add(new HeldRequest(request, handler, !view.holdsLease()));
+    long deadlineNanos = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(getHoldMillis(request));
+    queue.requests.add(new HeldRequest(request, handler, !view.holdsLease(), deadlineNanos));
   }
 
   private boolean needsLease(KafkaRequest request) {
@@ -124,13 +131,14 @@ public final class LeaseBarrier {
           HEARTBEAT,
           LEAVE_GROUP,
           CONSUMER_GROUP_HEARTBEAT,
-          OFFSET_COMMIT,
           ADD_PARTITIONS_TO_TXN,
           ADD_OFFSETS_TO_TXN,
           TXN_OFFSET_COMMIT,
           END_TXN,
           INIT_PRODUCER_ID ->
           request.respondWithError(Errors.COORDINATOR_NOT_AVAILABLE);
+      // Also OffsetCommit: the coordinator recognizes a resend after a disconnection, but would not
+      // learn of an error from here.
       default -> closeConnection(request);
     }
   }
@@ -153,43 +161,59 @@ public final class LeaseBarrier {
     request.completeWithoutResponse();
   }
 
-  /** The held requests of one connection, which are released together and in order. */
+  private static long getHoldMillis(KafkaRequest request) {
+    return switch (request.getBody()) {
+      case ProduceRequest produce -> (long) produce.timeout() * PRODUCE_HOLD_PERCENT / 100;
+      case OffsetCommitRequest _ -> COMMIT_HOLD_MILLIS;
+      default -> HOLD_MILLIS;
+    };
+  }
+
+  /** The held requests of one connection, which are released in order. */
   private final class HeldQueue {
     final ArrayDeque<HeldRequest> requests = new ArrayDeque<>();
-    private final KafkaRequest firstRequest;
-    private long remainingMillis;
+    private final Connection connection;
 
-    HeldQueue(KafkaRequest firstRequest) {
-      this.firstRequest = firstRequest;
-      remainingMillis =
-          firstRequest.getBody() instanceof ProduceRequest produce
-              ? (long) produce.timeout() * PRODUCE_HOLD_PERCENT / 100
-              : HOLD_MILLIS;
+    HeldQueue(Connection connection) {
+      this.connection = connection;
     }
 
-    void checkTimeout() {
-      remainingMillis -= HOLD_MILLIS;
-      if (remainingMillis < HOLD_MILLIS
-          || !firstRequest.isConnected()
-          || view.shouldRedirect(firstRequest)) {
-        releaseRequests();
-      } else if (!requests.isEmpty()) {
-        loop.scheduleMillis(HOLD_MILLIS, this::checkTimeout);
+    /** Each request has its own deadline, but a refused write takes its successors with it. */
+    void checkTimeouts() {
+      long nextCheckNanos = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(HOLD_MILLIS);
+      while (!requests.isEmpty()) {
+        KafkaRequest oldest = requests.element().request();
+        if (requests.element().deadlineNanos() - nextCheckNanos >= 0
+            && oldest.isConnected()
+            && !view.shouldRedirect(oldest)) {
+          loop.scheduleMillis(HOLD_MILLIS, this::checkTimeouts);
+          return;
+        }
+        if (oldest.getBody() instanceof ProduceRequest) {
+          releaseRequests();
+        } else {
+          releaseOldest();
+        }
       }
+      queues.remove(connection, this);
     }
 
     /** The queue stays registered meanwhile, because a response can admit a later request. */
     void releaseRequests() {
       while (!requests.isEmpty()) {
-        HeldRequest held = requests.remove();
-        if (held.awaitsLease()) {
-          // The duration of the hold says nothing about the links' capacity. The requests that this
-          // admits must count, or the clients' whole backlog would bypass the window.
-          held.request().releaseProduceWindow();
-        }
-        held.request().continueWith(request -> finishHold(request, held.handler()));
+        releaseOldest();
       }
-      queues.remove(firstRequest.getConnection(), this);
+      queues.remove(connection, this);
+    }
+
+    private void releaseOldest() {
+      HeldRequest held = requests.remove();
+      if (held.awaitsLease()) {
+        // The duration of the hold says nothing about the links' capacity. The requests that this
+        // admits must count, or the clients' whole backlog would bypass the window.
+        held.request().releaseProduceWindow();
+      }
+      held.request().continueWith(request -> finishHold(request, held.handler()));
     }
   }
 }
