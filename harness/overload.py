@@ -9,6 +9,7 @@ import argparse
 import gzip
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -16,6 +17,7 @@ import tempfile
 from bisect import bisect_left
 from collections import defaultdict
 from pathlib import Path
+from statistics import mean
 from typing import Any
 
 from workload import HARNESS_DIRECTORY, Workload
@@ -28,6 +30,9 @@ LINKS_PER_PRODUCED_BYTE = 2 / 6
 # Of the log-normal sizes with the default size.sigma.
 MEAN_TO_MEDIAN_RATIO = 1.032
 TIMELINE_INTERVAL_S = 3
+EVENT_PATTERN = re.compile(
+    r"T(\S{10})\S* .*Node ((\d+) (?:judges node \3 (?:slow|degraded)|lost its session).*)"
+)
 REACTION_COUNTERS = ("elections_won_total", "evicted_members_total", "failed_proposals_total")
 
 
@@ -103,7 +108,7 @@ def run_workload(options: argparse.Namespace, workload: Workload, directory: Pat
         *(f"--set={assignment}" for assignment in options.set),
         *(f"--set={key}={value}" for key, value in values.items()),
         f"--broker-heap={options.broker_heap}",
-        "--load-heap=256m",
+        "--load-heap=1g",
         "--record-metrics",
         "--keep-logs",
         f"--report-dir={directory}",
@@ -147,9 +152,30 @@ def summarize_run(
         "recovery_goodput": round(recovery_count / max_recovery_count, 3),
         **{
             name: round(metrics.compute_increase(name, 0, end_s))
-            for name in (*REACTION_COUNTERS, "installed_snapshots_total")
+            for name in (
+                *REACTION_COUNTERS,
+                "installed_snapshots_total",
+                "ended_peer_sessions_total",
+            )
         },
     }
+
+
+def summarize_links(report: dict[str, Any], capacity_bytes: float) -> dict[str, float]:
+    """capacity_bytes is what one link could have carried in the measured window."""
+    links = report["run"]["description"]["links"].values()
+    drop_count = sum(link["queue_drops"] for link in links)
+    packet_count = drop_count + sum(link["packets"] for link in links)
+    return {
+        "link_utilization": round(mean(link["bytes"] for link in links) / capacity_bytes, 3),
+        "dropped_packet_share": round(drop_count / packet_count, 3),
+    }
+
+
+def list_health_events(directory: Path) -> list[str]:
+    """Returns the nodes' judgements of themselves, and their lost sessions."""
+    text = "".join(file.read_text() for file in directory.glob("*/logs/?-*.log"))
+    return sorted(" ".join(match.groups()[:2]) for match in EVENT_PATTERN.finditer(text))
 
 
 def main() -> int:
@@ -163,9 +189,14 @@ def main() -> int:
             shutil.copytree(directory, options.log_dir, ignore=shutil.ignore_patterns("*.socket"))
         report = json.loads((directory / f"{options.system}-1.json").read_text())
         metrics = read_metrics(directory, int(report["workload"]["warmup.s"]))
+        events = list_health_events(directory)
     if options.timeline:
+        print(*events, sep="\n")
         print_timeline(metrics, capacity, options.overload_s + options.recovery_s)
     summary = summarize_run(options, metrics, capacity)
+    link_bytes_per_second = workload.get_number("link.mbit") * 1e6 / 8
+    duration_s = options.overload_s + options.recovery_s
+    summary |= summarize_links(report, link_bytes_per_second * duration_s)
     check = report["check"]
     print(json.dumps({**summary, "verdict": check["verdict"], "violations": check["violations"]}))
     has_goodput = min(summary["overload_goodput"], summary["recovery_goodput"]) >= MIN_GOODPUT

@@ -8,8 +8,8 @@ import org.agrona.collections.LongArrayQueue;
  * See journal/overload-control.md.
  */
 final class ConnectionLoad {
-  /** A lower throughput, of both directions together, explains no lag. */
-  private static final double MIN_BYTES_PER_SECOND = 1e6;
+  /** A lower throughput, of both directions of all the node's connections, explains no lag. */
+  private static final double MIN_NODE_BYTES_PER_SECOND = 2e6;
 
   /** A link that was nearly full before the overload can lose this much to retransmissions. */
   private static final double THROUGHPUT_TOLERANCE = 0.1;
@@ -30,7 +30,9 @@ final class ConnectionLoad {
   /** For each unanswered probe, the bytes sent before it. Its response acknowledges them. */
   private final LongArrayQueue probeSentBytes = new LongArrayQueue();
 
+  private final ThroughputShortfall shortfall;
   private long acknowledgedBytes;
+  private long newBytes;
   private long deliveredBytes;
   private double recentBytesPerSecond;
 
@@ -45,6 +47,7 @@ final class ConnectionLoad {
 
   ConnectionLoad(HealthTimeouts timeouts) {
     this.timeouts = timeouts;
+    shortfall = new ThroughputShortfall(timeouts);
   }
 
   void recordProbe(long sentBytes) {
@@ -71,10 +74,17 @@ final class ConnectionLoad {
    * @param receivedBytes the total of the session
    * @param lagNanos the lag of the most recent probe
    * @param isOverloaded see {@link LinkLoad#isOverloaded}
+   * @param connectionCount the number of connections that share the node's throughput
    */
-  void recordTick(long receivedBytes, long lagNanos, boolean isOverloaded, long elapsedNanos) {
-    long newBytes = acknowledgedBytes + receivedBytes - deliveredBytes;
+  void recordTick(
+      long receivedBytes,
+      long lagNanos,
+      boolean isOverloaded,
+      int connectionCount,
+      long elapsedNanos) {
+    newBytes = acknowledgedBytes + receivedBytes - deliveredBytes;
     deliveredBytes += newBytes;
+    shortfall.recordTick(newBytes, lagNanos >= timeouts.lateResponseNanos(), elapsedNanos);
     double bytesPerSecond = 1e9 * (double) newBytes / (double) Math.max(1, elapsedNanos);
     recentBytesPerSecond += (bytesPerSecond - recentBytesPerSecond) / SMOOTHING_TICK_COUNT;
     if (lagNanos < timeouts.lateResponseNanos()) {
@@ -83,7 +93,8 @@ final class ConnectionLoad {
     } else {
       double tolerance = isOverloaded ? OVERLOADED_TOLERANCE : THROUGHPUT_TOLERANCE;
       double expectedBytesPerSecond =
-          Math.max(MIN_BYTES_PER_SECOND, (1 - tolerance) * usualBytesPerSecond);
+          Math.max(
+              MIN_NODE_BYTES_PER_SECOND / connectionCount, (1 - tolerance) * usualBytesPerSecond);
       long marginNanos = MAX_SURPLUS_TICK_COUNT * timeouts.activeTickNanos();
       deficitNanos =
           Math.clamp(
@@ -112,6 +123,16 @@ final class ConnectionLoad {
   boolean isBusierThan(ConnectionLoad other) {
     return isOverloaded()
         && (1 - THROUGHPUT_TOLERANCE) * recentBytesPerSecond > other.recentBytesPerSecond;
+  }
+
+  /** Returns the bytes that were delivered in the last tick, in both directions. */
+  long getNewBytes() {
+    return newBytes;
+  }
+
+  /** See {@link ThroughputShortfall#getNanos}. */
+  long getShortfallNanos() {
+    return shortfall.getNanos();
   }
 
   /** Returns the part of the last tick's lag that load explains. */

@@ -26,13 +26,13 @@ final class DelayMeter {
     private final Hysteresis hysteresis = new Hysteresis(timeouts.holdNanos());
     private long totalNanos;
 
-    void add(long delayNanos, long leakNanos, long nowNanos) {
+    void add(long delayNanos, long leakNanos, boolean isLoad, long nowNanos) {
       long limitNanos = timeouts.impairmentNanos();
       if (delayNanos > 0 && totalNanos > limitNanos / 2) {
         hysteresis.extend(nowNanos);
       }
       totalNanos = Math.min(Math.max(0, totalNanos - leakNanos) + delayNanos, limitNanos);
-      if (totalNanos == limitNanos) {
+      if (totalNanos == limitNanos && delayNanos > 0 && !isLoad) {
         hysteresis.trigger(reason, nowNanos);
       }
     }
@@ -82,10 +82,21 @@ final class DelayMeter {
    *
    * @param leaderDelayNanos the delay that counts towards {@link State#SLOW}
    * @param clientDelayNanos the delay that counts towards {@link State#DEGRADED}
+   * @param isLoad whether added load explains the delay, which then starts no judgement
    */
-  void addDelay(long leaderDelayNanos, long clientDelayNanos, long elapsedNanos, long nowNanos) {
-    slow.add(leaderDelayNanos, (long) (elapsedNanos * SLOW_TIME_SHARE), nowNanos);
-    degraded.add(clientDelayNanos, (long) (elapsedNanos * DEGRADED_TIME_SHARE), nowNanos);
+  void addDelay(
+      long leaderDelayNanos,
+      long clientDelayNanos,
+      boolean isLoad,
+      long elapsedNanos,
+      long nowNanos) {
+    slow.add(leaderDelayNanos, (long) (elapsedNanos * SLOW_TIME_SHARE), isLoad, nowNanos);
+    degraded.add(clientDelayNanos, (long) (elapsedNanos * DEGRADED_TIME_SHARE), isLoad, nowNanos);
+  }
+
+  /** Returns whether {@code delayNanos} would be an outlier beside peers without any delay. */
+  static boolean isNoticeable(long delayNanos) {
+    return computeLevel(delayNanos) >= MIN_OUTLIER_LEVEL;
   }
 
   int getPeakLevel() {

@@ -15,6 +15,7 @@ final class LocalMonitor {
   private final HealthTimeouts timeouts;
   private final DelayMeter disk;
   private final DelayMeter process;
+  private final SurgeDetector surge;
   private DiskSample lastSample = DiskSample.UNUSED;
   private long previousLatenessNanos;
   private long lastWriteNanos;
@@ -25,6 +26,19 @@ final class LocalMonitor {
     disk = new DelayMeter(timeouts, Reason.SLOW_DISK, timeouts.idleTickNanos());
     // Garbage collections pause all nodes, but at different times.
     process = new DelayMeter(timeouts, Reason.SLOW_PROCESS, timeouts.holdNanos() / 2);
+    surge = new SurgeDetector(timeouts);
+  }
+
+  /** Takes the bytes that the live connections have delivered in the last {@code elapsedNanos}. */
+  void sampleLoad(long newBytes, long latenessNanos, long elapsedNanos) {
+    long writeNanos = Math.max(lastWriteNanos, lastSample.runningWriteNanos());
+    surge.recordTick(
+        newBytes, DelayMeter.isNoticeable(Math.max(latenessNanos, writeNanos)), elapsedNanos);
+  }
+
+  /** Returns whether added load delays the loop or the disk. */
+  boolean isOverloaded() {
+    return surge.isSurging();
   }
 
   /** Takes the lateness of a timer that was set {@code elapsedNanos} ago. */
@@ -42,7 +56,12 @@ final class LocalMonitor {
       leaderDelayNanos = Math.min(limitNanos, pauseNanos + 2 * timeouts.activeTickNanos());
       clientDelayNanos = Math.min(limitNanos, pauseNanos);
     }
-    process.addDelay(leaderDelayNanos, clientDelayNanos, elapsedNanos - latenessNanos, nowNanos);
+    process.addDelay(
+        leaderDelayNanos,
+        clientDelayNanos,
+        surge.explainsDelays(),
+        elapsedNanos - latenessNanos,
+        nowNanos);
   }
 
   /** {@code latenessNanos} is the time for which the loop could not receive completed writes. */
@@ -70,7 +89,9 @@ final class LocalMonitor {
       // Writes bypass a gateway's slow disk, but its consumers read only what it has stored.
       clientDelayNanos = latencyNanos > timeouts.impairmentNanos() / 2 ? leaderDelayNanos : 0;
     }
-    disk.addDelay(leaderDelayNanos, clientDelayNanos, runningNanos, nowNanos);
+    // Writes need only two disks, so the throughput does not show a stall of the third.
+    boolean isLoad = surge.explainsDelays() && latencyNanos < timeouts.impairmentNanos();
+    disk.addDelay(leaderDelayNanos, clientDelayNanos, isLoad, runningNanos, nowNanos);
   }
 
   boolean hasImpairedDisk(long nowNanos) {

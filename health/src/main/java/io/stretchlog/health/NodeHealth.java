@@ -241,7 +241,13 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
   @Override
   public boolean shouldCampaign() {
     return RoutingPolicy.shouldCampaign(getStatus(self.nodeId()))
-        && !(isBackfilling() && hasImpairedNode());
+        && !(isBackfilling() && hasImpairedLeader());
+  }
+
+  /** A restarted broker can be slow while its code is cold, but it leads nothing yet. */
+  private boolean hasImpairedLeader() {
+    return peers.getAll().stream()
+        .anyMatch(peer -> peer.hasBeenStable && getStatus(peer.nodeId).isImpaired());
   }
 
   @Override
@@ -353,7 +359,9 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
     clockOffsetNanos += latenessNanos;
     scheduleTick();
     long nowNanos = readClock();
-    peers.judgePeers(linkLoad.isOverloaded(), nowNanos);
+    long newBytes = peers.sampleSessions(linkLoad.isOverloaded(), nowNanos);
+    local.sampleLoad(newBytes, latenessNanos, elapsedNanos);
+    peers.judgePeers(isOverloaded(), this::getStatus, nowNanos);
     linkLoad = peers.measureLinkLoad(this::getStatus, nowNanos);
     local.sampleLoop(latenessNanos, this::getUsualLoopLevel, elapsedNanos, nowNanos);
     local.sampleDisk(
@@ -369,6 +377,10 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
       setBrokerReport(self.nodeId(), brokerReporter.get());
     }
     updateStatuses();
+  }
+
+  private boolean isOverloaded() {
+    return linkLoad.isOverloaded() || local.isOverloaded();
   }
 
   /** A burst of one region's clients slows all its brokers, and is no fault of any. */
@@ -410,7 +422,7 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
 
   private void updateStatuses() {
     long nowNanos = readClock();
-    HealthReport.Builder report = HealthReport.newBuilder();
+    HealthReport.Builder report = HealthReport.newBuilder().setIsOverloaded(isOverloaded());
     BrokerReport brokerReport = findBrokerReport(self.nodeId());
     if (brokerReport != null) {
       report.setBroker(brokerReport);
@@ -482,6 +494,7 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
     if (condition.state().isWorseThan(State.RECOVERING)) {
       peer.recordImpairment(nowNanos);
     }
+    peer.hasBeenStable |= peer.isStable(nowNanos);
     return peer.isStable(nowNanos)
         ? condition
         : Condition.of(State.RECOVERING, Reason.RECENT_FAILURE).selectWorse(condition);

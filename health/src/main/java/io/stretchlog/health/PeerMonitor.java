@@ -54,9 +54,16 @@ final class PeerMonitor {
    */
   boolean awaitsHeartbeat;
 
+  /** Whether the present session has been stable, so that the peer may have got leaderships. */
+  boolean hasBeenStable;
+
   private boolean isConnected;
   private boolean isRelayed;
   private boolean isBusierThanReference;
+
+  /** The suspicion during an overload, which ends with its evidence unless a verdict follows. */
+  private Reason overloadSuspicion = Reason.NONE;
+
   private long incarnation;
   private long connectionNanos;
   private long disconnectionNanos = NEVER;
@@ -107,6 +114,8 @@ final class PeerMonitor {
     previousDisconnectionNanos = disconnectionNanos;
     disconnectionNanos = nowNanos;
     isConnected = false;
+    hasBeenStable = false;
+    overloadSuspicion = Reason.NONE;
     hasDrained |= hasFlag(PeerFlags.DRAINING) && hasFlag(PeerFlags.SERVING_CLIENTS);
     flags = 0;
     report = HealthReport.getDefaultInstance();
@@ -116,8 +125,10 @@ final class PeerMonitor {
     load.clearSession();
   }
 
-  /** Reads the session's counters. Call it once per tick. */
-  void sampleSession(Transport transport, boolean isOverloaded, long nowNanos) {
+  /** Reads the session's counters, once per tick. See {@link ConnectionLoad#recordTick}. */
+  void sampleSession(
+      Transport transport, boolean isOverloaded, int connectionCount, long nowNanos) {
+    overloadSuspicion = Reason.NONE;
     RoundTripTime previous = roundTripTime;
     roundTripTime = transport.getRoundTripTime(nodeId);
     isRelayed = transport.isRelayed(nodeId);
@@ -136,7 +147,8 @@ final class PeerMonitor {
     if (hasSlowRoundTrips(1)) {
       slowRoundTripNanos = nowNanos;
     }
-    sampleLoad(transport.getLiveTraffic(nodeId).receivedBytes(), isOverloaded, nowNanos);
+    sampleLoad(
+        transport.getLiveTraffic(nodeId).receivedBytes(), isOverloaded, connectionCount, nowNanos);
     lastSampleNanos = nowNanos;
   }
 
@@ -144,9 +156,11 @@ final class PeerMonitor {
    * Load excuses a suspected peer or a very long queue only if the reference carries less, and so
    * has not shown that it would do better.
    */
-  private void sampleLoad(long receivedBytes, boolean isOverloaded, long nowNanos) {
+  private void sampleLoad(
+      long receivedBytes, boolean isOverloaded, int connectionCount, long nowNanos) {
     long lagNanos = getRecentLagNanos(nowNanos);
-    load.recordTick(receivedBytes, lagNanos, isOverloaded, nowNanos - lastSampleNanos);
+    load.recordTick(
+        receivedBytes, lagNanos, isOverloaded, connectionCount, nowNanos - lastSampleNanos);
     boolean isExcused =
         isBusierThanReference
             || (!suspicion.isActive(nowNanos) && lagNanos < timeouts.maxQueueingNanos());
@@ -176,8 +190,9 @@ final class PeerMonitor {
    * Updates the suspicion of a peer in another region, and of the link to it.
    *
    * @param queueingNanos the longest recent delay that load has caused on any connection
+   * @param isOverloaded whether this node or a peer reports an overload
    */
-  void compareWith(PeerMonitor reference, long queueingNanos, long nowNanos) {
+  void compareWith(PeerMonitor reference, long queueingNanos, boolean isOverloaded, long nowNanos) {
     isBusierThanReference = load.isBusierThan(reference.load);
     // A slow path delays probes and heartbeats alike. On a full link, only the probes also wait in
     // the sender's queue. A path that is faster than the reference's queue is no worse than it.
@@ -201,7 +216,9 @@ final class PeerMonitor {
     boolean isOnlyFault =
         !reference.suspicion.isActive(nowNanos)
             && nowNanos - reference.slowRoundTripNanos > timeouts.holdNanos();
-    if (reason != Reason.NONE && isOnlyFault) {
+    if (isOverloaded && reason != Reason.FLAPPING && !isConfirmedFault(nowNanos)) {
+      judgeDuringOverload(reference, isPathSlow, nowNanos);
+    } else if (reason != Reason.NONE && isOnlyFault) {
       suspicion.trigger(reason, nowNanos);
     } else if (reason != Reason.NONE
         || lateDurationNanos >= timeouts.impairmentNanos() / 3
@@ -210,6 +227,7 @@ final class PeerMonitor {
     }
     int minInterruptionCount = lateDurationNanos > timeouts.impairmentNanos() / 2 ? 2 : 3;
     if (isOnlyFault
+        && !isOverloaded
         && probes.getInterruptionCount() >= minInterruptionCount
         && interruptionReferenceCount >= 2 * MIN_REFERENCE_MESSAGE_COUNT) {
       interruptions.trigger(Reason.INTERRUPTIONS, nowNanos);
@@ -220,11 +238,52 @@ final class PeerMonitor {
     }
   }
 
+  /**
+   * Full links lose packets and queue unequally, so lag is no evidence. A suspicion takes a loss of
+   * throughput, and no hold makes it overlap with another region's later one.
+   */
+  private void judgeDuringOverload(PeerMonitor reference, boolean isPathSlow, long nowNanos) {
+    suspicion.reset();
+    long minLagNanos =
+        Math.max(timeouts.impairmentNanos(), 2 * reference.getRecentLagNanos(nowNanos));
+    if (load.getShortfallNanos() < timeouts.impairmentNanos() * 2 / 3
+        || getRecentLagNanos(nowNanos) < minLagNanos
+        || !reference.isHeard(nowNanos)
+        || reference.suspicion.isActive(nowNanos)
+        || isReturning(nowNanos)) {
+      return;
+    }
+    overloadSuspicion = Reason.LATE_RESPONSES;
+    if (isPathSlow && hasSlowerPathThan(reference)) {
+      suspicion.trigger(Reason.SLOW_LINK, nowNanos);
+    } else if (isImpaired(nowNanos)) {
+      suspicion.trigger(Reason.LATE_RESPONSES, nowNanos);
+    }
+  }
+
+  /** Returns whether others share the suspicion, or heartbeats have shown a slow path. */
+  private boolean isConfirmedFault(long nowNanos) {
+    return suspicion.isActive(nowNanos)
+        && (isImpaired(nowNanos) || hasLinkFault(nowNanos) || hasSlowRoundTrips(1));
+  }
+
+  private boolean isImpaired(long nowNanos) {
+    return nowNanos - impairmentNanos < timeouts.impairmentNanos();
+  }
+
+  /** A returning peer's responses queue behind its backlog, and it leads nothing yet. */
+  private boolean isReturning(long nowNanos) {
+    return disconnectionCount > 0 && nowNanos - connectionNanos < timeouts.leaderReturnNanos();
+  }
+
+  private boolean hasSlowerPathThan(PeerMonitor reference) {
+    return hasSlowRoundTrips(1)
+        && getExcessRoundTripNanos() > 3 * reference.getExcessRoundTripNanos();
+  }
+
   private Reason findFault(
       PeerMonitor reference, boolean isPathSlow, long lateDurationNanos, long nowNanos) {
-    if (isPathSlow
-        && hasSlowRoundTrips(1)
-        && getExcessRoundTripNanos() > 3 * reference.getExcessRoundTripNanos()) {
+    if (isPathSlow && hasSlowerPathThan(reference)) {
       return Reason.SLOW_LINK;
     }
     if (isFlapping(nowNanos) && reference.connectionNanos < previousDisconnectionNanos) {
@@ -233,10 +292,9 @@ final class PeerMonitor {
     if (hasStalled(timeouts.impairmentNanos(), reference, nowNanos)
         || (lateDurationNanos >= timeouts.impairmentNanos()
             && referenceMessageCount >= MIN_REFERENCE_MESSAGE_COUNT)) {
-      // A returning peer's responses queue behind its backlog, and it leads nothing yet.
-      boolean isReturning =
-          disconnectionCount > 0 && nowNanos - connectionNanos < timeouts.leaderReturnNanos();
-      return isReturning && !suspicion.isActive(nowNanos) ? Reason.NONE : Reason.LATE_RESPONSES;
+      return isReturning(nowNanos) && !suspicion.isActive(nowNanos)
+          ? Reason.NONE
+          : Reason.LATE_RESPONSES;
     }
     return Reason.NONE;
   }
@@ -246,14 +304,19 @@ final class PeerMonitor {
     if (suspicion.isActive(nowNanos)) {
       return suspicion.getReason(nowNanos);
     }
+    if (overloadSuspicion != Reason.NONE) {
+      return overloadSuspicion;
+    }
     return hasLinkFault(nowNanos) || (isActive && !hasDirectSession())
         ? Reason.NO_SESSION
         : interruptions.getReason(nowNanos);
   }
 
   /** Returns whether to ask the third region now, so that its answer precedes a suspicion. */
-  boolean isResponseOverdue(long nowNanos) {
-    return getPendingLagNanos(nowNanos) > timeouts.impairmentNanos() / 2;
+  boolean isResponseOverdue(boolean isOverloaded, long nowNanos) {
+    long delayNanos =
+        isOverloaded && isActive ? load.getShortfallNanos() : getPendingLagNanos(nowNanos);
+    return delayNanos > timeouts.impairmentNanos() / 2;
   }
 
   /** Returns whether the link is cut or slow, although the third region reaches the peer. */

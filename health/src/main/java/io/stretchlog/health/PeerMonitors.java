@@ -42,6 +42,9 @@ final class PeerMonitors {
   /** By suspect, and then by the region of the nodes that suspect it. */
   private final Map<Integer, Map<String, Reason>> suspicions = new HashMap<>();
 
+  /** Whether this node or an unimpaired peer has reported an overload at the last tick. */
+  private boolean isClusterOverloaded;
+
   PeerMonitors(Transport transport, HealthTimeouts timeouts) {
     this.transport = transport;
     this.timeouts = timeouts;
@@ -79,13 +82,28 @@ final class PeerMonitors {
     }
   }
 
-  /** Samples every session, and updates this node's suspicions. */
-  void judgePeers(boolean isOverloaded, long nowNanos) {
+  /** Samples every session, and returns the bytes that they have delivered since the last call. */
+  long sampleSessions(boolean hasOverloadedLink, long nowNanos) {
+    int activeCount = (int) peers.values().stream().filter(peer -> peer.isActive).count();
+    long newBytes = 0;
+    for (PeerMonitor peer : peers.values()) {
+      peer.sampleSession(transport, hasOverloadedLink, Math.max(2, activeCount), nowNanos);
+      newBytes += peer.load.getNewBytes();
+    }
+    return newBytes;
+  }
+
+  /** Updates this node's suspicions. {@code isOverloaded} is about this node alone. */
+  void judgePeers(boolean isOverloaded, IntFunction<NodeStatus> statuses, long nowNanos) {
+    // The load of other brokers delays this node's connections too, if they share a link.
+    isClusterOverloaded = isOverloaded;
     long peakQueueingNanos = 0;
     for (PeerMonitor peer : peers.values()) {
-      peer.sampleSession(transport, isOverloaded, nowNanos);
+      isClusterOverloaded |=
+          peer.report.getIsOverloaded() && !statuses.apply(peer.nodeId).isImpaired();
       peakQueueingNanos = Math.max(peakQueueingNanos, peer.load.getPeakQueueingNanos());
     }
+    transport.setOverloaded(isClusterOverloaded);
     List<PeerMonitor> references = new ArrayList<>();
     for (List<PeerMonitor> candidates : referencesByRegion.values()) {
       references.add(selectMedian(candidates, peer -> peer.getPeakLagNanos(nowNanos)));
@@ -94,7 +112,7 @@ final class PeerMonitors {
     for (PeerMonitor peer : peers.values()) {
       PeerMonitor reference = findOutsideRegion(references, peer.region);
       if (reference != null && !isLocal(peer)) {
-        peer.compareWith(reference, peakQueueingNanos, nowNanos);
+        peer.compareWith(reference, peakQueueingNanos, isClusterOverloaded, nowNanos);
       } else if (reference != null
           && listAccusingRegions(peer).stream().anyMatch(region -> !region.equals(peer.region))) {
         // Without a second region, the fault could be this node's own packet loss.
@@ -103,7 +121,7 @@ final class PeerMonitors {
     }
   }
 
-  /** Summarizes the connections to the peers that have no fault. */
+  /** Summarizes the connections to the active peers that have no fault. */
   LinkLoad measureLinkLoad(IntFunction<NodeStatus> statuses, long nowNanos) {
     boolean isAnyOverloaded = false;
     boolean isLeaderOverloaded = false;
@@ -111,7 +129,7 @@ final class PeerMonitors {
     long maxLeaderLagNanos = 0;
     for (PeerMonitor peer : peers.values()) {
       NodeStatus status = statuses.apply(peer.nodeId);
-      if (status.isImpaired() || peer.hasLinkFault(nowNanos)) {
+      if (!peer.isActive || status.isImpaired() || peer.hasLinkFault(nowNanos)) {
         continue;
       }
       long lagNanos = peer.getRecentLagNanos(nowNanos);
@@ -124,8 +142,8 @@ final class PeerMonitors {
     }
     // Writes yield to a peer that has just returned only if they queue anyway.
     return isAnyOverloaded
-        ? new LinkLoad(true, isLeaderOverloaded ? maxLagNanos : maxLeaderLagNanos)
-        : LinkLoad.NONE;
+        ? new LinkLoad(true, true, isLeaderOverloaded ? maxLagNanos : maxLeaderLagNanos)
+        : new LinkLoad(false, isClusterOverloaded, 0);
   }
 
   /** Returns the typical level, in the bits of {@code mask}, of the slower other region. */
@@ -187,13 +205,17 @@ final class PeerMonitors {
     }
     for (PeerMonitor peer : peers.values()) {
       peer.setAccused(suspicions.containsKey(peer.nodeId), nowNanos);
+      // A full link can lose 500 ms of one session's packets. A dead peer is silent to all nodes.
+      transport.setHeartbeatTimeoutExtended(peer.nodeId, isClusterOverloaded && !peer.isAccused());
       if (peer.contradictsAccusation(nowNanos)) {
         report.addResponsiveNodeIds(peer.nodeId);
       }
       Reason reason = peer.getSuspicion(nowNanos);
       boolean confirmsSilence =
           !peer.isConnected() && !isLocal(peer) && listAccusingRegions(peer).contains(peer.region);
-      if (reason != Reason.NONE || peer.isResponseOverdue(nowNanos) || confirmsSilence) {
+      if (reason != Reason.NONE
+          || peer.isResponseOverdue(isClusterOverloaded, nowNanos)
+          || confirmsSilence) {
         report.putSuspicions(peer.nodeId, reason.ordinal());
         addSuspicion(peer.nodeId, self.region(), reason);
       }

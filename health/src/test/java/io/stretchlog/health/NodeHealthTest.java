@@ -285,6 +285,32 @@ class NodeHealthTest {
     assertThat(views.get(1).listBrokerReports()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "11000, false"})
+  void aBackfillingBrokerKeepsItsGroupsBesideASlowOneThatLeadsNone(
+      long stableMillis, boolean expected) {
+    SimulatedNode node = network.startNode(4, "a", 4);
+    List.of(11, 21)
+        .forEach(peerId -> {
+          node.getTransport().declarePeer(SimulatedNetwork.getAddress(peerId, regions.get(peerId)));
+          nodes.get(peerId).getTransport().declarePeer(node.getAddress());
+        });
+    NodeHealth health =
+        new NodeHealth(
+            node.getLoop(), node.getTransport(), Node.Role.BROKER, () -> DiskSample.UNUSED, 10_000);
+    health.watchBrokers(List.of(11, 21));
+    health.setBackfilling(true);
+    scheduler.runForMillis(1_000 + stableMillis);
+    for (int round = 0; round < 60; round++) {
+      nodes.get(21).getLoop().pauseThread();
+      scheduler.runForMillis(120);
+      nodes.get(21).resume();
+      scheduler.runForMillis(10);
+    }
+    assertThat(health.getStatus(21).isImpaired()).isTrue();
+    assertThat(health.shouldCampaign()).isEqualTo(expected);
+  }
+
   private Reason getReason(int observerNodeId, int nodeId) {
     return views.get(observerNodeId).getStatus(nodeId).reason();
   }

@@ -31,6 +31,20 @@ class LivenessTest {
   }
 
   @Test
+  void anExtendedTimeoutOutlastsASilenceUntilItIsWithdrawn() {
+    SimulatedMesh mesh = new SimulatedMesh(1, 3);
+    mesh.scheduler.runForMillis(500);
+    Transport transport = mesh.nodes[0].getTransport();
+    transport.setHeartbeatTimeoutExtended(1, true);
+    mesh.network.isolateRegion("b");
+    mesh.scheduler.runForMillis(1_500);
+    assertThat(mesh.isDisconnected(0, 1)).isFalse();
+
+    transport.setHeartbeatTimeoutExtended(1, false);
+    mesh.scheduler.runUntil(() -> mesh.isDisconnected(0, 1), 110);
+  }
+
+  @Test
   void sessionsFormAndLastAtARoundTripOf1500Millis() {
     SimulatedMesh mesh = new SimulatedMesh(1, 3);
     mesh.network.isolateRegion("b");

@@ -37,8 +37,11 @@ public final class LogChecker {
       BitSet received = receivedByGroup.getOrDefault(group, new BitSet());
       BitSet missing = (BitSet) acknowledged.clone();
       missing.andNot(received);
+      String detail = name + " group=" + group;
+      int skippedCount = missing.get(0, received.length()).cardinality();
+      findings.addViolation(Violation.SKIPPED_BY_GROUP, skippedCount, detail);
       findings.addViolation(
-          Violation.NOT_DELIVERED_TO_GROUP, missing.cardinality(), name + " group=" + group);
+          Violation.NOT_DELIVERED_TO_GROUP, missing.cardinality() - skippedCount, detail);
       findings.addTotal("distinct_deliveries", received.cardinality());
     }
     findings.addTotal("partitions", 1);

@@ -27,6 +27,7 @@ class LogCheckerTest {
   private final Findings findings = Findings.createEmpty();
 
   private int offsetGapIndex = Integer.MAX_VALUE;
+  private int firstConsumedOffset;
 
   @Test
   void acceptsValidHistory() {
@@ -147,6 +148,13 @@ class LogCheckerTest {
     assertThat(findViolations()).containsExactly(Violation.NOT_DELIVERED_TO_GROUP);
   }
 
+  @Test
+  void reportsSkippedRecordSeparately() {
+    firstConsumedOffset = 1;
+    consumed.removeFirst();
+    assertThat(findViolations()).containsExactly(Violation.SKIPPED_BY_GROUP);
+  }
+
   private Set<Violation> findViolations() {
     AckDigest acks =
         IntStream.range(0, acknowledged.size())
@@ -156,7 +164,7 @@ class LogCheckerTest {
     for (int index = 0; index < stored.size(); index++) {
       log.appendRecord(index < offsetGapIndex ? index : index + 1, stored.get(index));
     }
-    DeliveredRange range = DeliveredRange.createEmpty(0, 0, 0, 0);
+    DeliveredRange range = DeliveredRange.createEmpty(0, 0, firstConsumedOffset, 0);
     for (long id : consumed) {
       range = range.withNextRecord(id);
     }

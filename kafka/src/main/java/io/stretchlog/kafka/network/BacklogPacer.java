@@ -46,6 +46,10 @@ final class BacklogPacer {
         minBytesPerSecond, capacityBytesPerSecond / (1 + riseMillis / HALVING_RISE_MILLIS));
   }
 
+  boolean isAtMinimum() {
+    return getBytesPerSecond() <= minBytesPerSecond;
+  }
+
   /**
    * Adjusts the rate after one interval.
    *

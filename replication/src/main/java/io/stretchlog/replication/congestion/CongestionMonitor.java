@@ -38,6 +38,9 @@ public final class CongestionMonitor {
   /** Covers the time that producers need to reconnect. */
   private static final long BACKLOG_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
+  /** The intervals for which a backlog's minimum rate must leave other regions' writes waiting. */
+  private static final int SHARING_INTERVAL_COUNT = 40;
+
   private static final long REPORT_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final long MAX_NOISE_NANOS = MILLISECONDS.toNanos(15);
   private static final int SMOOTHING_SAMPLE_COUNT = 16;
@@ -68,6 +71,9 @@ public final class CongestionMonitor {
   private int localDelayMillis;
   private int localRiseMillis = NOT_REPORTED;
   private long backlogDeadlineNanos;
+  private int starvedIntervalCount;
+  private boolean hasWaitingWrites;
+  private long lastWaitNanos;
   private boolean isDisconnected;
   private long disconnectionNanos;
 
@@ -102,6 +108,20 @@ public final class CongestionMonitor {
     localRiseMillis = convertToMillis(recentNanos - roundTripNanos - overheadNanos - noiseNanos);
   }
 
+  /** Records whether requests have waited for this gateway's window in the last interval. */
+  public void recordWaitingWrites(boolean hasWaited) {
+    lastWaitNanos = hasWaited ? loop.nanoTime() : lastWaitNanos;
+    hasWaitingWrites =
+        hasWaited || (hasWaitingWrites && loop.nanoTime() - lastWaitNanos < REPORT_TIMEOUT_NANOS);
+  }
+
+  /** Returns whether requests wait for a window in every other region that has live writes. */
+  private boolean hasWaitingPeerWrites() {
+    return findAgreedValue(header ->
+        header.hasLatencyRiseMillis() ? (header.getHasWaitingWrites() ? 1 : 0) : NOT_REPORTED)
+        > 0;
+  }
+
   /** Records an interval without a response, so that one slow write is not reported for long. */
   public void decayLocalLatency() {
     localRiseMillis = Math.floorDiv(localRiseMillis, 2);
@@ -110,12 +130,28 @@ public final class CongestionMonitor {
   /** Records that this gateway has no writes. */
   public void clearLocalLatency() {
     localDelayMillis = 0;
+    hasWaitingWrites = false;
     localRiseMillis = NOT_REPORTED;
   }
 
   /** Returns whether this gateway's writes are a backlog, and not live traffic. */
   public boolean hasBacklog() {
     return loop.nanoTime() - backlogDeadlineNanos < 0;
+  }
+
+  /** Returns whether this gateway has a backlog that must yield to other regions' writes. */
+  public boolean shouldYield() {
+    return hasBacklog() && starvedIntervalCount < SHARING_INTERVAL_COUNT;
+  }
+
+  /**
+   * Records an interval of a backlog. If live writes exceed the capacity without it, a backlog that
+   * yielded would only leave its region's links idle, so it gets an equal share meanwhile.
+   */
+  public void recordBacklogInterval(boolean isAtMinimumRate) {
+    boolean isStarved = hasWaitingPeerWrites() && (isAtMinimumRate || !shouldYield());
+    starvedIntervalCount =
+        isStarved ? Math.min(starvedIntervalCount + 1, SHARING_INTERVAL_COUNT) : 0;
   }
 
   /** Makes {@link #hasBacklog} hold for the next seconds. */
@@ -134,6 +170,7 @@ public final class CongestionMonitor {
       disconnectionNanos = loop.nanoTime();
     } else if (isDisconnected && loop.nanoTime() - disconnectionNanos >= MIN_OUTAGE_NANOS) {
       markBacklog();
+      starvedIntervalCount = 0;
       returnListener.run();
     }
     isDisconnected = !hasAnyPeer;
@@ -151,6 +188,17 @@ public final class CongestionMonitor {
                 ? header.getQueueingDelayMillis()
                 : NOT_REPORTED);
     return MILLISECONDS.toNanos(Math.max(localDelayMillis, peerDelayMillis));
+  }
+
+  /** Returns the longest such delay of any gateway, so that all of them react to the same value. */
+  public long getMaxQueueingDelayNanos() {
+    int delayMillis = localDelayMillis;
+    for (PeerReport report : reports.values()) {
+      if (isRelevant(report)) {
+        delayMillis = Math.max(delayMillis, report.header().getQueueingDelayMillis());
+      }
+    }
+    return MILLISECONDS.toNanos(delayMillis);
   }
 
   /**
@@ -178,14 +226,17 @@ public final class CongestionMonitor {
     return hasBacklog() && getPeerLatencyRiseMillis() > MAX_LATENCY_RISE_MILLIS / 2;
   }
 
-  /** Adds this node's measurements to {@code header}, unless they are those of a backlog. */
+  /** Adds this node's measurements to {@code header}, unless {@link #shouldYield} holds. */
   public void fillHeader(PeerBatch.Builder header) {
-    if (hasBacklog()) {
+    if (shouldYield()) {
       return;
     }
     header.setStoragePressurePercent((int) (100 * signals.storagePressure().getAsDouble()));
     if (localRiseMillis != NOT_REPORTED) {
-      header.setQueueingDelayMillis(localDelayMillis).setLatencyRiseMillis(localRiseMillis);
+      header
+          .setQueueingDelayMillis(localDelayMillis)
+          .setLatencyRiseMillis(localRiseMillis)
+          .setHasWaitingWrites(hasWaitingWrites);
     }
   }
 

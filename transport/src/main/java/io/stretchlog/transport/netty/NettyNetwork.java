@@ -20,11 +20,32 @@ final class NettyNetwork implements Network {
   private final Loops loops;
   private final SocketDialer dialer;
   private final @Nullable PeerTls tls;
+  private final SocketOptions socketOptions;
+  private boolean isOverloaded;
+  private boolean isPacing;
 
-  NettyNetwork(Loops loops, SocketDialer dialer, @Nullable PeerTls tls) {
+  NettyNetwork(
+      Loops loops, SocketDialer dialer, SocketOptions socketOptions, @Nullable PeerTls tls) {
     this.loops = loops;
     this.dialer = dialer;
+    this.socketOptions = socketOptions;
     this.tls = tls;
+  }
+
+  @Override
+  public void setOverloaded(boolean newValue) {
+    isOverloaded = newValue;
+    if (isOverloaded && !isPacing) {
+      updatePacingRates();
+    }
+  }
+
+  private void updatePacingRates() {
+    isPacing = isOverloaded;
+    socketOptions.updatePacingRates(isPacing);
+    if (isPacing) {
+      loops.core().scheduleMillis(PacingLimit.INTERVAL_MILLIS, this::updatePacingRates);
+    }
   }
 
   @Override

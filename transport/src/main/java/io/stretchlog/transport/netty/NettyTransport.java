@@ -46,7 +46,7 @@ public final class NettyTransport implements AutoCloseable {
             new NodeInfo(address, config.diskId(), new SecureRandom().nextLong()),
             Release.CURRENT,
             config.sessionOptions(),
-            new NettyNetwork(loops, dialer, tls),
+            new NettyNetwork(loops, dialer, socketOptions, tls),
             loops.core(),
             loops.control());
     created.complete(transport);

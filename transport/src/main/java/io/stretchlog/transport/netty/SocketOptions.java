@@ -7,6 +7,8 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -25,6 +27,7 @@ final class SocketOptions {
   private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
 
   private final AtomicReference<@Nullable String> congestionControl;
+  private final Map<SocketChannel, SocketPacer> pacers = new ConcurrentHashMap<>();
 
   SocketOptions(@Nullable String congestionControl) {
     this.congestionControl = new AtomicReference<>(congestionControl);
@@ -50,6 +53,8 @@ final class SocketOptions {
       if (setCongestionControl(channel, name)) {
         if (name.equals(BBR)) {
           scheduleBbrRestarts(channel);
+          pacers.put(channel, new SocketPacer(channel));
+          channel.closeFuture().addListener(_ -> pacers.remove(channel));
         }
         return;
       }
@@ -59,6 +64,12 @@ final class SocketOptions {
     if (congestionControl.getAndSet(null) != null) {
       LOG.warn("Cannot use TCP congestion control '{}', using the default: {}", name, problem);
     }
+  }
+
+  /** Runs {@link SocketPacer#updateRate} for every socket that uses BBR. Thread-safe. */
+  void updatePacingRates(boolean isOverloaded) {
+    pacers.forEach(
+        (channel, pacer) -> channel.eventLoop().execute(() -> pacer.updateRate(isOverloaded)));
   }
 
   /**

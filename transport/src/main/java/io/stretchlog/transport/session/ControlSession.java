@@ -269,7 +269,7 @@ final class ControlSession implements Link.Listener {
 
   private long getTimeoutMillis() {
     // The first heartbeat takes a whole round trip, which may exceed the short timeout.
-    int factor = isReceivingFast() ? 1 : SLOW_TIMEOUT_FACTOR;
+    int factor = isReceivingFast() && !state.isTimeoutExtended ? 1 : SLOW_TIMEOUT_FACTOR;
     return context.options().heartbeatTimeoutMillis() * factor;
   }
 

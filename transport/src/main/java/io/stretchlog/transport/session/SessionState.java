@@ -27,6 +27,7 @@ final class SessionState {
 
   volatile @Nullable Link liveLink;
   volatile @Nullable Link bulkLink;
+  volatile boolean isTimeoutExtended;
 
   /** Written by the control loop. */
   volatile RoundTripTime roundTripTime = RoundTripTime.UNKNOWN;

@@ -1,0 +1,60 @@
+package io.stretchlog.transport.netty;
+
+/**
+ * The highest rate of one socket on an overloaded link. BBR ignores loss, so several saturated
+ * connections lose a fifth of their packets, and some then stall for seconds. This limit falls
+ * while the loss is higher than a lossy path explains. See journal/overload-control.md.
+ */
+final class PacingLimit {
+  static final long INTERVAL_MILLIS = 200;
+
+  /** The share of retransmitted bytes at which the limit starts. */
+  private static final double START_LOSS = 0.05;
+
+  /** The limit falls above this loss, plus the term below. */
+  private static final double TOLERATED_LOSS = 0.01;
+
+  /** Times the square root of the rate. Slow sockets tolerate more, so the shares converge. */
+  private static final double FAIRNESS_FACTOR = 20;
+
+  private static final double MAX_DECREASE = 0.15;
+
+  /** The added growth for each interval in a row that had no more than the tolerated loss. */
+  private static final double GROWTH_STEP = 0.01;
+
+  /** After this many such intervals, the link has room and the limit ends. */
+  private static final int MAX_QUIET_INTERVAL_COUNT = 15;
+
+  /** A limit far above the rate would take seconds to have an effect. */
+  private static final double MAX_RATE_RATIO = 1.5;
+
+  private static final double MIN_BYTES_PER_SECOND = 200e3;
+  private static final long MIN_SAMPLE_BYTES = 30_000;
+  private static final int SMOOTHING_INTERVAL_COUNT = 4;
+
+  private double limitBytesPerSecond = Double.POSITIVE_INFINITY;
+  private double sentBytesPerSecond;
+  private int quietIntervalCount;
+
+  /** Returns the limit after an interval, or infinity. {@code sentBytes} has the resent ones. */
+  double recordInterval(long sentBytes, long resentBytes) {
+    double loss = sentBytes < MIN_SAMPLE_BYTES ? 0 : (double) resentBytes / (double) sentBytes;
+    double bytesPerSecond = 1e3 * (double) sentBytes / INTERVAL_MILLIS;
+    sentBytesPerSecond += (bytesPerSecond - sentBytesPerSecond) / SMOOTHING_INTERVAL_COUNT;
+    quietIntervalCount = loss > TOLERATED_LOSS ? 0 : quietIntervalCount + 1;
+    if (quietIntervalCount > MAX_QUIET_INTERVAL_COUNT) {
+      limitBytesPerSecond = Double.POSITIVE_INFINITY;
+    } else if (Double.isFinite(limitBytesPerSecond)) {
+      double change = TOLERATED_LOSS + FAIRNESS_FACTOR / Math.sqrt(limitBytesPerSecond) - loss;
+      if (change < 0) {
+        limitBytesPerSecond = Math.min(limitBytesPerSecond, MAX_RATE_RATIO * sentBytesPerSecond);
+      }
+      limitBytesPerSecond *= 1 + Math.max(change, -MAX_DECREASE) + GROWTH_STEP * quietIntervalCount;
+    } else if (loss > START_LOSS) {
+      sentBytesPerSecond = Math.max(sentBytesPerSecond, bytesPerSecond);
+      limitBytesPerSecond = sentBytesPerSecond;
+    }
+    limitBytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, limitBytesPerSecond);
+    return limitBytesPerSecond;
+  }
+}
