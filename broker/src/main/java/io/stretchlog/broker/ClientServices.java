@@ -76,6 +76,7 @@ public final class ClientServices {
     groups.registerHandlers(kafka.getRegistry());
     new InspectionHandler(node, groups, kafka.getTrafficSampler()).registerService(transport);
     node.setOffsetsHost(groups);
+    node.getPartitionNode().setTransactionCoordinator(groups.getTransactionClient());
     agent.addDrainListener(() -> updateRedirection(agent));
     agent.setClientDrainCondition(kafka::isDrained);
   }

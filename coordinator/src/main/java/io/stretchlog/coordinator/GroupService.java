@@ -63,6 +63,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
   private final ReplicaQuotas replicaQuotas;
   private final ListedShards listedShards;
   private final TransactionHost transactions;
+  private final TransactionClient transactionClient;
   private final TransactionGateway transactionGateway;
   private final int maxTransactionTimeoutMillis;
   private final long incarnation;
@@ -106,6 +107,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     var client =
         new TransactionClient(
             new RegionalProposer(groups, router), metadata::getImage, clock::getTimeMillis, region);
+    transactionClient = client;
     transactions =
         new TransactionHost(
             loop,
@@ -223,6 +225,10 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
    */
   public Map<String, Long> measureTransactionAges() {
     return transactions.measureAgesMillis(metadata.getImage());
+  }
+
+  public TransactionClient getTransactionClient() {
+    return transactionClient;
   }
 
   /** Stops the coordinators; their open requests move to the next leaders. */

@@ -7,6 +7,7 @@ import io.stretchlog.kafka.admin.ConfigHandlers;
 import io.stretchlog.kafka.admin.MetadataBarrier;
 import io.stretchlog.kafka.admin.OffsetHandlers;
 import io.stretchlog.kafka.admin.PlacementHandlers;
+import io.stretchlog.kafka.admin.ProducerHandlers;
 import io.stretchlog.kafka.admin.QuotaHandlers;
 import io.stretchlog.kafka.admin.TopicHandlers;
 import io.stretchlog.kafka.admin.UserHandlers;
@@ -145,6 +146,7 @@ public final class KafkaService {
             failover::rewriteMetadata)
         .registerHandlers(registry);
     new OffsetHandlers(view, backend.partitions()).registerHandlers(registry);
+    new ProducerHandlers(view, backend.partitions()).registerHandlers(registry);
     new TopicHandlers(view, controller).registerHandlers(registry);
     new ConfigHandlers(view, controller, config::getTuning).registerHandlers(registry);
     new PlacementHandlers(view, controller).registerHandlers(registry);

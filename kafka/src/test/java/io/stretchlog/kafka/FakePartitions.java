@@ -5,11 +5,14 @@ import io.stretchlog.partition.AppendListener;
 import io.stretchlog.partition.OffsetResult;
 import io.stretchlog.partition.PartitionError;
 import io.stretchlog.partition.PartitionSettings;
+import io.stretchlog.partition.PartitionTransactions;
 import io.stretchlog.partition.PartitionView;
 import io.stretchlog.partition.Partitions;
 import io.stretchlog.partition.ProducerBatch;
+import io.stretchlog.partition.ReadRequest;
 import io.stretchlog.partition.ReadResult;
 import io.stretchlog.partition.TestProducerTable;
+import io.stretchlog.partition.transaction.TransactionView;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.records.BatchHeader;
 import io.stretchlog.records.BatchRecords;
@@ -24,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /** In-memory partitions whose delays and failures a test controls. Used on the event loop. */
@@ -186,7 +190,23 @@ final class FakePartitions implements Partitions {
         sizeBytes += chunk.bytes().length;
       }
     }
-    return new ReadResult(PartitionError.NONE, log.startOffset, log.endOffset, chunks, sizeBytes);
+    return new ReadResult(
+        PartitionError.NONE,
+        log.startOffset,
+        log.endOffset,
+        chunks,
+        sizeBytes,
+        TransactionView.NONE);
+  }
+
+  @Override
+  public PartitionTransactions getTransactions() {
+    return new DisabledTransactions();
+  }
+
+  @Override
+  public void read(long groupId, ReadRequest request, Consumer<ReadResult> callback) {
+    read(groupId, request.offset(), request.maxBytes(), request.maxWaitMillis(), callback);
   }
 
   @Override
@@ -220,7 +240,7 @@ final class FakePartitions implements Partitions {
     boolean isReadable = !forwardingGroupIds.contains(groupId);
     return hasReplica(groupId)
         ? new PartitionView(
-            log.startOffset, log.endOffset, log.endOffset, isReadable, !isLeaderless)
+            log.startOffset, log.endOffset, TransactionView.NONE, isReadable, !isLeaderless)
         : null;
   }
 
@@ -257,7 +277,8 @@ final class FakePartitions implements Partitions {
   }
 
   @Override
-  public void listOffset(long groupId, long timestamp, Consumer<OffsetResult> callback) {
+  public void listOffset(
+      long groupId, long timestamp, IsolationLevel isolation, Consumer<OffsetResult> callback) {
     if (holdsLookups) {
       heldLookups.add(() -> answerLookup(groupId, timestamp, callback));
     } else {

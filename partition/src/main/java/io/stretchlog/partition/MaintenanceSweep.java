@@ -11,8 +11,9 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
 /**
- * Visits every local replica once per sweep, for retention, compaction and producer eviction. One
- * timer serves all replicas, and each tick takes a slice of them, so the loop never pauses long.
+ * Visits every local replica once per sweep, for retention, compaction, producer eviction and
+ * orphans. One timer serves all replicas, and each tick takes a slice of them, so the loop never
+ * pauses long.
  */
 final class MaintenanceSweep {
   private static final long TICK_MILLIS = 250;
@@ -27,6 +28,7 @@ final class MaintenanceSweep {
   private final Compactor compactor;
   private final TombstoneHorizon horizon;
   private final ProducerEvictor evictor;
+  private final TransactionMaintenance transactionMaintenance;
   private final ArrayDeque<PartitionReplica> remainingReplicas = new ArrayDeque<>();
   private int remainingTickCount;
   private boolean wasDiskFull;
@@ -39,6 +41,7 @@ final class MaintenanceSweep {
       GroupLocator locator,
       Collection<PartitionReplica> replicas,
       ReplicaClient client,
+      ParticipantHost transactions,
       SettingsSource settingsSource,
       BooleanSupplier isDiskFull,
       Executor worker,
@@ -57,6 +60,7 @@ final class MaintenanceSweep {
     compactor = new Compactor(loop, groups, worker, confirmer, isDiskFull);
     horizon = new TombstoneHorizon(clock, groups, locator, client, confirmer);
     evictor = new ProducerEvictor(groups, featureLevels, maxProducerCount);
+    transactionMaintenance = new TransactionMaintenance(loop, groups, transactions);
     loop.scheduleAligned(TICK_MILLIS, this::runTick);
   }
 
@@ -76,6 +80,7 @@ final class MaintenanceSweep {
     }
     if (remainingTickCount == 0) {
       evictor.finishSweep();
+      transactionMaintenance.finishSweep();
       remainingReplicas.addAll(replicas);
       remainingTickCount = TICKS_PER_SWEEP;
     }
@@ -98,6 +103,7 @@ final class MaintenanceSweep {
       replica.getTimeline().addSample(replica.getState().getEndOffset(), clock.getTimeMillis());
     }
     evictor.evictIfNeeded(replica, confirmedTimeMillis);
+    transactionMaintenance.maintainReplica(replica, confirmedTimeMillis);
     if (settings.isDeleteEnabled()) {
       retention.deleteExpiredRecords(replica, confirmedTimeMillis);
     }

@@ -5,6 +5,7 @@ import io.stretchlog.replication.api.Groups;
 import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.transport.EventLoop;
 import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,15 +27,22 @@ final class OffsetFinder {
 
   private final long startGapFreeOffset;
   private final boolean hadGaps;
+
+  /** The consumer sees no record from this offset. */
+  private final long limitOffset;
+
   private final Consumer<OffsetResult> callback;
 
-  private OffsetFinder(PartitionReplica replica, Consumer<OffsetResult> callback) {
+  private OffsetFinder(
+      PartitionReplica replica, IsolationLevel isolation, Consumer<OffsetResult> callback) {
     this.replica = replica;
     services = replica.getServices();
     this.callback = callback;
     startGapEpoch = replica.getCompaction().getGapEpoch();
     startGapFreeOffset = replica.getGapFreeOffset();
     hadGaps = replica.hasGaps();
+    limitOffset =
+        isolation == IsolationLevel.READ_COMMITTED ? replica.getLastStableOffset() : Long.MAX_VALUE;
   }
 
   /**
@@ -46,13 +54,14 @@ final class OffsetFinder {
       Groups groups,
       PartitionReplica replica,
       long timestamp,
+      IsolationLevel isolation,
       Runnable onUnconfirmed,
       Consumer<OffsetResult> callback) {
     groups.confirmRead(
         replica.getGroupId(),
         isConfirmed -> {
           if (isConfirmed) {
-            new OffsetFinder(replica, callback).findOffset(timestamp);
+            new OffsetFinder(replica, isolation, callback).findOffset(timestamp);
           } else {
             onUnconfirmed.run();
           }
@@ -63,7 +72,8 @@ final class OffsetFinder {
     if (timestamp == Partitions.EARLIEST_TIMESTAMP) {
       finishLookup(OffsetResult.createForOffset(replica.getLogStartOffset()), true);
     } else if (timestamp == Partitions.LATEST_TIMESTAMP) {
-      finishLookup(OffsetResult.createForOffset(replica.getEndOffset()), true);
+      finishLookup(
+          OffsetResult.createForOffset(Math.min(replica.getEndOffset(), limitOffset)), true);
     } else if (timestamp == Partitions.MAX_TIMESTAMP) {
       long maxTimestamp = replica.getLog().getMaxTimestamp();
       searchMaxTimestamp(NOT_FOUND, 0, maxTimestamp, maxTimestamp);
@@ -110,7 +120,7 @@ final class OffsetFinder {
         result -> {
           lookups.finishLookup();
           if (result.error() == PartitionError.NONE) {
-            consumer.accept(result);
+            consumer.accept(result.offset() < limitOffset ? result : NOT_FOUND);
           } else {
             callback.accept(result);
           }

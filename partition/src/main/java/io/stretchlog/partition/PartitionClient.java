@@ -1,8 +1,11 @@
 package io.stretchlog.partition;
 
+import io.stretchlog.partition.transaction.TransactionView;
 import io.stretchlog.transport.AgreedTime;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +116,41 @@ public interface PartitionClient extends AgreedTime {
       long groupId, long offset, int maxBytes, int maxWaitMillis, Consumer<ReadResult> callback);
 
   /**
+   * As {@link #readFromMemory}, for a {@code read_committed} consumer. See {@link
+   * TransactionView#filterBatches}. The result is empty from the last stable offset to the end.
+   */
+  default @Nullable ReadResult readCommittedFromMemory(long groupId, long offset, int maxBytes) {
+    PartitionView view = findView(groupId);
+    if (view != null
+        && view.isReadable()
+        && offset >= view.getLastStableOffset()
+        && offset <= view.endOffset()) {
+      return view.createResult(List.of());
+    }
+    ReadResult result = readFromMemory(groupId, offset, maxBytes);
+    if (result == null || result.transactions().equals(TransactionView.NONE)) {
+      return result;
+    }
+    TransactionView transactions = result.transactions();
+    return ReadResult.createForBatches(
+        result.logStartOffset(),
+        result.endOffset(),
+        transactions,
+        transactions.filterBatches(offset, result.batches()));
+  }
+
+  /**
+   * As {@link #read}, for a {@code read_committed} consumer. It waits at the last stable offset.
+   */
+  default void readCommitted(
+      long groupId, long offset, int maxBytes, int maxWaitMillis, Consumer<ReadResult> callback) {
+    ReadRequest request =
+        new ReadRequest(offset, maxBytes, maxWaitMillis, IsolationLevel.READ_COMMITTED);
+    queryPartition(
+        groupId, (owner, responder) -> owner.read(groupId, request, responder), callback);
+  }
+
+  /**
    * Registers {@code listener} until it is removed or the replica is deleted. It is called for each
    * append that a later {@link #readFromMemory} does not show, so register before reading.
    *
@@ -130,6 +168,15 @@ public interface PartitionClient extends AgreedTime {
    *     #MAX_TIMESTAMP}, or epoch milliseconds to find the first record at or after that time
    */
   void listOffset(long groupId, long timestamp, Consumer<OffsetResult> callback);
+
+  /** As {@link #listOffset}, but the log ends at the last stable offset. */
+  default void listCommittedOffset(long groupId, long timestamp, Consumer<OffsetResult> callback) {
+    queryPartition(
+        groupId,
+        (owner, responder) ->
+            owner.listOffset(groupId, timestamp, IsolationLevel.READ_COMMITTED, responder),
+        callback);
+  }
 
   /**
    * Advances the log start on all replicas. The result's offset is the new log start offset.

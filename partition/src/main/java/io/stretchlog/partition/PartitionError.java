@@ -31,5 +31,11 @@ public enum PartitionError {
   /** The partition has too many aborted transactions to start another. */
   TOO_MANY_ABORTS,
   /** The batch is not part of its transactional producer's current transaction. */
-  NOT_IN_TRANSACTION
+  NOT_IN_TRANSACTION,
+  /** The batch's producer id does not belong to its transactional id. */
+  UNKNOWN_TRANSACTIONAL_PRODUCER,
+  /** The batch's transaction has the maximum number of partitions. */
+  TOO_MANY_PARTICIPANTS,
+  /** The cluster does not accept transactions. */
+  TRANSACTIONS_DISABLED
 }

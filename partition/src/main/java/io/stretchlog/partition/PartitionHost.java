@@ -4,6 +4,7 @@ import io.stretchlog.partition.backfill.Backfill;
 import io.stretchlog.partition.backfill.BackfillReplica;
 import io.stretchlog.partition.backfill.SourceGenerations;
 import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
+import io.stretchlog.partition.transaction.CoordinatorClient;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.records.BatchHeader;
 import io.stretchlog.replication.api.GroupLocator;
@@ -21,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.MutableLong;
+import org.apache.kafka.common.IsolationLevel;
 import org.jspecify.annotations.Nullable;
 
 /** The partition replicas of one loop; routes each call to one of them or to another broker. */
@@ -49,6 +51,7 @@ public final class PartitionHost implements Partitions {
   private final ProducerFinder producerFinder;
   private final ProducerRestorer producerRestorer;
   private final DisplacementRecorder displacements;
+  private final ParticipantHost transactions;
 
   /** See {@link PartitionNode}. {@code maxProducerCount} is this loop's share. */
   PartitionHost(
@@ -95,6 +98,7 @@ public final class PartitionHost implements Partitions {
     producerFinder = new ProducerFinder(groups, locator, replicas, client);
     producerRestorer = new ProducerRestorer(groups, producerFinder);
     displacements = new DisplacementRecorder(transport, groups);
+    transactions = new ParticipantHost(groups, locator, replicas, client, this::getTimeMillis);
     sweep =
         new MaintenanceSweep(
             loop,
@@ -104,6 +108,7 @@ public final class PartitionHost implements Partitions {
             locator,
             replicas.values(),
             client,
+            transactions,
             node.settingsSource(),
             storage.getWal()::isFull,
             worker,
@@ -166,6 +171,16 @@ public final class PartitionHost implements Partitions {
         client.getForwardedReadCount(),
         sweep.getCompactor().getPassCount(),
         services.backfill().getStats());
+  }
+
+  /** Enables transactions. {@code coordinator} must belong to this host's loop. */
+  void setTransactionCoordinator(CoordinatorClient coordinator) {
+    transactions.setCoordinator(coordinator);
+  }
+
+  @Override
+  public PartitionTransactions getTransactions() {
+    return transactions;
   }
 
   @Override
@@ -308,12 +323,13 @@ public final class PartitionHost implements Partitions {
 
   private void readAppendedBatch(long groupId, long baseOffset, Consumer<ReadResult> onRead) {
     PartitionReplica replica = replicas.get(groupId);
+    ReadRequest request =
+        new ReadRequest(baseOffset, 1, APPEND_TIME_WAIT_MILLIS, IsolationLevel.READ_UNCOMMITTED);
     if (replica != null && replica.getEndOffset() <= baseOffset) {
       // The leader has answered for this replica, which may be far behind.
-      client.read(
-          groupId, replica.getSourceNodeIds(), baseOffset, 1, APPEND_TIME_WAIT_MILLIS, onRead);
+      client.read(groupId, replica.getSourceNodeIds(), request, onRead);
     } else {
-      read(groupId, baseOffset, 1, APPEND_TIME_WAIT_MILLIS, onRead);
+      read(groupId, request, onRead);
     }
   }
 
@@ -326,28 +342,23 @@ public final class PartitionHost implements Partitions {
   }
 
   @Override
-  public void read(
-      long groupId, long offset, int maxBytes, int maxWaitMillis, Consumer<ReadResult> callback) {
+  public void read(long groupId, ReadRequest request, Consumer<ReadResult> callback) {
     PartitionReplica replica = replicas.get(groupId);
     if (replica == null || !replica.isTrusted()) {
-      forwardRead(groupId, offset, maxBytes, maxWaitMillis, callback);
+      forwardRead(groupId, request, callback);
       return;
     }
     reader.read(
         replica,
-        offset,
-        maxBytes,
-        maxWaitMillis,
+        request,
         result -> {
           if (result.error() == PartitionError.UNAVAILABLE) {
-            forwardRead(groupId, offset, maxBytes, maxWaitMillis, callback);
+            forwardRead(groupId, request, callback);
           } else if (result.sizeBytes() > 0 && result.endOffset() == UNKNOWN) {
             // Only another replica knows whether these are the partition's last records.
             forwardRead(
                 groupId,
-                offset,
-                maxBytes,
-                0,
+                request.withoutWait(),
                 forwarded -> callback.accept(forwarded.sizeBytes() > 0 ? forwarded : result));
           } else {
             callback.accept(result);
@@ -355,13 +366,12 @@ public final class PartitionHost implements Partitions {
         });
   }
 
-  private void forwardRead(
-      long groupId, long offset, int maxBytes, int maxWaitMillis, Consumer<ReadResult> callback) {
+  private void forwardRead(long groupId, ReadRequest request, Consumer<ReadResult> callback) {
     List<Integer> nodeIds = locator.getReplicaNodeIds(groupId);
     if (nodeIds.isEmpty()) {
       callback.accept(ReadResult.createFailure(PartitionError.UNKNOWN_PARTITION));
     } else {
-      client.read(groupId, nodeIds, offset, maxBytes, maxWaitMillis, callback);
+      client.read(groupId, nodeIds, request, callback);
     }
   }
 
@@ -413,23 +423,26 @@ public final class PartitionHost implements Partitions {
   }
 
   @Override
-  public void listOffset(long groupId, long timestamp, Consumer<OffsetResult> callback) {
+  public void listOffset(
+      long groupId, long timestamp, IsolationLevel isolation, Consumer<OffsetResult> callback) {
     PartitionReplica replica = replicas.get(groupId);
     if (replica == null || !replica.isTrusted()) {
       List<Integer> nodeIds = locator.getReplicaNodeIds(groupId);
       if (nodeIds.isEmpty()) {
         callback.accept(OffsetResult.createFailure(PartitionError.UNKNOWN_PARTITION));
       } else {
-        client.listOffset(groupId, nodeIds, timestamp, callback);
+        client.listOffset(groupId, nodeIds, timestamp, isolation, callback);
       }
       return;
     }
     Runnable forwardLookup =
-        () -> client.listOffset(groupId, replica.getSourceNodeIds(), timestamp, callback);
+        () ->
+            client.listOffset(groupId, replica.getSourceNodeIds(), timestamp, isolation, callback);
     OffsetFinder.listOffset(
         groups,
         replica,
         timestamp,
+        isolation,
         forwardLookup,
         result -> {
           if (result.error() == PartitionError.UNAVAILABLE && replica.hasGaps()) {

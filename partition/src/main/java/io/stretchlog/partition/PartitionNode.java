@@ -7,6 +7,8 @@ import io.stretchlog.partition.backfill.SourceGenerations;
 import io.stretchlog.partition.backfill.TransferService;
 import io.stretchlog.partition.proto.PartitionProto.ReplicaRequest;
 import io.stretchlog.partition.proto.PartitionProto.ReplicaResponse;
+import io.stretchlog.partition.transaction.BridgedCoordinatorClient;
+import io.stretchlog.partition.transaction.CoordinatorClient;
 import io.stretchlog.replication.api.GroupLocator;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.replication.api.NodeGroups;
@@ -135,6 +137,16 @@ public final class PartitionNode {
     }
   }
 
+  /** Lets the partitions take part in transactions. {@code coordinator} is the core loop's. */
+  public void setTransactionCoordinator(CoordinatorClient coordinator) {
+    for (int index = 0; index < hosts.size(); index++) {
+      hosts
+          .get(index)
+          .setTransactionCoordinator(
+              new BridgedCoordinatorClient(loops.getBridge(index), coordinator));
+    }
+  }
+
   /** Returns the partitions of one loop, to be used on that loop. Thread-safe. */
   public PartitionHost getHost(int loopIndex) {
     return hosts.get(loopIndex);
@@ -170,17 +182,21 @@ public final class PartitionNode {
   private void routeRequest(
       NodeInfo peer, ReplicaRequest request, Consumer<ReplicaResponse> responder) {
     int loopIndex = loops.getTable().getLoopIndex(request.getGroupId());
-    loops
-        .getBridge(loopIndex)
-        .<ReplicaResponse>callOnOwner(
-            onResponse -> hosts.get(loopIndex).getServer().onRequest(peer, request, onResponse),
-            response -> responder.accept(deferBatchesIfCongested(peer.nodeId(), response)));
-  }
-
-  /** Batches that would queue on the live channel are left to a paced transfer. */
-  private ReplicaResponse deferBatchesIfCongested(int nodeId, ReplicaResponse response) {
-    return response.getBatchesCount() > 0 && !transport.isWritable(nodeId, Channel.LIVE)
-        ? response.toBuilder().clearBatches().setRequiresTransfer(true).build()
-        : response;
+    LoopBridge bridge = loops.getBridge(loopIndex);
+    ReplicaServer server = hosts.get(loopIndex).getServer();
+    bridge.<ReplicaResponse>callOnOwner(
+        onResponse -> server.onRequest(peer, request, onResponse),
+        response -> {
+          // Batches that would queue on the live channel are left to a paced transfer.
+          if (response.getBatchesCount() == 0
+              || transport.isWritable(peer.nodeId(), Channel.LIVE)) {
+            responder.accept(response);
+          } else if (request.getIsReadCommitted()) {
+            bridge.callOnOwner(
+                onResponse -> onResponse.accept(server.deferRead(request)), responder);
+          } else {
+            responder.accept(response.toBuilder().clearBatches().setRequiresTransfer(true).build());
+          }
+        });
   }
 }

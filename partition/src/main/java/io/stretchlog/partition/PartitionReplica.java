@@ -403,11 +403,10 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   }
 
   PartitionView createView() {
-    long endOffset = getEndOffset();
     return new PartitionView(
         getLogStartOffset(),
-        endOffset,
-        endOffset,
+        getEndOffset(),
+        state.getTransactionView(),
         isTrusted() && !isFullFollower(),
         isEndCurrent());
   }

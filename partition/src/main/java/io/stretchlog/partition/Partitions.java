@@ -3,6 +3,7 @@ package io.stretchlog.partition;
 import io.stretchlog.raft.ReplicaId;
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
 
 /**
  * The partitions as the event loop that owns their local replicas sees them. Only that loop may
@@ -38,6 +39,27 @@ public interface Partitions extends PartitionClient {
 
   /** Returns the size of the local replica's records, or {@link #UNKNOWN}. */
   long getSizeBytes(long groupId);
+
+  PartitionTransactions getTransactions();
+
+  void read(long groupId, ReadRequest request, Consumer<ReadResult> callback);
+
+  @Override
+  default void read(
+      long groupId, long offset, int maxBytes, int maxWaitMillis, Consumer<ReadResult> callback) {
+    read(
+        groupId,
+        new ReadRequest(offset, maxBytes, maxWaitMillis, IsolationLevel.READ_UNCOMMITTED),
+        callback);
+  }
+
+  void listOffset(
+      long groupId, long timestamp, IsolationLevel isolation, Consumer<OffsetResult> callback);
+
+  @Override
+  default void listOffset(long groupId, long timestamp, Consumer<OffsetResult> callback) {
+    listOffset(groupId, timestamp, IsolationLevel.READ_UNCOMMITTED, callback);
+  }
 
   @Override
   default void appendInOrder(Object sender, long groupId, byte[] batch, AppendCallback callback) {

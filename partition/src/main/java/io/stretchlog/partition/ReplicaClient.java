@@ -5,8 +5,12 @@ import io.stretchlog.partition.backfill.Backfill;
 import io.stretchlog.partition.backfill.BatchCodec;
 import io.stretchlog.partition.backfill.NullOnFailure;
 import io.stretchlog.partition.backfill.SourceGenerations;
+import io.stretchlog.partition.proto.PartitionProto.ProducerDescription;
+import io.stretchlog.partition.proto.PartitionProto.ProducerQuery;
 import io.stretchlog.partition.proto.PartitionProto.ReplicaRequest;
 import io.stretchlog.partition.proto.PartitionProto.ReplicaResponse;
+import io.stretchlog.partition.transaction.AbortedRanges;
+import io.stretchlog.partition.transaction.TransactionView;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.StoredBatch;
@@ -23,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.jspecify.annotations.Nullable;
 
 /** Sends reads and lookups to the replicas on other brokers, the nearest first. */
@@ -79,20 +84,15 @@ final class ReplicaClient {
   }
 
   /** As {@link Partitions#read}, from one of {@code nodeIds}. */
-  void read(
-      long groupId,
-      List<Integer> nodeIds,
-      long offset,
-      int maxBytes,
-      int maxWaitMillis,
-      Consumer<ReadResult> callback) {
+  void read(long groupId, List<Integer> nodeIds, ReadRequest read, Consumer<ReadResult> callback) {
     forwardedReadCount++;
     ReplicaRequest.Builder request = ReplicaRequest.newBuilder().setGroupId(groupId);
     request
+        .setIsReadCommitted(read.isReadCommitted())
         .getReadBuilder()
-        .setOffset(offset)
-        .setMaxBytes(maxBytes)
-        .setMaxWaitMillis(Math.clamp(maxWaitMillis, 0, MAX_WAIT_MILLIS));
+        .setOffset(read.offset())
+        .setMaxBytes(read.maxBytes())
+        .setMaxWaitMillis(Math.clamp(read.maxWaitMillis(), 0, MAX_WAIT_MILLIS));
     callReplicas(
         nodeIds,
         request.build(),
@@ -100,12 +100,18 @@ final class ReplicaClient {
           if (response == null) {
             callback.accept(ReadResult.createFailure(PartitionError.NONE));
           } else if (response.getRequiresTransfer()) {
+            TransactionView filter =
+                response.hasTransferFilter()
+                    ? TransactionView.decodeFilter(response.getTransferFilter())
+                    : TransactionView.NONE;
             backfill.readRemoteRange(
                 groupId,
                 remainingNodeIds,
-                new OffsetRange(offset, response.getEndOffset()),
-                ReplicaReader.limitBytes(maxBytes),
-                batches -> callback.accept(decodeResult(response, batches)));
+                new OffsetRange(read.offset(), response.getEndOffset()),
+                ReplicaReader.limitBytes(read.maxBytes()),
+                batches ->
+                    callback.accept(
+                        decodeResult(response, filter.filterBatches(read.offset(), batches))));
           } else {
             callback.accept(
                 decodeResult(response, BatchCodec.decodeBatches(response.getBatchesList())));
@@ -115,10 +121,18 @@ final class ReplicaClient {
 
   /** As {@link Partitions#listOffset}, from one of {@code nodeIds}. */
   void listOffset(
-      long groupId, List<Integer> nodeIds, long timestamp, Consumer<OffsetResult> callback) {
+      long groupId,
+      List<Integer> nodeIds,
+      long timestamp,
+      IsolationLevel isolation,
+      Consumer<OffsetResult> callback) {
     callReplicas(
         nodeIds,
-        ReplicaRequest.newBuilder().setGroupId(groupId).setListOffsetTimestamp(timestamp).build(),
+        ReplicaRequest.newBuilder()
+            .setGroupId(groupId)
+            .setListOffsetTimestamp(timestamp)
+            .setIsReadCommitted(isolation == IsolationLevel.READ_COMMITTED)
+            .build(),
         (response, _) ->
             callback.accept(
                 response == null
@@ -138,6 +152,18 @@ final class ReplicaClient {
             .setProducerId(producerId)
             .build(),
         (response, _) -> callback.accept(ProducerLookup.decodeResponse(response)));
+  }
+
+  /** Passes the confirmed answer of one of {@code nodeIds}, or null. */
+  void describeProducers(
+      long groupId,
+      List<Integer> nodeIds,
+      ProducerQuery query,
+      Consumer<@Nullable List<ProducerDescription>> callback) {
+    callReplicas(
+        nodeIds,
+        ReplicaRequest.newBuilder().setGroupId(groupId).setDescribeProducers(query).build(),
+        (response, _) -> callback.accept(response == null ? null : response.getProducersList()));
   }
 
   /** Passes the compacted offset of exactly this replica, or 0 if it does not answer. */
@@ -271,6 +297,9 @@ final class ReplicaClient {
         ? ReadResult.createForBatches(
             response.getLogStartOffset(),
             response.getIsEndOutdated() ? Partitions.UNKNOWN : response.getEndOffset(),
+            response.hasFirstOpenOffset()
+                ? new TransactionView(response.getFirstOpenOffset(), AbortedRanges.EMPTY)
+                : TransactionView.NONE,
             batches)
         : ReadResult.createEmpty(error, response.getLogStartOffset(), response.getEndOffset());
   }

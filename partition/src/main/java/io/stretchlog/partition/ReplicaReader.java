@@ -1,6 +1,7 @@
 package io.stretchlog.partition;
 
 import io.stretchlog.partition.backfill.Backfill;
+import io.stretchlog.partition.transaction.TransactionView;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.StoredBatch;
@@ -44,26 +45,23 @@ final class ReplicaReader {
   static @Nullable ReadResult readFromMemory(PartitionReplica replica, long offset, int maxBytes) {
     long endOffset = replica.getEndOffset();
     if (offset == endOffset) {
-      return createResult(replica, List.of());
+      return createResult(replica, endOffset, List.of());
     }
     if (offset > endOffset || offset < replica.getLogStartOffset() || replica.needsReadLease()) {
       return null;
     }
     var tail = replica.getLog().readTail(offset, endOffset, limitBytes(maxBytes));
-    return tail == null || tail.batches().isEmpty() ? null : createResult(replica, tail.batches());
+    return tail == null || tail.batches().isEmpty()
+        ? null
+        : createResult(replica, endOffset, tail.batches());
   }
 
   /**
    * See {@link Partitions#read}. The error is {@code UNAVAILABLE} if it gets no {@link ReadLease},
    * or reaches the end of a full follower.
    */
-  void read(
-      PartitionReplica replica,
-      long offset,
-      int maxBytes,
-      int maxWaitMillis,
-      Consumer<ReadResult> callback) {
-    new PendingRead(replica, offset, limitBytes(maxBytes), maxWaitMillis, callback).runStep();
+  void read(PartitionReplica replica, ReadRequest request, Consumer<ReadResult> callback) {
+    new PendingRead(replica, request, callback).runStep();
   }
 
   long getDiskReadCount() {
@@ -78,20 +76,24 @@ final class ReplicaReader {
     return Math.clamp(maxBytes, 1, MAX_READ_BYTES);
   }
 
-  private static ReadResult createResult(PartitionReplica replica, List<StoredBatch> batches) {
+  /** {@code readableEndOffset} is where the replica's log ends for this reader. */
+  private static ReadResult createResult(
+      PartitionReplica replica, long readableEndOffset, List<StoredBatch> batches) {
     PartitionView view = replica.createView();
     boolean reachesOutdatedEnd =
         replica.isFullFollower()
             && !batches.isEmpty()
-            && batches.getLast().getEndOffset() >= view.endOffset();
+            && batches.getLast().getEndOffset() >= readableEndOffset;
     return reachesOutdatedEnd
-        ? ReadResult.createForBatches(view.logStartOffset(), Partitions.UNKNOWN, batches)
+        ? ReadResult.createForBatches(
+            view.logStartOffset(), Partitions.UNKNOWN, view.transactions(), batches)
         : view.createResult(batches);
   }
 
   /** One read. The replica may change during each asynchronous step, so each ends in a new step. */
   private final class PendingRead implements AppendListener {
     private final PartitionReplica replica;
+    private final ReadRequest request;
     private final int maxBytes;
     private final long deadlineNanos;
     private final Consumer<ReadResult> callback;
@@ -99,25 +101,29 @@ final class ReplicaReader {
     /** Advances over ranges that compaction has emptied. */
     private long offset;
 
+    /** Taken before the log is read. */
+    private TransactionView transactions = TransactionView.NONE;
+
     private boolean isConfirmationRequested;
     private boolean isEndConfirmed;
     private @Nullable Timer timer;
 
-    PendingRead(
-        PartitionReplica replica,
-        long offset,
-        int maxBytes,
-        int maxWaitMillis,
-        Consumer<ReadResult> callback) {
+    PendingRead(PartitionReplica replica, ReadRequest request, Consumer<ReadResult> callback) {
       this.replica = replica;
-      this.offset = offset;
-      this.maxBytes = maxBytes;
+      this.request = request;
+      offset = request.offset();
+      maxBytes = limitBytes(request.maxBytes());
       this.callback = callback;
-      deadlineNanos = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(maxWaitMillis);
+      deadlineNanos = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(request.maxWaitMillis());
     }
 
     void runStep() {
       long endOffset = replica.getEndOffset();
+      if (request.isReadCommitted()) {
+        transactions = replica.getState().getTransactionView();
+      }
+      // It reads past the last stable offset, so that an emptied range before that ends in a batch.
+      boolean hasBatches = offset < endOffset && request.offset() < transactions.firstOpenOffset();
       if (replica.isDeleted()) {
         callback.accept(ReadResult.createFailure(PartitionError.UNKNOWN_PARTITION));
       } else if (!replica.isTrusted()) {
@@ -127,9 +133,9 @@ final class ReplicaReader {
         callback.accept(
             ReadResult.createEmpty(
                 PartitionError.OFFSET_OUT_OF_RANGE, replica.getLogStartOffset(), endOffset));
-      } else if (offset < endOffset && replica.needsReadLease()) {
+      } else if (hasBatches && replica.needsReadLease()) {
         replica.renewReadLease(this::continueAfterRenewal);
-      } else if (offset < endOffset) {
+      } else if (hasBatches) {
         readBatches(endOffset);
       } else if (replica.isFullFollower()) {
         callback.accept(ReadResult.createFailure(PartitionError.UNAVAILABLE));
@@ -157,11 +163,11 @@ final class ReplicaReader {
     private void readBatches(long endOffset) {
       ReadResult fromMemory = readFromMemory(replica, offset, maxBytes);
       if (fromMemory != null) {
-        callback.accept(fromMemory);
+        finishRead(fromMemory.batches());
       } else if (!replica.getLog().isCovered(offset)) {
         readGap(endOffset);
       } else if (pendingDiskBytes + maxBytes > maxPendingDiskBytes) {
-        callback.accept(createResult(replica, List.of()));
+        finishRead(List.of());
       } else {
         readDisk(endOffset);
       }
@@ -179,7 +185,7 @@ final class ReplicaReader {
               result -> {
                 pendingDiskBytes -= maxBytes;
                 if (!result.batches().isEmpty()) {
-                  callback.accept(createResult(replica, result.batches()));
+                  finishRead(result.batches());
                 } else if (result.nextOffset() > offset || !replica.getLog().isCovered(offset)) {
                   offset = Math.min(result.nextOffset(), endOffset);
                   runStep();
@@ -200,21 +206,29 @@ final class ReplicaReader {
               transport, groups.getReplicaHealth(), replica.getSourceNodeIds()),
           new OffsetRange(offset, endOffset),
           maxBytes,
-          batches -> callback.accept(createResult(replica, batches)));
+          this::finishRead);
     }
 
     private void readCopiedBatches() {
       if (replica.isDeleted() || replica.getLog().isCovered(offset)) {
         runStep();
       } else {
-        callback.accept(createResult(replica, List.of()));
+        finishRead(List.of());
       }
+    }
+
+    private void finishRead(List<StoredBatch> batches) {
+      callback.accept(
+          createResult(
+              replica,
+              Math.min(replica.getEndOffset(), transactions.firstOpenOffset()),
+              transactions.filterBatches(request.offset(), batches)));
     }
 
     private void waitForAppend() {
       long remainingNanos = deadlineNanos - loop.nanoTime();
       if (remainingNanos <= 0) {
-        callback.accept(createResult(replica, List.of()));
+        finishRead(List.of());
         return;
       }
       replica.getListeners().addListener(this);

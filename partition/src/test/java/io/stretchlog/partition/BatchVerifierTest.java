@@ -4,6 +4,7 @@ import static io.stretchlog.partition.TestBatches.createBatch;
 import static io.stretchlog.partition.TestBatches.createRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.partition.transaction.TransactionView;
 import io.stretchlog.records.BatchRecords;
 import io.stretchlog.storage.api.StoredBatch;
 import java.util.List;
@@ -79,7 +80,7 @@ class BatchVerifierTest {
   /** Verifies {@code sent} at offset 0, where a read has returned {@code stored}. */
   private PartitionError verifyAgainstRead(StoredBatch stored, byte[] sent) {
     var verifier = new BatchVerifier(fixture.cluster.getNode(1).loop(), Runnable::run);
-    ReadResult result = ReadResult.createForBatches(0, 2, List.of(stored));
+    ReadResult result = ReadResult.createForBatches(0, 2, TransactionView.NONE, List.of(stored));
     return fixture.awaitResult(callback -> verifier.verifyBatch(result, 0, sent, callback));
   }
 

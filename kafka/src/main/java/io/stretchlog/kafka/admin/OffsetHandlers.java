@@ -5,9 +5,12 @@ import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.metadata.TopicConfigKey;
+import io.stretchlog.partition.OffsetResult;
 import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.partition.PartitionError;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
@@ -54,6 +57,7 @@ public final class OffsetHandlers {
     ListOffsetsResponseData response = new ListOffsetsResponseData();
     ResponseAssembler assembler = ResponseAssembler.createForPartitions(request, response);
     ListOffsetsRequest body = (ListOffsetsRequest) request.getBody();
+    boolean isReadCommitted = body.data().isolationLevel() == IsolationLevel.READ_COMMITTED.id();
     for (ListOffsetsTopic topic : body.topics()) {
       TopicRoute route = view.findTopic(topic.name());
       ListOffsetsTopicResponse topicResult = new ListOffsetsTopicResponse().setName(topic.name());
@@ -73,7 +77,8 @@ public final class OffsetHandlers {
                 : partition.timestamp();
         // The remaining queries concern tiered storage, and their answer is "no such offset".
         if (route != null && error == Errors.NONE && timestamp >= PartitionClient.MAX_TIMESTAMP) {
-          assembler.addPart(done -> listOffset(route.getGroupId(index), timestamp, result, done));
+          assembler.addPart(done ->
+              listOffset(route.getGroupId(index), timestamp, isReadCommitted, result, done));
         }
       }
     }
@@ -92,17 +97,24 @@ public final class OffsetHandlers {
   }
 
   private void listOffset(
-      long groupId, long timestamp, ListOffsetsPartitionResponse result, Runnable done) {
-    partitions.listOffset(
-        groupId,
-        timestamp,
+      long groupId,
+      long timestamp,
+      boolean isReadCommitted,
+      ListOffsetsPartitionResponse result,
+      Runnable done) {
+    Consumer<OffsetResult> callback =
         found -> {
           result
               .setErrorCode(convertError(found.error()).code())
               .setOffset(found.offset())
               .setTimestamp(found.timestamp());
           done.run();
-        });
+        };
+    if (isReadCommitted) {
+      partitions.listCommittedOffset(groupId, timestamp, callback);
+    } else {
+      partitions.listOffset(groupId, timestamp, callback);
+    }
   }
 
   private void handleDeleteRecords(KafkaRequest request) {

@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -44,6 +45,7 @@ final class CursorSet {
   private final List<PartitionCursor> advancedCursors = new ArrayList<>();
 
   private int maxBytes = 1;
+  private boolean isReadCommitted;
   private int readyBytes;
   private int reservedBytes;
   private int lastBatchBytes;
@@ -64,8 +66,10 @@ final class CursorSet {
    */
   void applyRequest(KafkaRequest request, FetchRequestData body, int limitBytes, boolean isFull) {
     int newMaxBytes = Math.clamp(limitBytes, 1, context.maxFetchBytes());
-    if (newMaxBytes != maxBytes) {
+    boolean readsCommitted = body.isolationLevel() == IsolationLevel.READ_COMMITTED.id();
+    if (newMaxBytes != maxBytes || readsCommitted != isReadCommitted) {
       maxBytes = newMaxBytes;
+      isReadCommitted = readsCommitted;
       cursors.values().forEach(PartitionCursor::reset);
     }
     requestSequence++;
@@ -278,6 +282,10 @@ final class CursorSet {
 
   int getSize() {
     return cursors.size();
+  }
+
+  boolean isReadCommitted() {
+    return isReadCommitted;
   }
 
   int getMaxBytes() {

@@ -10,6 +10,7 @@ import io.stretchlog.partition.PartitionError;
 import io.stretchlog.partition.PartitionView;
 import io.stretchlog.partition.ReadResult;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
@@ -63,6 +64,7 @@ final class PartitionCursor implements AppendListener {
   private int lastReadRequestSequence;
 
   private long endOffset = PartitionClient.UNKNOWN;
+  private long lastStableOffset = PartitionClient.UNKNOWN;
   private long logStartOffset = PartitionClient.UNKNOWN;
   private long sentEndOffset = Long.MIN_VALUE;
   private long sentLogStartOffset = Long.MIN_VALUE;
@@ -98,6 +100,7 @@ final class PartitionCursor implements AppendListener {
       release();
       groupId = newGroupId;
       endOffset = PartitionClient.UNKNOWN;
+      lastStableOffset = PartitionClient.UNKNOWN;
       logStartOffset = PartitionClient.UNKNOWN;
     }
     owner.markStale(this);
@@ -187,7 +190,7 @@ final class PartitionCursor implements AppendListener {
     if (result != null && !isResultFromMemory) {
       return;
     }
-    if (isFollowingEnd && !hasUnreadAppend && fetchOffset == endOffset) {
+    if (isFollowingEnd && !hasUnreadAppend && isAtReadableEnd()) {
       // The read would be empty, and the listener reports the next append.
       return;
     }
@@ -197,7 +200,10 @@ final class PartitionCursor implements AppendListener {
     // Before the read, because another thread may append between the two.
     boolean wasListening = isListening;
     isListening = wasListening || partitions.addAppendListener(groupId, this);
-    ReadResult memoryResult = partitions.readFromMemory(groupId, fetchOffset, limit);
+    ReadResult memoryResult =
+        owner.isReadCommitted()
+            ? partitions.readCommittedFromMemory(groupId, fetchOffset, limit)
+            : partitions.readFromMemory(groupId, fetchOffset, limit);
     if (memoryResult == null && wasListening) {
       // The replica may have been deleted, which ends the registration.
       stopListening();
@@ -211,7 +217,7 @@ final class PartitionCursor implements AppendListener {
         return;
       }
       acceptResult(memoryResult, true);
-      isFollowingEnd |= isListening && fetchOffset == endOffset;
+      isFollowingEnd |= isListening && isAtReadableEnd();
       if (hasRecordsAfterResult()) {
         owner.markUrgent(this);
       }
@@ -222,7 +228,7 @@ final class PartitionCursor implements AppendListener {
 
   private void startRead(int limit) {
     updateLocalOffsets();
-    boolean waits = wasLastReadEmpty || endOffset == fetchOffset;
+    boolean waits = wasLastReadEmpty || isAtReadableEnd();
     if (!waits && limit <= 0) {
       owner.markStale(this);
       return;
@@ -234,22 +240,30 @@ final class PartitionCursor implements AppendListener {
     long startNanos = context.loop().nanoTime();
     isReading = true;
     owner.onReadStarted(reservedBytes);
-    context
-        .partitions()
-        .read(
-            groupId,
-            fetchOffset,
-            readBytes,
-            waits ? READ_WAIT_MILLIS : 0,
-            readResult -> {
-              if (generation == readGeneration) {
-                long elapsedMillis =
-                    TimeUnit.NANOSECONDS.toMillis(context.loop().nanoTime() - startNanos);
-                finishRead(
-                    readResult, reservedBytes, !waits || elapsedMillis >= READ_WAIT_MILLIS / 2);
-              }
-              owner.onReadFinished(reservedBytes);
-            });
+    Consumer<ReadResult> callback =
+        readResult -> {
+          if (generation == readGeneration) {
+            long elapsedMillis =
+                TimeUnit.NANOSECONDS.toMillis(context.loop().nanoTime() - startNanos);
+            finishRead(readResult, reservedBytes, !waits || elapsedMillis >= READ_WAIT_MILLIS / 2);
+          }
+          owner.onReadFinished(reservedBytes);
+        };
+    int waitMillis = waits ? READ_WAIT_MILLIS : 0;
+    if (owner.isReadCommitted()) {
+      context.partitions().readCommitted(groupId, fetchOffset, readBytes, waitMillis, callback);
+    } else {
+      context.partitions().read(groupId, fetchOffset, readBytes, waitMillis, callback);
+    }
+  }
+
+  /** Returns where the partition ends for this consumer. */
+  private long getReadableEndOffset() {
+    return owner.isReadCommitted() ? lastStableOffset : endOffset;
+  }
+
+  private boolean isAtReadableEnd() {
+    return fetchOffset >= getReadableEndOffset() && fetchOffset <= endOffset;
   }
 
   /** A waiting read that ended early is repeated only by the next request, to avoid spinning. */
@@ -285,6 +299,7 @@ final class PartitionCursor implements AppendListener {
 
   private void setOffsets(ReadResult source) {
     endOffset = source.endOffset();
+    lastStableOffset = source.getLastStableOffset();
     logStartOffset = source.logStartOffset();
   }
 
@@ -296,6 +311,7 @@ final class PartitionCursor implements AppendListener {
       return null;
     }
     endOffset = replica.endOffset();
+    lastStableOffset = replica.getLastStableOffset();
     logStartOffset = replica.logStartOffset();
     return replica;
   }
@@ -316,7 +332,7 @@ final class PartitionCursor implements AppendListener {
       isFollowingEnd = false;
       owner.markStale(this);
     }
-    return endOffset > nextOffset || (isCurrent && endOffset == nextOffset)
+    return getReadableEndOffset() > nextOffset || (isCurrent && endOffset >= nextOffset)
         ? endOffset
         : PartitionClient.UNKNOWN;
   }
@@ -334,7 +350,7 @@ final class PartitionCursor implements AppendListener {
   boolean hasRecordsAfterResult() {
     return result != null
         && result.sizeBytes() > 0
-        && result.batches().getLast().getEndOffset() < endOffset;
+        && result.batches().getLast().getEndOffset() < getReadableEndOffset();
   }
 
   int getResultBytes() {
@@ -388,7 +404,7 @@ final class PartitionCursor implements AppendListener {
         .setPartitionIndex(key.partitionIndex())
         .setErrorCode(error.code())
         .setHighWatermark(highWatermark)
-        .setLastStableOffset(highWatermark)
+        .setLastStableOffset(Math.min(highWatermark, lastStableOffset))
         .setLogStartOffset(logStartOffset)
         .setRecords(
             taken == null

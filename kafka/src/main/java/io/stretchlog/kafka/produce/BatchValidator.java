@@ -42,13 +42,15 @@ final class BatchValidator {
   private final RecordScanner scanner = new RecordScanner();
   private final RecordErrors recordErrors = new RecordErrors();
   private long remainingDecompressedBytes;
+  private boolean hasTransactionalId;
 
   BatchValidator(int maxDecompressedBytes) {
     this.maxDecompressedBytes = maxDecompressedBytes;
   }
 
   /** Resets the limit on decompressed bytes, which the batches of one request share. */
-  void startRequest() {
+  void startRequest(boolean isTransactional) {
+    hasTransactionalId = isTransactional;
     remainingDecompressedBytes = maxDecompressedBytes;
     recordErrors.startRequest();
   }
@@ -126,7 +128,7 @@ final class BatchValidator {
     return fingerprints;
   }
 
-  private static DefaultRecordBatch checkHeader(MemoryRecords records, short version) {
+  private DefaultRecordBatch checkHeader(MemoryRecords records, short version) {
     Iterator<MutableRecordBatch> batches = records.batches().iterator();
     if (!batches.hasNext()
         || !(batches.next() instanceof DefaultRecordBatch batch)
@@ -137,8 +139,13 @@ final class BatchValidator {
     if (batch.compressionType() == CompressionType.ZSTD && version < FIRST_ZSTD_VERSION) {
       throw new UnsupportedCompressionTypeException("zstd requires Produce version 7 or later");
     }
-    if (batch.isTransactional()) {
-      throw new TransactionalIdAuthorizationException("Transactions are not supported");
+    if (batch.isTransactional() && !hasTransactionalId) {
+      throw new TransactionalIdAuthorizationException(
+          "A transactional batch needs a request with a transactional id");
+    }
+    if (hasTransactionalId && !(batch.isTransactional() && batch.hasProducerId())) {
+      throw new InvalidRecordException(
+          "A request with a transactional id needs transactional batches with a producer id");
     }
     if (batch.isControlBatch() || batch.deleteHorizonMs().isPresent()) {
       throw new InvalidRecordException("Clients may not write control batches or delete horizons");

@@ -4,6 +4,7 @@ import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.produce.FailedSequences.Attempt;
+import io.stretchlog.kafka.produce.transaction.TransactionalAppends;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.partition.AppendCallback;
@@ -68,7 +69,7 @@ final class ProduceOperation {
   void start() {
     context.counters().requestCount++;
     context.counters().pendingRequestCount++;
-    context.validator().startRequest();
+    context.validator().startRequest(body.transactionalId() != null);
     context.redirector().registerProducer(request.getConnection(), body.acks() != 0);
     boolean usesTopicIds = request.getVersion() >= ProduceContext.FIRST_TOPIC_ID_VERSION;
     for (TopicProduceData topic : body.data().topicData()) {
@@ -106,8 +107,10 @@ final class ProduceOperation {
 
   private Errors checkRequest(
       @Nullable TopicRoute route, @Nullable String name, PartitionProduceData partition) {
-    if (body.transactionalId() != null) {
-      return Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+    Errors transactionError =
+        body.transactionalId() == null ? Errors.NONE : TransactionalAppends.checkRequest(request);
+    if (transactionError != Errors.NONE) {
+      return transactionError;
     }
     if (body.acks() < -1 || body.acks() > 1) {
       return Errors.INVALID_REQUIRED_ACKS;
@@ -186,8 +189,19 @@ final class ProduceOperation {
       batch.setMayWithholdOffset(isRetriedOutOfOrder && isGateway);
       batch.setRedirectsOnFailure(isForwardedFirstBatch);
       BatchHeader.setResumable(bytes, attempt.isResumable());
-      appendBatch(groupId, bytes, batch);
+      if (body.transactionalId() == null) {
+        appendBatch(groupId, bytes, batch);
+      } else {
+        getTransactionalAppends().appendBatch(request, groupId, bytes, this::appendBatch, batch);
+      }
     }
+  }
+
+  private TransactionalAppends getTransactionalAppends() {
+    return request
+        .getConnection()
+        .getAttachment(
+            TransactionalAppends.class, () -> new TransactionalAppends(context.partitions()));
   }
 
   /** A client's own retries are in order with idempotence, and without a pipeline. */

@@ -150,6 +150,12 @@ final class ProducedBatch implements AppendCallback {
     }
     if (error != PartitionError.NONE) {
       Errors code = convertError(error);
+      if (code == Errors.POLICY_VIOLATION) {
+        result.setErrorMessage(
+            error == PartitionError.TOO_MANY_ABORTS
+                ? "The partition retains too many aborted transactions; lower its retention"
+                : "The transaction has too many partitions");
+      }
       boolean isRedirect = redirectsOnFailure && code == Errors.NOT_ENOUGH_REPLICAS;
       operation.failBatch(result, isRedirect ? Errors.NOT_LEADER_OR_FOLLOWER : code);
       finishBatch();
@@ -198,11 +204,12 @@ final class ProducedBatch implements AppendCallback {
     operation.finishPart();
   }
 
-  /** Returns null unless the batch is from an idempotent Java producer. */
+  /** Returns null unless the batch is from an idempotent Java producer without transactions. */
   private @Nullable OldestBatches findOldestBatches() {
     Connection connection = request.getConnection();
     return bytes.length >= DefaultRecordBatch.RECORD_BATCH_OVERHEAD
             && BatchHeader.isIdempotent(bytes)
+            && !BatchHeader.isTransactional(bytes)
             && ClientSoftware.isJavaClient(connection)
         ? connection.getAttachment(OldestBatches.class, OldestBatches::new)
         : null;
@@ -211,6 +218,7 @@ final class ProducedBatch implements AppendCallback {
   /** KafkaJS keeps its producer id and epoch after a failed send, and reuses that sequence. */
   private boolean mayReplaceBatches() {
     return BatchHeader.isIdempotent(bytes)
+        && !BatchHeader.isTransactional(bytes)
         && BatchHeader.getProducerEpoch(bytes) == 0
         && ClientSoftware.isLegacyRequest(request)
         && !ClientSoftware.of(request.getConnection()).mayBeLibrdkafka();
@@ -239,7 +247,9 @@ final class ProducedBatch implements AppendCallback {
       case DUPLICATE_SEQUENCE -> Errors.DUPLICATE_SEQUENCE_NUMBER;
       case INVALID_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
       case UNKNOWN_PRODUCER_ID -> Errors.UNKNOWN_PRODUCER_ID;
-      case TOO_MANY_ABORTS -> Errors.POLICY_VIOLATION;
+      case UNKNOWN_TRANSACTIONAL_PRODUCER -> Errors.INVALID_PRODUCER_ID_MAPPING;
+      case TRANSACTIONS_DISABLED -> Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+      case TOO_MANY_ABORTS, TOO_MANY_PARTICIPANTS -> Errors.POLICY_VIOLATION;
       case NOT_IN_TRANSACTION -> Errors.INVALID_TXN_STATE;
     };
   }

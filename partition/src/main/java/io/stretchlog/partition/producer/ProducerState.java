@@ -63,12 +63,16 @@ public final class ProducerState {
     baseOffsets[batchCount++] = baseOffset;
   }
 
-  short getEpoch() {
+  public short getEpoch() {
     return epoch;
   }
 
   int getNextSequence() {
     return sequences[batchCount];
+  }
+
+  public int getLastSequence() {
+    return getLastSequenceAt(batchCount - 1);
   }
 
   public int getLastFirstSequence() {
@@ -86,7 +90,7 @@ public final class ProducerState {
   long classifyUnexpectedBatch(int firstSequence, int recordCount) {
     int lastSequence = BatchHeader.advanceSequence(firstSequence, recordCount - 1);
     for (int i = 0; i < batchCount; i++) {
-      if (sequences[i] == firstSequence && getLastSequence(i) == lastSequence) {
+      if (sequences[i] == firstSequence && getLastSequenceAt(i) == lastSequence) {
         return baseOffsets[i];
       }
     }
@@ -149,7 +153,7 @@ public final class ProducerState {
     for (int i = 0; i < batchCount; i++) {
       producer
           .addFirstSequences(sequences[i])
-          .addLastSequences(getLastSequence(i))
+          .addLastSequences(getLastSequenceAt(i))
           .addBaseOffsets(baseOffsets[i]);
     }
     return producer.build();
@@ -180,7 +184,7 @@ public final class ProducerState {
     return BatchHeader.advanceSequence(sequences[batchIndex + 1], -sequences[batchIndex]);
   }
 
-  private int getLastSequence(int batchIndex) {
+  private int getLastSequenceAt(int batchIndex) {
     return BatchHeader.advanceSequence(sequences[batchIndex + 1], -1);
   }
 

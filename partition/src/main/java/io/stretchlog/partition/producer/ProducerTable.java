@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +151,13 @@ public final class ProducerTable {
   /** The next batch of {@code producerId} may overwrite the result. */
   public byte @Nullable [] findEncodedState(long producerId) {
     return encodedStatesById.get(producerId);
+  }
+
+  /** Visits at most {@code maxCount} producers. A state is valid only during its call. */
+  public void visitProducers(int maxCount, BiConsumer<Long, ProducerState> visitor) {
+    encodedStatesById.keySet().stream()
+        .limit(maxCount)
+        .forEach(id -> visitor.accept(id, state.decodeState(getEncodedState(id))));
   }
 
   /** Returns whether the present epoch of {@code producerId} has resumed above sequence 0. */

@@ -32,7 +32,7 @@ public final class AbortedRanges {
     this.minLastOffset = minLastOffset;
   }
 
-  public static AbortedRanges decodeRanges(List<AbortedRange> encoded) {
+  static AbortedRanges decodeRanges(List<AbortedRange> encoded) {
     AbortedRanges result = EMPTY;
     for (AbortedRange range : encoded) {
       result =
@@ -42,7 +42,7 @@ public final class AbortedRanges {
   }
 
   /** Returns the ranges that overlap {@code [fromOffset, toOffset)}, in a deterministic order. */
-  public List<AbortedRange> encodeRanges(long fromOffset, long toOffset) {
+  List<AbortedRange> encodeRanges(long fromOffset, long toOffset) {
     return ranges.stream()
         .filter(range -> range.lastOffset() >= fromOffset && range.firstOffset() < toOffset)
         .map(range ->
@@ -52,6 +52,17 @@ public final class AbortedRanges {
                 .setLastOffset(range.lastOffset())
                 .build())
         .toList();
+  }
+
+  /** Returns an offset such that {@code rangeCount} ranges start between {@code offset} and it. */
+  long findOffsetAfterRanges(long offset, int rangeCount) {
+    return ranges.stream()
+        .mapToLong(Range::firstOffset)
+        .filter(firstOffset -> firstOffset > offset)
+        .sorted()
+        .skip(rangeCount)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   public int getRangeCount() {

@@ -91,7 +91,7 @@ public final class TransactionIndex {
     return entriesById.keySet().stream().sorted().map(this::buildProducer).toList();
   }
 
-  private TransactionalProducer buildProducer(long producerId) {
+  public TransactionalProducer buildProducer(long producerId) {
     Entry entry = getEntry(producerId);
     byte[] sequenceState = sequences.findEncodedState(producerId);
     return TransactionalProducer.newBuilder()
@@ -286,11 +286,8 @@ public final class TransactionIndex {
     return openTransactions.get(producerId);
   }
 
-  /** Returns the open transactions that start below {@code offset}, oldest first. */
-  public List<OpenTransaction> listOpenTransactions(long offset) {
-    return openTransactions.values().stream()
-        .takeWhile(transaction -> transaction.firstOffset() < offset)
-        .toList();
+  public List<OpenTransaction> listOpenTransactions() {
+    return List.copyOf(openTransactions.values());
   }
 
   public TransactionView getView() {

@@ -1,5 +1,6 @@
 package io.stretchlog.partition.transaction;
 
+import io.stretchlog.partition.proto.PartitionProto.TransferFilter;
 import io.stretchlog.records.BatchHeader;
 import io.stretchlog.records.BatchRecords;
 import io.stretchlog.storage.api.StoredBatch;
@@ -18,6 +19,27 @@ public record TransactionView(long firstOpenOffset, AbortedRanges abortedRanges)
   public static final TransactionView NONE =
       new TransactionView(Long.MAX_VALUE, AbortedRanges.EMPTY);
 
+  /** Keeps a filter for a transfer small. */
+  private static final int MAX_TRANSFERRED_RANGE_COUNT = 1_024;
+
+  /** Returns a view that hides at least as much, and that only {@link #filterBatches} may use. */
+  public static TransactionView decodeFilter(TransferFilter filter) {
+    return new TransactionView(
+        filter.getLimitOffset(), AbortedRanges.decodeRanges(filter.getAbortedRangesList()));
+  }
+
+  /** Returns the part of this view that another broker needs for a read from {@code offset}. */
+  public TransferFilter encodeFilter(long offset) {
+    long limitOffset =
+        Math.min(
+            firstOpenOffset,
+            abortedRanges.findOffsetAfterRanges(offset, MAX_TRANSFERRED_RANGE_COUNT));
+    return TransferFilter.newBuilder()
+        .setLimitOffset(limitOffset)
+        .addAllAbortedRanges(abortedRanges.encodeRanges(offset, limitOffset))
+        .build();
+  }
+
   /** Returns the offset below which every transaction has ended. */
   public long getLastStableOffset(long logStartOffset, long endOffset) {
     return Math.min(endOffset, Math.max(logStartOffset, firstOpenOffset));
@@ -31,7 +53,7 @@ public record TransactionView(long firstOpenOffset, AbortedRanges abortedRanges)
    * @param batches the log's consecutive batches from {@code fromOffset}
    */
   public List<StoredBatch> filterBatches(long fromOffset, List<StoredBatch> batches) {
-    if (this == NONE || batches.isEmpty()) {
+    if (batches.isEmpty() || equals(NONE)) {
       return batches;
     }
     long toOffset = Math.min(batches.getLast().getEndOffset(), firstOpenOffset);

@@ -1,0 +1,44 @@
+package io.stretchlog.kafka.produce.transaction;
+
+import io.stretchlog.partition.PartitionClient;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** What one connection knows of one epoch of a transactional producer. */
+final class ProducerEpoch {
+  final PartitionClient partitions;
+  final TransactionalProducer producer;
+  final short epoch;
+
+  /** Version 2 of the protocol: the epoch has one transaction, to which Produce adds partitions. */
+  final boolean registersPartitions;
+
+  /** The Java client sends a batch again only if that is its oldest for the partition. */
+  final boolean retriesOldestBatchOnly;
+
+  /**
+   * Whether the coordinator has confirmed that the producer id belongs to the transactional id.
+   * Until then nothing is appended, because an orphan would fence the producer id's real owner.
+   */
+  boolean isOwnerConfirmed;
+
+  private final Long2ObjectHashMap<ParticipantWriter> writersByGroupId = new Long2ObjectHashMap<>();
+
+  ProducerEpoch(
+      PartitionClient partitions,
+      TransactionalProducer producer,
+      short epoch,
+      boolean registersPartitions,
+      boolean retriesOldestBatchOnly,
+      boolean isOwnerConfirmed) {
+    this.partitions = partitions;
+    this.producer = producer;
+    this.epoch = epoch;
+    this.registersPartitions = registersPartitions;
+    this.retriesOldestBatchOnly = retriesOldestBatchOnly;
+    this.isOwnerConfirmed = isOwnerConfirmed;
+  }
+
+  ParticipantWriter getWriter(long groupId) {
+    return writersByGroupId.computeIfAbsent(groupId, (long id) -> new ParticipantWriter(this, id));
+  }
+}
