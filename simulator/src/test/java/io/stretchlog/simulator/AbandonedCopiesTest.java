@@ -9,6 +9,8 @@ import io.stretchlog.transport.Release;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -18,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The two copies that a single-copy recovery left out return while no controller runs. At feature
  * level 1 they have no leases, and cannot copy the metadata of a peer.
  */
+@ParameterizedClass
+@ValueSource(ints = {FeatureLevel.LEVEL_1, FeatureLevel.LEVEL_2})
 class AbandonedCopiesTest extends GateFixture {
   private static final List<Integer> CONTROLLER_IDS = List.of(1001, 1002, 1003);
 
@@ -26,10 +30,12 @@ class AbandonedCopiesTest extends GateFixture {
     TOPIC_DELETION
   }
 
+  @Parameter private int featureLevel;
+
   @Override
   void startCluster(int brokersPerRegion) {
     SimulatedCluster newCluster = new SimulatedCluster(2, brokersPerRegion);
-    newCluster.network.setRelease(new Release("0.2.1", FeatureLevel.LEVEL_1));
+    newCluster.network.setRelease(new Release("0.2.1", featureLevel));
     startCluster(newCluster, brokersPerRegion);
   }
 
@@ -69,7 +75,10 @@ class AbandonedCopiesTest extends GateFixture {
 
     assertThat(load.readPartition(survivorId, groupId)).isNotEmpty().isEqualTo(records);
     for (int nodeId : abandonedIds) {
-      assertThat(cluster.getProcess(nodeId).getGroups(groupId).isDetached(groupId)).isTrue();
+      assertThat(
+              cluster.getProcess(nodeId).getGroups(groupId).isDetached(groupId)
+                  || hasPurgedCopy(nodeId, groupId))
+          .isTrue();
     }
     CONTROLLER_IDS.forEach(cluster::start);
     cluster.scheduler.runForMillis(10_000);
@@ -166,9 +175,17 @@ class AbandonedCopiesTest extends GateFixture {
     for (int step = 0; step < 600; step++) {
       cluster.scheduler.runForMillis(100);
       for (int nodeId : nodeIds) {
-        assertThat(getCommitIndex(nodeId, groupId)).isEqualTo(expectedIndex);
+        if (!hasPurgedCopy(nodeId, groupId)) {
+          assertThat(getCommitIndex(nodeId, groupId)).isEqualTo(expectedIndex);
+        }
       }
     }
+  }
+
+  /** From level 2, a broker can learn from a peer's metadata that its copy is abandoned. */
+  private boolean hasPurgedCopy(int nodeId, long groupId) {
+    return featureLevel >= FeatureLevel.LEVEL_2
+        && cluster.getProcess(nodeId).getGroups(groupId).getStatus(groupId) == null;
   }
 
   private long getCommitIndex(int nodeId, long groupId) {
