@@ -57,9 +57,9 @@ final class MetadataSubscription implements MetadataSource {
   /** The deltas from the stored snapshot to {@link #image}. */
   private Wire.DeltaList storedDeltas;
 
-  private @Nullable ReplicaSyncState syncState;
+  private volatile @Nullable ReplicaSyncState syncState;
   private @Nullable PeerMetadataFetcher peers;
-  private boolean reachesController;
+  private volatile boolean reachesController;
   private boolean isClosed;
 
   /** Loads the stored copy; blocks. */

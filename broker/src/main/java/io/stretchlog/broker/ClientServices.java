@@ -4,6 +4,7 @@ import io.stretchlog.agent.BrokerAgent;
 import io.stretchlog.coordinator.GroupService;
 import io.stretchlog.health.HealthView;
 import io.stretchlog.kafka.KafkaService;
+import io.stretchlog.kafka.network.ConnectionSet;
 import io.stretchlog.kafka.network.PeerGateways;
 import io.stretchlog.kafka.pinning.PeerPinExchange;
 import io.stretchlog.kafka.routing.StandbySessions;
@@ -12,12 +13,13 @@ import io.stretchlog.kafka.security.ClientSecurity;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.replication.api.LoopGroupClient;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.Transport;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * The Kafka protocol and the consumer groups on top of a {@link BrokerNode}. It binds no socket, so
@@ -47,6 +49,7 @@ public final class ClientServices {
     BrokerAgent agent = node.getAgent();
     HealthView health = node.getGroups().getHealth();
     health.addListener(new StandbySessions(transport, health, agent.getMetadata())::updateSessions);
+    PartitionClient corePartitions = node.createPartitionClient(loop);
     kafka =
         new KafkaService(
             config,
@@ -55,11 +58,12 @@ public final class ClientServices {
                 loop,
                 agent.getMetadata(),
                 agent.getControllerClient(),
-                node.createPartitionClient(loop),
+                corePartitions,
                 node.getGroups().getCongestionMonitor(),
                 health,
                 new PeerGateways(loop, transport),
                 new PeerPinExchange(loop, transport)),
+            ClientLoops.startLoops(node, nodeId, tuning, corePartitions),
             security);
     groups =
         new GroupService(
@@ -94,8 +98,10 @@ public final class ClientServices {
    */
   public void shutDown(Runnable onClosed) {
     node.getAgent()
-        .prepareToStop(
-            () -> runWhen(kafka::isDrained, () -> finishWrites(() -> closeServices(onClosed))));
+        .prepareToStop(() ->
+            runWhen(
+                verdict -> verdict.accept(kafka.isDrained()),
+                () -> finishWrites(() -> closeServices(onClosed))));
   }
 
   /**
@@ -113,26 +119,40 @@ public final class ClientServices {
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(tuning.get(Settings.KAFKA_DRAIN_TIMEOUT_MS));
     long deadlineNanos = loop.nanoTime() + timeoutNanos;
     runWhen(
-        () ->
-            (kafka.getStats().produce().pendingRequestCount() == 0
-                    && !kafka.getListener().mayReceiveWritesWithoutAcks()
-                    && !kafka.getListener().hasWaitingWritesWithoutAcks())
-                || loop.nanoTime() - deadlineNanos >= 0,
+        verdict ->
+            kafka
+                .getListener()
+                .testAnyLoop(
+                    connections ->
+                        connections.mayReceiveWritesWithoutAcks()
+                            || connections.hasWaitingWritesWithoutAcks(),
+                    hasWritesWithoutAcks ->
+                        verdict.accept(
+                            (!hasWritesWithoutAcks
+                                    && kafka.getStats().produce().pendingRequestCount() == 0)
+                                || loop.nanoTime() - deadlineNanos >= 0)),
         onFinished);
   }
 
-  private void runWhen(BooleanSupplier condition, Runnable task) {
-    if (condition.getAsBoolean()) {
-      task.run();
-    } else {
-      loop.scheduleMillis(DRAIN_POLL_MILLIS, () -> runWhen(condition, task));
-    }
+  /** Repeats {@code check} until it passes true, and then runs {@code task}. */
+  private void runWhen(Consumer<Consumer<Boolean>> check, Runnable task) {
+    check.accept(isMet -> {
+      if (isMet) {
+        task.run();
+      } else {
+        loop.scheduleMillis(DRAIN_POLL_MILLIS, () -> runWhen(check, task));
+      }
+    });
   }
 
   private void closeServices(Runnable onClosed) {
     kafka.getListener().close();
     runWhen(
-        () -> !kafka.getListener().hasLingeringProducers(),
+        verdict ->
+            kafka
+                .getListener()
+                .testAnyLoop(
+                    ConnectionSet::hasLingeringProducers, hasAny -> verdict.accept(!hasAny)),
         () -> {
           groups.close();
           node.close(onClosed);

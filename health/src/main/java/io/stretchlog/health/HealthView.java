@@ -27,10 +27,15 @@ public interface HealthView {
 
   /**
    * Returns the loop's last {@code nanoTime} at which other brokers may have judged this one
-   * unresponsive, because its loop had paused or it had no session; initially the start time. It is
-   * correct even in the first task after a pause.
+   * unresponsive, because a loop had paused or it had no session; initially the start time. It is
+   * correct even in the first task after a pause. Thread-safe.
    */
   long getLastAbsenceNanos();
+
+  /** Returns whether an absence lasts, because one of the loops does not run. Thread-safe. */
+  default boolean hasStalledLoop() {
+    return false;
+  }
 
   /** Makes this node's heartbeats carry the result of {@code reporter}, which each tick calls. */
   void setBrokerReporter(Supplier<BrokerReport> reporter);

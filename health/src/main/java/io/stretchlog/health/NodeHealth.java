@@ -49,6 +49,7 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
   private final HealthTimeouts timeouts;
   private final LocalMonitor local;
   private final PeerMonitors peers;
+  private final LoopWatcher otherLoops;
   private final RegionAgreement regionAgreement;
   private final Int2ObjectHashMap<NodeStatus> statuses = new Int2ObjectHashMap<>();
   private final Set<Integer> startedBrokerIds = new HashSet<>();
@@ -61,7 +62,7 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
   /** The {@link PeerFlags} that other components have set. */
   private int declaredFlags;
 
-  private long lastTickNanos;
+  private volatile long lastTickNanos;
   private long nextTickNanos;
 
   /** The loop's time at the start, plus all lateness of the tick since: see {@link #readClock}. */
@@ -69,7 +70,7 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
 
   private LinkLoad linkLoad = LinkLoad.NONE;
   private long lastRingProbeNanos;
-  private long lastAbsenceNanos;
+  private volatile long lastAbsenceNanos;
   private boolean hasImpairedDisk;
   private boolean hasLostAllSessions;
   private boolean hearsOnlyControllers;
@@ -98,6 +99,7 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
     regionAgreement = new RegionAgreement(timeouts);
     clockOffsetNanos = loop.nanoTime();
     lastAbsenceNanos = clockOffsetNanos;
+    otherLoops = new LoopWatcher(loop, timeouts.unresponsiveNanos(), lastAbsenceNanos);
     statuses.put(self.nodeId(), createStatus(Condition.HEALTHY, 0));
     transport.registerHandler(Service.HEALTH_PROBE, HealthProbe.parser(), this::handleProbe);
     SessionEvents events = new SessionEvents();
@@ -161,7 +163,27 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
   @Override
   public long getLastAbsenceNanos() {
     long nowNanos = loop.nanoTime();
-    return nowNanos - lastTickNanos > timeouts.unresponsiveNanos() ? nowNanos : lastAbsenceNanos;
+    return hasStalledLoop(nowNanos) ? nowNanos : otherLoops.includeStalls(lastAbsenceNanos);
+  }
+
+  @Override
+  public boolean hasStalledLoop() {
+    return hasStalledLoop(loop.nanoTime());
+  }
+
+  private boolean hasStalledLoop(long nowNanos) {
+    return nowNanos - lastTickNanos > timeouts.unresponsiveNanos()
+        || otherLoops.hasStalledLoop(nowNanos);
+  }
+
+  /** Makes a delay of {@code replicaLoop} count like one of this loop. */
+  public void watchReplicaLoop(EventLoop replicaLoop) {
+    otherLoops.addLoop(replicaLoop, timeouts.lateResponseNanos(), true);
+  }
+
+  /** Makes a long delay of {@code clientLoop} count. A short one moves no leadership. */
+  public void watchClientLoop(EventLoop clientLoop) {
+    otherLoops.addLoop(clientLoop, timeouts.idleTickNanos(), false);
   }
 
   @Override
@@ -363,7 +385,11 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
     local.sampleLoad(newBytes, latenessNanos, elapsedNanos);
     peers.judgePeers(isOverloaded(), this::getStatus, nowNanos);
     linkLoad = peers.measureLinkLoad(this::getStatus, nowNanos);
-    local.sampleLoop(latenessNanos, this::getUsualLoopLevel, elapsedNanos, nowNanos);
+    // A pause of the whole process delays every loop, and counts once.
+    long slowestNanos =
+        Math.clamp(otherLoops.getSampledDelayNanos(loop.nanoTime()), latenessNanos, elapsedNanos);
+    otherLoops.sendPings();
+    local.sampleLoop(slowestNanos, this::getUsualLoopLevel, elapsedNanos, nowNanos);
     local.sampleDisk(
         disk.get(),
         latenessNanos,
@@ -412,7 +438,9 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
     if (probe.getIsResponse()) {
       peers.getOrCreate(peer).onProbeResponse(readClock());
     } else {
-      transport.send(peer.nodeId(), Channel.LIVE, Service.HEALTH_PROBE, RESPONSE);
+      otherLoops.respondWhenCaughtUp(
+          peer.nodeId(),
+          () -> transport.send(peer.nodeId(), Channel.LIVE, Service.HEALTH_PROBE, RESPONSE));
     }
   }
 
@@ -569,6 +597,7 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
     @Override
     public void onSessionDown(NodeInfo peer) {
       peers.getOrCreate(peer).onDisconnected(readClock());
+      otherLoops.discardResponses(peer.nodeId());
       setBrokerReport(peer.nodeId(), null);
       peers.updateReferences();
       updateStatuses();

@@ -9,6 +9,7 @@ import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.PeerInterest;
 import io.stretchlog.transport.Service;
+import io.stretchlog.transport.SimulatedLoop;
 import io.stretchlog.transport.SimulatedNetwork;
 import io.stretchlog.transport.SimulatedNode;
 import io.stretchlog.transport.SimulatedScheduler;
@@ -100,6 +101,50 @@ class NodeHealthTest {
     scheduler.runForMillis(3_000);
     assertThat(views.get(1).hasLostAllSessions()).isFalse();
     assertThat(views.get(1).isAssumedToServe(2)).isTrue();
+  }
+
+  private SimulatedLoop startClientLoop() {
+    SimulatedLoop loop = nodes.get(2).getLoop().startChildLoop("client", 1_000_000);
+    views.get(2).watchClientLoop(loop);
+    scheduler.runForMillis(1_000);
+    return loop;
+  }
+
+  @Test
+  void aStalledClientLoopMakesItsBrokerAbsentAndUnresponsive() {
+    SimulatedLoop loop = startClientLoop();
+    long startNanos = loop.nanoTime();
+
+    loop.pauseThread();
+    scheduler.runForMillis(1_000);
+    assertThat(views.get(2).hasStalledLoop()).isTrue();
+    assertThat(views.get(2).getLastAbsenceNanos()).isEqualTo(loop.nanoTime());
+    scheduler.runForMillis(1_000);
+    assertThat(List.of(getReason(1, 2), getReason(3, 2))).containsOnly(Reason.UNRESPONSIVE);
+
+    loop.resume();
+    scheduler.runForMillis(20_000);
+    assertThat(views.get(2).hasStalledLoop()).isFalse();
+    assertThat(views.get(2).getLastAbsenceNanos() - startNanos)
+        .isBetween(2_000_000_000L, 2_100_000_000L);
+    assertThat(getReason(1, 2)).isEqualTo(Reason.NONE);
+  }
+
+  @Test
+  void aClientLoopThatLagsBy100MillisecondsImpairsNothing() {
+    SimulatedLoop loop = startClientLoop();
+    long absenceNanos = views.get(2).getLastAbsenceNanos();
+    List<Reason> reasons = new ArrayList<>();
+
+    loop.setTaskDurationNanos(100_000_000);
+    for (int index = 0; index < 200; index++) {
+      loop.execute(() -> {});
+      scheduler.runForMillis(200);
+      reasons.addAll(List.of(getReason(1, 2), getReason(2, 2)));
+    }
+
+    assertThat(reasons).containsOnly(Reason.NONE);
+    assertThat(views.get(2).getLastAbsenceNanos()).isEqualTo(absenceNanos);
   }
 
   @Test

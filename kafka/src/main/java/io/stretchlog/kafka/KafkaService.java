@@ -13,20 +13,18 @@ import io.stretchlog.kafka.admin.TopicHandlers;
 import io.stretchlog.kafka.admin.UserHandlers;
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.TrafficSampler;
-import io.stretchlog.kafka.failover.ClientFailover;
+import io.stretchlog.kafka.failover.ClientRecords;
 import io.stretchlog.kafka.fetch.FetchHandler;
 import io.stretchlog.kafka.network.KafkaListener;
-import io.stretchlog.kafka.network.ListenerContext;
 import io.stretchlog.kafka.network.ListenerLimits;
 import io.stretchlog.kafka.network.MemoryBudget;
 import io.stretchlog.kafka.network.OtherGateways;
+import io.stretchlog.kafka.pinning.LocalPins;
 import io.stretchlog.kafka.pinning.PinExchange;
 import io.stretchlog.kafka.produce.ProduceHandler;
 import io.stretchlog.kafka.produce.ProducerIdHandler;
 import io.stretchlog.kafka.routing.BrokerAliases;
 import io.stretchlog.kafka.routing.ClusterView;
-import io.stretchlog.kafka.routing.LeaseBarrier;
-import io.stretchlog.kafka.routing.MetadataHandlers;
 import io.stretchlog.kafka.routing.TopicAutoCreator;
 import io.stretchlog.kafka.security.ClientSecurity;
 import io.stretchlog.metadata.ControllerClient;
@@ -46,10 +44,10 @@ import org.apache.kafka.common.Node;
 
 /**
  * A broker's Kafka protocol, without consumer groups, which add their handlers to {@link
- * #getRegistry} before the listener is bound. Created and used on the node's event loop.
+ * #getRegistry} before the listener is bound. Created and used on the core loop.
  */
 public final class KafkaService {
-  /** The parts of the broker that serve the requests. */
+  /** The parts of the broker that serve the requests, for the core loop. */
   public record Backend(
       EventLoop loop,
       MetadataSource metadata,
@@ -59,6 +57,9 @@ public final class KafkaService {
       HealthView health,
       OtherGateways otherGateways,
       PinExchange pins) {}
+
+  /** A loop that serves connections, and the parts of the broker for that loop. */
+  public record LoopBackend(EventLoop loop, PartitionClient partitions) {}
 
   /** Counters and gauges of the listener and of the two data APIs. */
   public record Stats(
@@ -71,12 +72,21 @@ public final class KafkaService {
   private final ClusterView view;
   private final TrafficSampler traffic;
   private final KafkaListener listener;
-  private final ProduceHandler produceHandler;
-  private final FetchHandler fetchHandler;
   private final TopicAutoCreator autoCreator;
-  private List<Node> gateways = List.of();
+  private final List<ClientLoop> clientLoops;
 
-  public KafkaService(ClusterConfig config, int nodeId, Backend backend, ClientSecurity security) {
+  /**
+   * Creates the service.
+   *
+   * @param loopBackends the loops that serve connections: the core loop alone, or others that have
+   *     not run a task yet
+   */
+  public KafkaService(
+      ClusterConfig config,
+      int nodeId,
+      Backend backend,
+      List<LoopBackend> loopBackends,
+      ClientSecurity security) {
     String region = config.getRegionOf(nodeId);
     Tuning tuning = config.getTuning(region);
     EventLoop loop = backend.loop();
@@ -95,82 +105,63 @@ public final class KafkaService {
             backend.metadata(),
             backend.health());
 
-    ListenerLimits limits = ListenerLimits.readFrom(tuning);
     MemoryBudget responseBudget =
         new MemoryBudget(tuning.get(Settings.KAFKA_RESPONSE_BUFFER_BYTES));
     listener =
         new KafkaListener(
-            new ListenerContext(
-                loop,
-                registry,
-                limits,
-                new MemoryBudget(limits.requestBufferBytes()),
-                responseBudget,
-                backend.congestion(),
-                security,
-                backend.otherGateways(),
-                client -> config.findClientRegion(client).orElse(region)),
-            config.getClusterId());
-
-    view.addListener(this::checkGateways);
-    view.addListener(() -> listener.setDraining(view.isDraining()));
-    view.addListener(() ->
-        listener.shutdownAbandonedProducers(
-            backend.health().getLastAbsenceNanos(), view::mayHaveAbandonedWrites));
-    ClientFailover failover = new ClientFailover(loop, view, backend.health(), backend.pins());
-    listener.setProducerAnnouncer(failover.getLocalPins()::pinProducer);
-    produceHandler =
-        new ProduceHandler(
             loop,
+            ListenerLimits.readFrom(tuning),
+            responseBudget,
+            backend.congestion(),
+            backend.otherGateways());
+    autoCreator = new TopicAutoCreator(loop, backend.controller(), tuning);
+    var shared =
+        new SharedServices(
+            config,
+            tuning,
+            backend,
+            security,
             view,
-            backend.partitions(),
-            backend.controller(),
-            failover.getRefreshTrigger(),
+            registry,
+            listener,
+            responseBudget,
             traffic,
-            tuning);
-    produceHandler.registerHandlers(registry);
-    new ProducerIdHandler().registerHandlers(registry);
-    fetchHandler =
-        new FetchHandler(loop, view, backend.partitions(), responseBudget, traffic, tuning);
-    fetchHandler.registerHandlers(registry);
-    ControllerClient controller = backend.controller();
-    autoCreator = new TopicAutoCreator(loop, controller, tuning);
-    BrokerAliases aliases = new BrokerAliases(loop, view);
-    LeaseBarrier leaseBarrier = new LeaseBarrier(loop, view, security.isEnforcing());
-    new MetadataHandlers(
-            view,
-            aliases,
-            config.getClusterId(),
             autoCreator,
-            leaseBarrier,
-            failover::rewriteMetadata)
-        .registerHandlers(registry);
+            new LocalPins(loop, view, backend.health(), backend.pins()),
+            new ClientRecords(),
+            new BrokerAliases.Recipients(),
+            new ProduceHandler.SharedLimits(),
+            new FetchHandler.SharedLimits(responseBudget, loopBackends.size()));
+    registerCoreHandlers(config, tuning, backend, security);
+    clientLoops = loopBackends.stream().map(each -> new ClientLoop(shared, each)).toList();
+  }
+
+  private void registerCoreHandlers(
+      ClusterConfig config, Tuning tuning, Backend backend, ClientSecurity security) {
+    ControllerClient controller = backend.controller();
+    new ProducerIdHandler().registerHandlers(registry);
     new OffsetHandlers(view, backend.partitions()).registerHandlers(registry);
     new ProducerHandlers(view, backend.partitions()).registerHandlers(registry);
     new TopicHandlers(view, controller).registerHandlers(registry);
     new ConfigHandlers(view, controller, config::getTuning).registerHandlers(registry);
     new PlacementHandlers(view, controller).registerHandlers(registry);
-    new BrokerHandlers(view, backend.partitions(), config.getBroker(nodeId).dataDirectory())
+    new BrokerHandlers(
+            view, backend.partitions(), config.getBroker(view.getSelf().id()).dataDirectory())
         .registerHandlers(registry);
     new QuotaHandlers(view, controller, tuning).registerHandlers(registry);
     new AclHandlers(security, controller).registerHandlers(registry);
     new UserHandlers(view, security, controller).registerHandlers(registry);
-    aliases.decorateHandlers(registry);
     MetadataBarrier.decorateHandlers(registry, controller);
-    failover.decorateHandlers(registry);
-    leaseBarrier.decorateHandlers(registry);
   }
 
-  private void checkGateways() {
-    List<Node> previousGateways = gateways;
-    gateways = view.getAdvertisedBrokers(view.getSelf().rack());
-    if (!gateways.equals(previousGateways)) {
-      listener.resetWriteOrderBarriers();
-    }
-  }
-
+  /** Returns the APIs whose handlers run on the core loop. The client loops relay them. */
   public ApiRegistry getRegistry() {
     return registry;
+  }
+
+  /** Returns all served APIs, once for each loop that serves connections. */
+  List<ApiRegistry> listLoopRegistries() {
+    return clientLoops.stream().map(ClientLoop::getRegistry).toList();
   }
 
   public TrafficSampler getTrafficSampler() {
@@ -186,22 +177,29 @@ public final class KafkaService {
   }
 
   /**
-   * Calls {@code observer} with the duration of each successful Produce request, in nanoseconds.
+   * Calls {@code observer}, on any loop, with the duration of each successful Produce request, in
+   * nanoseconds.
    */
   public void setProduceLatencyObserver(LongConsumer observer) {
-    produceHandler.setLatencyObserver(observer);
+    clientLoops.forEach(each -> each.setProduceLatencyObserver(observer));
   }
 
   /** Returns whether a draining broker can stop without harm to its producers. */
   public boolean isDrained() {
-    return produceHandler.isDrained();
+    return clientLoops.stream().allMatch(ClientLoop::isDrained);
   }
 
   public Stats getStats() {
     return new Stats(
         listener.getStats(),
-        produceHandler.getStats(),
-        fetchHandler.getStats(),
+        clientLoops.stream()
+            .map(ClientLoop::getProduceStats)
+            .reduce(ProduceHandler.Stats::add)
+            .orElseThrow(),
+        clientLoops.stream()
+            .map(ClientLoop::getFetchStats)
+            .reduce(FetchHandler.Stats::add)
+            .orElseThrow(),
         autoCreator.getRefusalCount());
   }
 }

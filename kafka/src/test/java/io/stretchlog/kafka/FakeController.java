@@ -50,10 +50,10 @@ final class FakeController implements MetadataSource, ControllerClient {
   /** Runs once, just before the next change of settings arrives. */
   Runnable concurrentChange = () -> {};
 
-  ReplicaSyncState syncState;
+  volatile ReplicaSyncState syncState;
 
   private final List<Runnable> leaseListeners = new ArrayList<>();
-  private boolean holdsLease = true;
+  private volatile boolean holdsLease = true;
 
   FakeController() {
     Map.of(1, "a", 2, "a", 3, "a", 11, "b", 21, "c")

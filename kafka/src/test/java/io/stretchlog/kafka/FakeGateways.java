@@ -5,7 +5,8 @@ import io.stretchlog.kafka.network.proto.EarlierWriteQuery;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Other brokers whose answers a test controls. Used on the event loop. */
 final class FakeGateways implements OtherGateways {
@@ -13,7 +14,7 @@ final class FakeGateways implements OtherGateways {
   final List<EarlierWriteQuery> queries = new ArrayList<>();
   final List<Runnable> heldTasks = new ArrayList<>();
   boolean holdsTasks;
-  Predicate<EarlierWriteQuery> queryHandler;
+  BiConsumer<EarlierWriteQuery, Consumer<Boolean>> queryHandler;
 
   FakeGateways(EventLoop loop) {
     this.loop = loop;
@@ -30,7 +31,7 @@ final class FakeGateways implements OtherGateways {
   }
 
   @Override
-  public void setQueryHandler(Predicate<EarlierWriteQuery> hasPendingWrite) {
-    queryHandler = hasPendingWrite;
+  public void setQueryHandler(BiConsumer<EarlierWriteQuery, Consumer<Boolean>> handler) {
+    queryHandler = handler;
   }
 }

@@ -28,7 +28,8 @@ final class FakeHealth implements HealthView {
   private Set<Integer> withholdingNodeIds = Set.of();
   private Set<Integer> drainingNodeIds = Set.of();
 
-  long lastAbsenceNanos = System.nanoTime() - TestBroker.TIMEOUT.toNanos();
+  volatile boolean hasStalledLoop;
+  volatile long lastAbsenceNanos = System.nanoTime() - TestBroker.TIMEOUT.toNanos();
 
   void setServing(Integer... nodeIds) {
     servingNodeIds = Set.of(nodeIds);
@@ -88,6 +89,11 @@ final class FakeHealth implements HealthView {
   @Override
   public long getLastAbsenceNanos() {
     return lastAbsenceNanos;
+  }
+
+  @Override
+  public boolean hasStalledLoop() {
+    return hasStalledLoop;
   }
 
   @Override

@@ -64,8 +64,9 @@ final class FakePartitions implements Partitions {
   boolean checksSequences;
   boolean holdsAppends;
   boolean refusesAppends;
+  int remainingRefusalCount;
   boolean isUnavailable;
-  long clockErrorMillis;
+  volatile long clockErrorMillis;
   int readDelayMillis = 5;
   int memoryReadCount;
   int slowReadCount;
@@ -84,7 +85,8 @@ final class FakePartitions implements Partitions {
 
   @Override
   public void append(long groupId, byte[] batch, AppendCallback callback) {
-    if (refusesAppends) {
+    if (refusesAppends || remainingRefusalCount > 0) {
+      remainingRefusalCount = Math.max(0, remainingRefusalCount - 1);
       callback.onComplete(PartitionError.UNAVAILABLE, UNKNOWN);
     } else if (holdsAppends) {
       heldAppends.add(new HeldAppend(groupId, batch, callback));

@@ -6,14 +6,14 @@ import io.stretchlog.kafka.pinning.proto.PinUpdate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** The pins that a test sets. It starts disabled, as below feature level 2. Used on the loop. */
 final class FakePinExchange implements PinExchange {
-  private final Map<Integer, BrokerPins> pinsByNodeId = new TreeMap<>();
+  private final Map<Integer, BrokerPins> pinsByNodeId = new ConcurrentSkipListMap<>();
   final List<Long> announcedKeys = new ArrayList<>();
   final List<Runnable> heldTasks = new ArrayList<>();
-  boolean isEnabled;
+  volatile boolean isEnabled;
   boolean holdsTasks;
 
   @Override

@@ -39,8 +39,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ListenerTest {
   private static final MetadataRequestData METADATA = new MetadataRequestData();
 
-  private static Tuning withThreads(int threadCount) {
-    return Tuning.DEFAULTS.with(Settings.KAFKA_NETWORK_THREADS, threadCount);
+  private static Tuning withThreads(int loopCount) {
+    return Tuning.DEFAULTS.with(Settings.BROKER_CLIENT_LOOPS, loopCount);
   }
 
   private static void assertServes(RawClient client) {
@@ -49,8 +49,8 @@ class ListenerTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
-  void answersPipelinedRequestsInOrderWhenTheyCompleteInReverse(int threadCount) throws Exception {
-    try (var broker = new TestBroker(withThreads(threadCount));
+  void answersPipelinedRequestsInOrderWhenTheyCompleteInReverse(int loopCount) throws Exception {
+    try (var broker = new TestBroker(withThreads(loopCount));
         var client = broker.connect()) {
       broker.createTopic("t", 50);
       broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
@@ -182,7 +182,7 @@ class ListenerTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
-  void badInputClosesOnlyItsOwnConnection(int threadCount) throws Exception {
+  void badInputClosesOnlyItsOwnConnection(int loopCount) throws Exception {
     var manyTopics =
         new DeleteTopicsRequestData().setTopicNames(Collections.nCopies(1_100_000, ""));
     List<Consumer<RawClient>> badInputs =
@@ -193,7 +193,7 @@ class ListenerTest {
             client -> client.sendFrame(new byte[] {0, 3, 0, 1, 0, 0, 0, 1, 0, 0, 127, -1, -1, -1}),
             client -> client.sendRequest(new EndTxnRequestData(), 1),
             client -> client.sendRequest(manyTopics, 4));
-    try (var broker = new TestBroker(withThreads(threadCount));
+    try (var broker = new TestBroker(withThreads(loopCount));
         var other = broker.connect()) {
       for (Consumer<RawClient> badInput : badInputs) {
         try (var client = broker.connect()) {
@@ -211,7 +211,7 @@ class ListenerTest {
     Random random = new Random(1);
     try (var broker = new TestBroker()) {
       broker.createTopic("t", 1);
-      for (ApiRegistry.Api api : broker.service.getRegistry().getApis()) {
+      for (ApiRegistry.Api api : broker.getServedApis().getApis()) {
         for (int round = 0; round < (api.key() == ApiKeys.PRODUCE ? 400 : 30); round++) {
           ApiMessage body =
               api.key() == ApiKeys.PRODUCE

@@ -4,6 +4,7 @@ import static io.stretchlog.kafka.RawClient.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.stretchlog.kafka.network.ConnectionSet;
 import io.stretchlog.metadata.NewTopic;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -70,11 +71,11 @@ class OrderlyCloseTest {
     var listener = broker.service.getListener();
     broker.runOnLoop(listener::close);
     assertWritesSucceedUntilTheResponseIsRead();
-    assertThat(listener.hasLingeringProducers()).isTrue();
+    assertThat(broker.testAnyLoop(ConnectionSet::hasLingeringProducers)).isTrue();
 
     client.close();
 
-    broker.waitUntil(() -> !listener.hasLingeringProducers());
+    TestBroker.waitOutsideLoop(() -> !broker.testAnyLoop(ConnectionSet::hasLingeringProducers));
   }
 
   @Test

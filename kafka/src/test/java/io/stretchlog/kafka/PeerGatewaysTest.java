@@ -40,7 +40,9 @@ class PeerGatewaysTest {
           transport.declarePeer(SimulatedNetwork.getAddress(peerId, peerRegion)));
       transport.setLocalStatus(PeerFlags.SERVING_CLIENTS, ByteString.EMPTY);
       gateways.put(nodeId, new PeerGateways(node.getLoop(), transport));
-      gateways.get(nodeId).setQueryHandler(_ -> pendingNodeIds.contains(nodeId));
+      gateways
+          .get(nodeId)
+          .setQueryHandler((_, answer) -> answer.accept(pendingNodeIds.contains(nodeId)));
     });
     pendingNodeIds.forEach(nodeId ->
         nodes.get(1).getTransport().setInterest(Service.CLIENT_ROUTING, nodeId, PeerInterest.SLOW));

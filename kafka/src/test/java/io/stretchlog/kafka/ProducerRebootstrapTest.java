@@ -250,8 +250,11 @@ class ProducerRebootstrapTest {
     waitForBootstrapClose();
     producers.forEach(producer -> heldSends.add(sendHeldRecord(producer, failing)));
     reportFailure(Reason.UNRESPONSIVE);
-    failing.runOnLoop(
-        () -> failing.service.getRegistry().decorateHandler(ApiKeys.METADATA, _ -> _ -> {}));
+    failing.runOnLoop(() ->
+        failing
+            .service
+            .listLoopRegistries()
+            .forEach(registry -> registry.decorateHandler(ApiKeys.METADATA, _ -> _ -> {})));
     List<Future<?>> sends = new ArrayList<>();
     for (var producer : producers) {
       Future<?> send = sendRecord(producer, 0);

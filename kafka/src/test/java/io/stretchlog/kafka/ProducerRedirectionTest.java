@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stretchlog.health.NodeStatus.Reason;
+import io.stretchlog.kafka.network.ConnectionSet;
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
@@ -82,11 +83,11 @@ class ProducerRedirectionTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
-  void storesTheQueuedBatchesWithoutAcksOfAClientThatHasDisconnected(int threadCount)
+  void storesTheQueuedBatchesWithoutAcksOfAClientThatHasDisconnected(int loopCount)
       throws Exception {
     startBroker(
         Tuning.DEFAULTS
-            .with(Settings.KAFKA_NETWORK_THREADS, threadCount)
+            .with(Settings.BROKER_CLIENT_LOOPS, loopCount)
             .with(Settings.KAFKA_CONNECTION_BUFFER_BYTES, 64 << 10),
         1);
     broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
@@ -105,20 +106,19 @@ class ProducerRedirectionTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
-  void stoppingBrokerStoresBatchesWithoutAcksUntilTheClientDisconnects(int threadCount)
+  void stoppingBrokerStoresBatchesWithoutAcksUntilTheClientDisconnects(int loopCount)
       throws Exception {
-    startBroker(Tuning.DEFAULTS.with(Settings.KAFKA_NETWORK_THREADS, threadCount), 1);
+    startBroker(Tuning.DEFAULTS.with(Settings.BROKER_CLIENT_LOOPS, loopCount), 1);
     sendWithoutAcks("t", 1);
     waitUntilStored(1);
-    broker.runOnLoop(() -> {
-      broker.service.getListener().stopStartingRequests();
-      assertThat(broker.service.getListener().mayReceiveWritesWithoutAcks()).isTrue();
-    });
+    broker.runOnLoop(broker.service.getListener()::stopStartingRequests);
+    assertThat(broker.testAnyLoop(ConnectionSet::mayReceiveWritesWithoutAcks)).isTrue();
     assertThat(client.isClosedByBroker()).isTrue();
     sendWithoutAcks("t", 1);
     client.close();
     waitUntilStored(2);
-    broker.waitUntil(() -> !broker.service.getListener().mayReceiveWritesWithoutAcks());
+    TestBroker.waitOutsideLoop(
+        () -> !broker.testAnyLoop(ConnectionSet::mayReceiveWritesWithoutAcks));
   }
 
   @Test

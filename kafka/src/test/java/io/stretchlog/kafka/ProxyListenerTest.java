@@ -88,11 +88,7 @@ class ProxyListenerTest {
     var anyPort = new InetSocketAddress(broker.address.getAddress(), 0);
     return new RawClient(
         broker
-            .callOnLoop(() ->
-                broker
-                    .service
-                    .getListener()
-                    .bindForProxies(anyPort, broker.loop.getNettyLoop(), config::isProxy))
+            .callOnLoop(() -> broker.service.getListener().bindForProxies(anyPort, config::isProxy))
             .join(),
         SocketFactory.getDefault());
   }

@@ -5,6 +5,7 @@ import static org.apache.kafka.common.quota.ClientQuotaEntity.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stretchlog.kafka.network.ConnectionSet;
 import io.stretchlog.transport.FeatureLevel;
 import java.time.Duration;
 import java.util.Collections;
@@ -195,16 +196,14 @@ class QuotaTest {
       }
       broker.waitUntil(
           () -> broker.service.getStats().listener().requestCount() >= requestCount + 100);
-      assertThat(broker.callOnLoop(broker.service.getListener()::hasWaitingWritesWithoutAcks))
-          .isTrue();
+      assertThat(broker.testAnyLoop(ConnectionSet::hasWaitingWritesWithoutAcks)).isTrue();
 
       broker.runOnLoop(
           isStopping
               ? broker.service.getListener()::stopStartingRequests
               : () -> broker.service.getView().setDraining(true));
       broker.waitUntil(() -> broker.partitions.getEndOffset(groupId) == 50);
-      assertThat(broker.callOnLoop(broker.service.getListener()::hasWaitingWritesWithoutAcks))
-          .isFalse();
+      assertThat(broker.testAnyLoop(ConnectionSet::hasWaitingWritesWithoutAcks)).isFalse();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.stretchlog.kafka;
 
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -82,18 +83,34 @@ final class RawClient implements AutoCloseable {
   }
 
   void sendRequest(ApiMessage request, int version) {
+    sendFrame(encodeRequest(request, version));
+  }
+
+  /** Sends {@code requests} in one segment, so that the broker reads them at once. */
+  void sendTogether(int version, ApiMessage... requests) {
+    ByteArrayOutputStream segment = new ByteArrayOutputStream();
+    for (ApiMessage request : requests) {
+      segment.writeBytes(addSizePrefix(encodeRequest(request, version)));
+    }
+    sendBytes(segment.toByteArray());
+  }
+
+  private byte[] encodeRequest(ApiMessage request, int version) {
     var header =
         new RequestHeader(
             ApiKeys.forId(request.apiKey()), (short) version, clientId, ++correlationId);
     if (!(request instanceof ProduceRequestData produce && produce.acks() == 0)) {
       unansweredHeaders.add(header);
     }
-    sendFrame(serializeRequest(header, request));
+    return serializeRequest(header, request);
   }
 
   void sendFrame(byte[] body) {
-    sendBytes(
-        ByteBuffer.allocate(Integer.BYTES + body.length).putInt(body.length).put(body).array());
+    sendBytes(addSizePrefix(body));
+  }
+
+  private static byte[] addSizePrefix(byte[] body) {
+    return ByteBuffer.allocate(Integer.BYTES + body.length).putInt(body.length).put(body).array();
   }
 
   void sendBytes(byte[] bytes) {

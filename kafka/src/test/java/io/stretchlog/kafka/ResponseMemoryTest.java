@@ -84,8 +84,8 @@ class ResponseMemoryTest {
 
   @ParameterizedTest
   @CsvSource({"false, 0", "true, 0", "false, 2"})
-  void slowConsumersStayWithinTheLimitAndAreAllServed(boolean isOnDisk, int threadCount) {
-    startBroker(TUNING.with(Settings.KAFKA_NETWORK_THREADS, threadCount), isOnDisk);
+  void slowConsumersStayWithinTheLimitAndAreAllServed(boolean isOnDisk, int loopCount) {
+    startBroker(TUNING.with(Settings.BROKER_CLIENT_LOOPS, loopCount), isOnDisk);
     List<RawClient> consumers = Stream.generate(this::startStalledConsumer).limit(60).toList();
     broker.waitUntil(
         () -> broker.service.getStats().listener().responseBufferBytes() > LIMIT_BYTES / 4);

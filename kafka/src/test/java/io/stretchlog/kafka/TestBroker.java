@@ -3,9 +3,10 @@ package io.stretchlog.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.stretchlog.health.LinkLoad;
+import io.stretchlog.kafka.KafkaService.LoopBackend;
+import io.stretchlog.kafka.api.ApiRegistry;
+import io.stretchlog.kafka.network.ConnectionSet;
 import io.stretchlog.kafka.security.ClientSecurity;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.NewTopic;
@@ -18,7 +19,7 @@ import io.stretchlog.metadata.config.RegionConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.replication.congestion.CongestionMonitor;
-import io.stretchlog.transport.netty.NettyChannels;
+import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.netty.NettyEventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,9 +33,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import javax.net.SocketFactory;
@@ -50,16 +53,19 @@ import org.apache.kafka.common.serialization.StringSerializer;
 final class TestBroker implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+  /** Runs every test with client loops, unless it sets their number itself. */
+  private static final int DEFAULT_CLIENT_LOOP_COUNT =
+      Integer.getInteger("stretchlog.clientLoops", 0);
+
   private final AtomicReference<Throwable> fatalError = new AtomicReference<>();
   final NettyEventLoop loop = NettyEventLoop.start("test-core", fatalError::set);
-  private final EventLoopGroup networkThreads =
-      new MultiThreadIoEventLoopGroup(2, NettyChannels.createIoHandlerFactory());
   private final ClientSecurity security;
   final FakePartitions partitions = new FakePartitions(loop);
   final FakeController controller = new FakeController();
   final FakeHealth health = new FakeHealth();
   final FakeGateways otherGateways = new FakeGateways(loop);
   final FakePinExchange pins = new FakePinExchange();
+  final List<EventLoop> clientLoops = new ArrayList<>();
   final KafkaService service;
   final InetSocketAddress address;
 
@@ -99,16 +105,37 @@ final class TestBroker implements AutoCloseable {
               health,
               otherGateways,
               pins);
-      service = callOnLoop(() -> new KafkaService(config, nodeId, backend, security));
+      service =
+          callOnLoop(() ->
+              new KafkaService(
+                  config, nodeId, backend, startClientLoops(config.tuning()), security));
       reservation.close();
-      EventLoopGroup threads =
-          config.tuning().get(Settings.KAFKA_NETWORK_THREADS) > 0
-              ? networkThreads
-              : loop.getNettyLoop();
-      callOnLoop(() -> service.getListener().bind(address, threads)).join();
+      callOnLoop(() -> service.getListener().bind(address)).join();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private List<LoopBackend> startClientLoops(Tuning tuning) {
+    int loopCount = Math.max(DEFAULT_CLIENT_LOOP_COUNT, tuning.get(Settings.BROKER_CLIENT_LOOPS));
+    if (loopCount == 0) {
+      return List.of(new LoopBackend(loop, partitions));
+    }
+    List<LoopBackend> backends = new ArrayList<>();
+    for (int index = 0; index < loopCount; index++) {
+      EventLoop clientLoop = loop.startChildLoop("test-client-" + index, 0);
+      clientLoops.add(clientLoop);
+      backends.add(
+          new LoopBackend(clientLoop, BlockingPartitions.create(partitions, loop, clientLoop)));
+    }
+    return backends;
+  }
+
+  /** Returns whether {@code condition} holds on any loop. Call it outside the loops. */
+  boolean testAnyLoop(Predicate<ConnectionSet> condition) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    runOnLoop(() -> service.getListener().testAnyLoop(condition, result::complete));
+    return result.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
   }
 
   private ClusterConfig createConfig(int nodeId) {
@@ -167,7 +194,16 @@ final class TestBroker implements AutoCloseable {
 
   /** Waits until {@code condition}, which runs on the loop, holds. */
   void waitUntil(Supplier<Boolean> condition) {
-    await().pollInterval(Duration.ofMillis(2)).atMost(TIMEOUT).until(() -> callOnLoop(condition));
+    waitOutsideLoop(() -> callOnLoop(condition));
+  }
+
+  static void waitOutsideLoop(Callable<Boolean> condition) {
+    await().pollInterval(Duration.ofMillis(2)).atMost(TIMEOUT).until(condition);
+  }
+
+  /** Returns the APIs of the first loop that serves connections. */
+  ApiRegistry getServedApis() {
+    return service.listLoopRegistries().getFirst();
   }
 
   Topic createTopic(String name, int partitionCount) {
@@ -238,7 +274,6 @@ final class TestBroker implements AutoCloseable {
   public void close() {
     assertThat(fatalError.get()).isNull();
     runOnLoop(service.getListener()::close);
-    networkThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     loop.close();
     security.close();
   }

@@ -42,7 +42,7 @@ class VersionsTest {
   private final Uuid topicId = new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
 
   private List<Integer> listVersions(ApiKeys key) {
-    ApiRegistry.Api api = broker.service.getRegistry().findApi(key);
+    ApiRegistry.Api api = broker.getServedApis().findApi(key);
     return IntStream.rangeClosed(api.minVersion(), api.maxVersion()).boxed().toList();
   }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.stretchlog.kafka.network.proto.EarlierWriteQuery;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AutoClose;
@@ -36,7 +38,9 @@ class WriteOrderBarrierTest {
   }
 
   private boolean hasPendingWrite(EarlierWriteQuery query) {
-    return broker.callOnLoop(() -> gateways.queryHandler.test(query));
+    CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    broker.runOnLoop(() -> gateways.queryHandler.accept(query, answer::complete));
+    return answer.orTimeout(TestBroker.TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
   }
 
   @ParameterizedTest
@@ -61,7 +65,7 @@ class WriteOrderBarrierTest {
     assertThat(hasPendingWrite(query)).isTrue();
 
     broker.runOnLoop(() -> gateways.heldTasks.removeFirst().run());
-    assertThat(broker.callOnLoop(broker.partitions.heldAppends::size)).isEqualTo(2);
+    broker.waitUntil(() -> broker.partitions.heldAppends.size() == 2);
   }
 
   @Test
@@ -104,6 +108,6 @@ class WriteOrderBarrierTest {
     EarlierWriteQuery query = startWrite().toBuilder().clearPartitionKeys().build();
     assertThat(hasPendingWrite(query)).isFalse();
     client.sendBytes(new byte[] {0, 0, 1, 0, 0});
-    broker.waitUntil(() -> gateways.queryHandler.test(query));
+    TestBroker.waitOutsideLoop(() -> hasPendingWrite(query));
   }
 }

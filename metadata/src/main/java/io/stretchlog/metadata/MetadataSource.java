@@ -10,12 +10,18 @@ public interface MetadataSource {
   /** Adds a listener for later changes; read the present state with {@link #getImage}. */
   void addListener(MetadataListener listener);
 
-  /** Returns a controller's latest summary, or null without one. Changes call no listener. */
+  /**
+   * Returns a controller's latest summary, or null without one. Thread-safe; changes call no
+   * listener.
+   */
   default @Nullable ReplicaSyncState getReplicaSyncState() {
     return null;
   }
 
-  /** Returns whether a controller has answered the last fetch. Changes call no listener. */
+  /**
+   * Returns whether a controller has answered the last fetch. Thread-safe; changes call no
+   * listener.
+   */
   default boolean reachesController() {
     return getReplicaSyncState() != null;
   }

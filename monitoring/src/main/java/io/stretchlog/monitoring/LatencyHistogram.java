@@ -6,7 +6,7 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPoin
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.Arrays;
 
-/** Counts durations in fixed buckets. It is confined to the loop, so recording needs no atomics. */
+/** Counts durations in fixed buckets. Thread-safe. */
 public final class LatencyHistogram {
   private final String name;
   private final String help;
@@ -26,18 +26,18 @@ public final class LatencyHistogram {
     counts = new long[upperBoundsNanos.length + 1];
   }
 
-  public void recordNanos(long durationNanos) {
+  public synchronized void recordNanos(long durationNanos) {
     int index = Arrays.binarySearch(upperBoundsNanos, durationNanos);
     counts[index < 0 ? -index - 1 : index]++;
     totalNanos += (double) durationNanos;
   }
 
   /** Returns one count per bound, and a last one for the longer durations. */
-  public long[] copyCounts() {
+  public synchronized long[] copyCounts() {
     return counts.clone();
   }
 
-  HistogramSnapshot createSnapshot(Labels labels) {
+  synchronized HistogramSnapshot createSnapshot(Labels labels) {
     double[] upperBoundsSeconds = new double[counts.length];
     Arrays.setAll(
         upperBoundsSeconds,

@@ -344,6 +344,10 @@ public final class PartitionHost implements Partitions {
   @Override
   public void read(long groupId, ReadRequest request, Consumer<ReadResult> callback) {
     PartitionReplica replica = replicas.get(groupId);
+    if (replica != null) {
+      // The view may date from a moment of a full disk that no sweep has seen.
+      replica.onStatusChanged();
+    }
     if (replica == null || !replica.isTrusted()) {
       forwardRead(groupId, request, callback);
       return;

@@ -93,6 +93,9 @@ public final class SimulatedCluster {
   /** Gives each broker that starts its number of replica loops. */
   public IntSupplier replicaLoopCounts = () -> 0;
 
+  /** Gives each starting broker with the Kafka layer its {@code broker.client_loops}. */
+  public IntSupplier clientLoopCounts = () -> Integer.getInteger("stretchlog.clientLoops", 0);
+
   /** By node id, the upper bound of the time that one I/O task takes. */
   public IntToLongFunction maxIoNanos = nodeId -> 1_500_000;
 
@@ -271,7 +274,12 @@ public final class SimulatedCluster {
     }
     ClusterConfig config =
         new ClusterConfig(
-            new ClusterIdentity(CLUSTER_ID, null, Map.of()), true, null, null, regions, tuning);
+            new ClusterIdentity(CLUSTER_ID, null, Map.of()),
+            true,
+            null,
+            null,
+            regions,
+            tuning.with(Settings.BROKER_CLIENT_LOOPS, clientLoopCounts.getAsInt()));
     ClientSecurity security =
         new ClientSecurity(config.getClientSecurity(), address.nodeId(), address.region());
     return new ClientServices(

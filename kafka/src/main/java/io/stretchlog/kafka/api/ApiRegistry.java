@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class ApiRegistry {
   private final Map<ApiKeys, Api> apis = new EnumMap<>(ApiKeys.class);
   private final List<UnaryOperator<RequestHandler>> commonDecorators = new ArrayList<>();
   private @Nullable RequestHandler transactionalInitHandler;
+  private final List<Consumer<Api>> registrationListeners = new ArrayList<>();
 
   /** Registers every stable version of an {@link Ordering#EXCLUSIVE} API. */
   public void register(ApiKeys key, RequestHandler handler) {
@@ -55,6 +57,15 @@ public final class ApiRegistry {
       throw new IllegalStateException("API " + key + " already has a handler");
     }
     commonDecorators.forEach(decorator -> decorateHandler(key, decorator));
+    registrationListeners.forEach(listener -> listener.accept(api));
+  }
+
+  /** Serves every present and future API of {@code source} with {@code relay}. */
+  public void registerRelay(ApiRegistry source, RequestHandler relay) {
+    Consumer<Api> listener =
+        api -> register(api.key(), api.minVersion(), api.maxVersion(), api.ordering(), relay);
+    source.getApis().forEach(listener);
+    source.registrationListeners.add(listener);
   }
 
   /** Applies {@code decorator} to every API, also to those that are registered later. */

@@ -4,7 +4,10 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The client library that a connection has named in an ApiVersions request. */
+/**
+ * The client library that a connection has named in an ApiVersions request. Only the connection's
+ * loop changes it. The core loop reads it for the requests that are relayed after that.
+ */
 public final class ClientSoftware implements Connection.Attachment {
   /** The libraries that brokers tell apart. */
   public enum Library {

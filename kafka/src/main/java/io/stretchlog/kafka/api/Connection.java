@@ -1,16 +1,28 @@
 package io.stretchlog.kafka.api;
 
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
-/** A client connection as request handlers see it. Confined to the node's event loop. */
+/** A client connection as request handlers see it. Confined to the handlers' loop. */
 public interface Connection {
   /** State that a handler keeps per connection. */
   interface Attachment {
     /** The connection has closed. */
     default void onClose() {}
+
+    /** Unlike {@link Map#computeIfAbsent}, it lets {@code factory} create other attachments. */
+    static <T extends Attachment> T getOrCreate(
+        Map<Class<?>, Attachment> attachments, Class<T> type, Supplier<T> factory) {
+      Attachment attachment = attachments.get(type);
+      if (attachment == null) {
+        attachment = factory.get();
+        attachments.put(type, attachment);
+      }
+      return type.cast(attachment);
+    }
   }
 
   /** Returns the attachment of {@code type}, which {@code factory} creates on first use. */

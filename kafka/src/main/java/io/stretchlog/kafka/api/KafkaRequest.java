@@ -10,7 +10,7 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 
 /**
- * A parsed client request and the means to answer it. Confined to the node's event loop.
+ * A parsed client request and the means to answer it. Confined to its handler's loop.
  *
  * <p>A handler calls exactly one of the {@code respond} methods, once, at any later time. The
  * connection sends responses in request order and discards them after it has closed.

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the traffic of each client and partition, but only while an operator's query is waiting.
- * Confined to the event loop.
+ * Queries come from the core loop; any loop may record.
  */
 public final class TrafficSampler {
   private static final long INTERVAL_MILLIS = 1_000;
@@ -34,6 +34,7 @@ public final class TrafficSampler {
   private final EventLoop loop;
   private final List<Consumer<Inspection.Response>> callbacks = new ArrayList<>();
   private final Map<Key, Inspection.Traffic.Builder> counters = new HashMap<>();
+  private volatile boolean isSampling;
 
   public TrafficSampler(EventLoop loop) {
     this.loop = loop;
@@ -42,6 +43,7 @@ public final class TrafficSampler {
   /** Passes the traffic of the current interval, or of a new one if none is running. */
   public void sampleTraffic(Consumer<Inspection.Response> callback) {
     if (callbacks.isEmpty()) {
+      isSampling = true;
       long startNanos = loop.nanoTime();
       loop.scheduleMillis(INTERVAL_MILLIS, () -> finishInterval(startNanos));
     }
@@ -49,17 +51,24 @@ public final class TrafficSampler {
   }
 
   public void recordWrite(KafkaRequest request, long groupId, int recordCount, int byteCount) {
-    if (!callbacks.isEmpty()) {
-      Inspection.Traffic.Builder counter = getCounter(request, groupId);
-      counter.setWrittenRecordCount(counter.getWrittenRecordCount() + recordCount);
-      counter.setWrittenBytes(counter.getWrittenBytes() + byteCount);
+    if (isSampling) {
+      addTraffic(request, groupId, recordCount, byteCount, 0);
     }
   }
 
   public void recordRead(KafkaRequest request, long groupId, int byteCount) {
-    if (!callbacks.isEmpty() && byteCount > 0) {
+    if (isSampling && byteCount > 0) {
+      addTraffic(request, groupId, 0, 0, byteCount);
+    }
+  }
+
+  private synchronized void addTraffic(
+      KafkaRequest request, long groupId, int writtenRecordCount, int writtenBytes, int readBytes) {
+    if (isSampling) {
       Inspection.Traffic.Builder counter = getCounter(request, groupId);
-      counter.setReadBytes(counter.getReadBytes() + byteCount);
+      counter.setWrittenRecordCount(counter.getWrittenRecordCount() + writtenRecordCount);
+      counter.setWrittenBytes(counter.getWrittenBytes() + writtenBytes);
+      counter.setReadBytes(counter.getReadBytes() + readBytes);
     }
   }
 
@@ -86,8 +95,11 @@ public final class TrafficSampler {
 
   private void finishInterval(long startNanos) {
     var builder = Inspection.Response.newBuilder().setIntervalNanos(loop.nanoTime() - startNanos);
-    counters.values().forEach(builder::addTraffic);
-    counters.clear();
+    synchronized (this) {
+      isSampling = false;
+      counters.values().forEach(builder::addTraffic);
+      counters.clear();
+    }
     Inspection.Response response = builder.build();
     var waiting = List.copyOf(callbacks);
     callbacks.clear();

@@ -4,8 +4,6 @@ import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.transport.EventLoop;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
@@ -20,7 +18,6 @@ final class BootstrapConnections {
   static final int FIRST_NODE_CHECK_VERSION = 5;
 
   private static final long LIFETIME_MILLIS = 1_000;
-  private static final long PRODUCER_RETENTION_MILLIS = 30_000;
   private static final String DEFAULT_PRODUCER_ID_PREFIX = "producer-";
 
   /**
@@ -50,14 +47,11 @@ final class BootstrapConnections {
   }
 
   private final EventLoop loop;
+  private final ClientRecords records;
 
-  /** Counts the connections whose first Produce request is recent. */
-  private final Map<ClientKey, Integer> newConnectionCountsByProducer = new HashMap<>();
-
-  private final Map<ClientKey, Long> reservationNanosByProducer = new HashMap<>();
-
-  BootstrapConnections(EventLoop loop) {
+  BootstrapConnections(EventLoop loop, ClientRecords records) {
     this.loop = loop;
+    this.records = records;
   }
 
   private static State getState(Connection connection) {
@@ -75,12 +69,7 @@ final class BootstrapConnections {
   /** Keeps the sender's present and future bootstrap connections open for its steps. */
   void reserveConnections(KafkaRequest request) {
     getState(request.getConnection()).rebootstrapEndNanos = null;
-    ClientKey client = ClientKey.of(request);
-    Long nowNanos = loop.nanoTime();
-    reservationNanosByProducer.put(client, nowNanos);
-    loop.scheduleMillis(
-        ProducerRebootstrap.STEP_TIMEOUT_MILLIS,
-        () -> reservationNanosByProducer.remove(client, nowNanos));
+    records.reservations.addValue(loop, ClientKey.of(request), true);
   }
 
   /** Exempts {@code connection} from reservations, which other producers of its key can renew. */
@@ -91,7 +80,7 @@ final class BootstrapConnections {
   private boolean isReserved(State state, ClientKey client) {
     Long endNanos = state.rebootstrapEndNanos;
     return endNanos == null
-        ? reservationNanosByProducer.containsKey(client)
+        ? records.reservations.hasValues(client)
         : loop.nanoTime() - endNanos < RELEASE_DELAY_NANOS;
   }
 
@@ -119,18 +108,9 @@ final class BootstrapConnections {
       state.isBootstrapOnly = false;
       if (api == ApiKeys.PRODUCE && !state.hasProduced) {
         state.hasProduced = true;
-        recordProducer(ClientKey.of(request));
+        records.newProducers.addValue(loop, ClientKey.of(request), true);
       }
     }
-  }
-
-  private void recordProducer(ClientKey client) {
-    newConnectionCountsByProducer.merge(client, 1, Integer::sum);
-    loop.scheduleMillis(
-        PRODUCER_RETENTION_MILLIS,
-        () ->
-            newConnectionCountsByProducer.computeIfPresent(
-                client, (_, count) -> count == 1 ? null : count - 1));
   }
 
   private void scheduleClose(Connection connection, ClientKey client) {
@@ -142,7 +122,7 @@ final class BootstrapConnections {
             return;
           }
           if (isReserved(state, client)
-              || (state.mayBeSlowConsumer && !newConnectionCountsByProducer.containsKey(client))) {
+              || (state.mayBeSlowConsumer && !records.newProducers.hasValues(client))) {
             scheduleClose(connection, client);
           } else {
             connection.closeWhenIdle();

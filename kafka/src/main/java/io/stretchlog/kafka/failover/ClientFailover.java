@@ -5,7 +5,6 @@ import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
-import io.stretchlog.kafka.pinning.LocalPins;
 import io.stretchlog.kafka.pinning.PinExchange;
 import io.stretchlog.kafka.pinning.PinnedRouting;
 import io.stretchlog.kafka.routing.ClusterView;
@@ -20,8 +19,8 @@ import org.apache.kafka.common.requests.ProduceRequest;
 
 /**
  * Moves this broker's clients away from a silent or degraded broker of its region, and discards
- * what clients sent here before they were moved away from this one. Confined to the node's event
- * loop. See journal/silent-brokers.md.
+ * what clients sent here before they were moved away from this one. Confined to one event loop. See
+ * journal/silent-brokers.md.
  */
 public final class ClientFailover {
   /** Late execution of these is harmless, and a client needs them to find another broker. */
@@ -35,7 +34,6 @@ public final class ClientFailover {
           ApiKeys.FETCH);
 
   private final ClusterView view;
-  private final LocalPins localPins;
   private final PinnedRouting pinnedRouting;
   private final FailedBrokers failedBrokers;
   private final BootstrapConnections bootstrapConnections;
@@ -43,16 +41,20 @@ public final class ClientFailover {
   private final ProducerRebootstrap rebootstrap;
   private final MetadataRefreshTrigger refreshTrigger;
 
-  public ClientFailover(EventLoop loop, ClusterView view, HealthView health, PinExchange pins) {
+  public ClientFailover(
+      EventLoop loop,
+      ClusterView view,
+      HealthView health,
+      PinExchange pins,
+      ClientRecords records) {
     this.view = view;
-    localPins = new LocalPins(loop, view, health, pins);
-    view.setPinPolicy(localPins);
     pinnedRouting = new PinnedRouting(loop, view, health, pins);
     failedBrokers = new FailedBrokers(loop, view, health, pinnedRouting);
-    bootstrapConnections = new BootstrapConnections(loop);
+    bootstrapConnections = new BootstrapConnections(loop, records);
     wrongNodeConnections = new WrongNodeConnections(view);
     rebootstrap =
-        new ProducerRebootstrap(loop, failedBrokers, bootstrapConnections, view.getSelf().id());
+        new ProducerRebootstrap(
+            loop, failedBrokers, bootstrapConnections, records, view.getSelf().id());
     refreshTrigger = new MetadataRefreshTrigger(loop, failedBrokers, rebootstrap);
   }
 
@@ -66,17 +68,13 @@ public final class ClientFailover {
     registry.decorateAllHandlers(handler -> request -> handleRequest(request, handler));
   }
 
-  public LocalPins getLocalPins() {
-    return localPins;
-  }
-
   public MetadataRefreshTrigger getRefreshTrigger() {
     return refreshTrigger;
   }
 
   private void handleRequest(KafkaRequest request, RequestHandler handler) {
     pinnedRouting.observeRequest(request);
-    if (mayHaveBeenRepeated(request)) {
+    if (mayHaveBeenRepeated(view, request)) {
       request.getConnection().closeWhenIdle();
       request.completeWithoutResponse();
     } else {
@@ -86,7 +84,8 @@ public final class ClientFailover {
     }
   }
 
-  private boolean mayHaveBeenRepeated(KafkaRequest request) {
+  /** Returns whether {@code request} must not run, because it may have been sent elsewhere too. */
+  public static boolean mayHaveBeenRepeated(ClusterView view, KafkaRequest request) {
     return request.getBody() instanceof ProduceRequest produce
         ? produce.acks() != 0 && view.mayHaveAbandonedWrites(request.getConnection())
         : !DISCOVERY_APIS.contains(request.getHeader().apiKey())

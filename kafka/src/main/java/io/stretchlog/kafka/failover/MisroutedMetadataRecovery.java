@@ -2,12 +2,10 @@ package io.stretchlog.kafka.failover;
 
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.kafka.failover.ClientRecords.Listing;
 import io.stretchlog.transport.EventLoop;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,16 +24,6 @@ final class MisroutedMetadataRecovery {
 
   private static final long PROBE_INTERVAL_MILLIS = 130;
 
-  /** The Metadata request of a third step. */
-  private static final class Listing {
-    final int correlationId;
-    boolean isExpired;
-
-    Listing(int correlationId) {
-      this.correlationId = correlationId;
-    }
-  }
-
   private static final class State implements Connection.Attachment {
     @Nullable Listing listing;
     int probeCount;
@@ -43,26 +31,21 @@ final class MisroutedMetadataRecovery {
   }
 
   private final EventLoop loop;
-  private final Map<ClientKey, List<Listing>> listingsByClient = new HashMap<>();
+  private final ExpiringEntries<Listing> listings;
 
-  MisroutedMetadataRecovery(EventLoop loop) {
+  MisroutedMetadataRecovery(EventLoop loop, ExpiringEntries<Listing> listings) {
     this.loop = loop;
+    this.listings = listings;
   }
 
   void recordListing(KafkaRequest request) {
-    ClientKey client = ClientKey.of(request);
-    Listing listing = new Listing(request.getHeader().correlationId());
-    List<Listing> listings = listingsByClient.computeIfAbsent(client, _ -> new ArrayList<>());
-    listings.add(listing);
-    loop.scheduleMillis(
-        ProducerRebootstrap.STEP_TIMEOUT_MILLIS,
-        () -> {
-          listing.isExpired = true;
-          listings.remove(listing);
-          if (listings.isEmpty()) {
-            listingsByClient.remove(client);
-          }
-        });
+    Listing listing = new Listing(request.getHeader().correlationId(), loop.nanoTime());
+    listings.addValue(loop, ClientKey.of(request), listing);
+  }
+
+  private boolean isExpired(Listing listing) {
+    return TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - listing.startNanos())
+        >= ProducerRebootstrap.STEP_TIMEOUT_MILLIS;
   }
 
   void handleProbe(KafkaRequest request) {
@@ -72,7 +55,7 @@ final class MisroutedMetadataRecovery {
     }
     Listing listing = state.listing;
     int otherRequestCount =
-        listing == null || listing.isExpired
+        listing == null || isExpired(listing)
             ? Integer.MAX_VALUE
             : countRequestsSince(listing, request) - state.probeCount++;
     if (otherRequestCount > 1) {
@@ -89,7 +72,7 @@ final class MisroutedMetadataRecovery {
   }
 
   private @Nullable Listing findLatestListing(KafkaRequest request) {
-    return listingsByClient.getOrDefault(ClientKey.of(request), List.of()).stream()
+    return listings.listValues(ClientKey.of(request)).stream()
         .filter(listing -> countRequestsSince(listing, request) >= 0)
         .min(Comparator.comparingInt(listing -> countRequestsSince(listing, request)))
         .orElse(null);
@@ -97,6 +80,6 @@ final class MisroutedMetadataRecovery {
 
   /** Returns how many requests the client has sent between the two. */
   private static int countRequestsSince(Listing listing, KafkaRequest request) {
-    return request.getHeader().correlationId() - listing.correlationId - 1;
+    return request.getHeader().correlationId() - listing.correlationId() - 1;
   }
 }

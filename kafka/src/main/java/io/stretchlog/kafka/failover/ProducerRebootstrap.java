@@ -3,11 +3,10 @@ package io.stretchlog.kafka.failover;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
+import io.stretchlog.kafka.failover.ClientRecords.PendingProducer;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
@@ -41,9 +40,6 @@ final class ProducerRebootstrap {
   private static final int MIN_TEMPORARY_ID =
       MisroutedMetadataRecovery.PROBE_ID - TEMPORARY_ID_COUNT;
 
-  /** A producer after the second step. */
-  private record PendingProducer(int temporaryId, int correlationId) {}
-
   private enum Role {
     OTHER,
     /** The client has opened the connection for this broker's id. */
@@ -69,18 +65,20 @@ final class ProducerRebootstrap {
   private final BootstrapConnections bootstrapConnections;
   private final int nodeId;
   private final MisroutedMetadataRecovery recovery;
-  private final Map<ClientKey, List<PendingProducer>> pendingProducers = new HashMap<>();
+  private final ExpiringEntries<PendingProducer> pendingProducers;
 
   ProducerRebootstrap(
       EventLoop loop,
       FailedBrokers failedBrokers,
       BootstrapConnections bootstrapConnections,
+      ClientRecords records,
       int nodeId) {
     this.loop = loop;
     this.failedBrokers = failedBrokers;
     this.bootstrapConnections = bootstrapConnections;
     this.nodeId = nodeId;
-    this.recovery = new MisroutedMetadataRecovery(loop);
+    this.recovery = new MisroutedMetadataRecovery(loop, records.listings);
+    this.pendingProducers = records.pendingProducers;
   }
 
   private static State getState(Connection connection) {
@@ -161,25 +159,14 @@ final class ProducerRebootstrap {
   }
 
   private void addPendingProducer(KafkaRequest request, int temporaryId) {
-    ClientKey client = ClientKey.of(request);
     var producer = new PendingProducer(temporaryId, request.getHeader().correlationId());
-    List<PendingProducer> producers =
-        pendingProducers.computeIfAbsent(client, _ -> new ArrayList<>());
-    producers.add(producer);
-    loop.scheduleMillis(
-        STEP_TIMEOUT_MILLIS,
-        () -> {
-          producers.remove(producer);
-          if (producers.isEmpty()) {
-            pendingProducers.remove(client);
-          }
-        });
+    pendingProducers.addValue(loop, ClientKey.of(request), producer);
   }
 
   /** Returns the producers that may have sent {@code request} after their second step. */
   private List<PendingProducer> findPendingProducers(KafkaRequest request) {
     int lastCorrelationId = getState(request.getConnection()).lastCorrelationId;
-    return pendingProducers.getOrDefault(ClientKey.of(request), List.of()).stream()
+    return pendingProducers.listValues(ClientKey.of(request)).stream()
         .filter(producer -> producer.correlationId() > lastCorrelationId)
         .filter(producer -> producer.correlationId() - request.getHeader().correlationId() < 0)
         .toList();

@@ -4,6 +4,8 @@ import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.TrafficSampler;
+import io.stretchlog.kafka.loop.ClusterState;
+import io.stretchlog.kafka.loop.LoopCounter;
 import io.stretchlog.kafka.network.MemoryBudget;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.security.ByteRateQuota;
@@ -16,49 +18,84 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * Serves Fetch from the local committed log, or through {@link PartitionClient} from another
- * replica. Confined to the node's event loop.
+ * replica. Confined to one event loop.
  *
  * <p>Appends do not answer waiting requests directly: the affected sessions are woken at the end of
  * the loop batch, or when {@link FetchPacer} allows it.
  */
 public final class FetchHandler {
   /** Counters since the start, and two gauges. */
-  public record Stats(long responseCount, long sentBytes, int sessionCount, long cursorCount) {}
+  public record Stats(long responseCount, long sentBytes, int sessionCount, long cursorCount) {
+    public Stats add(Stats other) {
+      return new Stats(
+          responseCount + other.responseCount,
+          sentBytes + other.sentBytes,
+          sessionCount + other.sessionCount,
+          cursorCount + other.cursorCount);
+    }
+  }
+
+  /** The limits that the handlers of all loops share. Thread-safe. */
+  public static final class SharedLimits {
+    private final ByteRateQuota.Buckets quotaBuckets = new ByteRateQuota.Buckets();
+    private final AtomicLong cursorCount = new AtomicLong();
+    private final MemoryBudget budget;
+    private final int loopCount;
+
+    public SharedLimits(MemoryBudget responseBudget, int loopCount) {
+      this.budget = responseBudget;
+      this.loopCount = loopCount;
+    }
+  }
 
   private final FetchContext context;
   private final ByteRateQuota quota;
   private final FetchPacer pacer;
   private final FetchMemory memory;
+  private final SharedLimits limits;
   private final int maxCursorCount;
   private final Set<FetchSession> sessions = new LinkedHashSet<>();
   private final ArrayDeque<FetchSession> sessionsToWake = new ArrayDeque<>();
   private final Runnable wakeUpTask = this::wakeSessions;
 
+  private final LoopCounter cursorCount = new LoopCounter();
+  private final LoopCounter responseCount = new LoopCounter();
+  private final LoopCounter sentBytes = new LoopCounter();
+  private final LoopCounter sessionCount = new LoopCounter();
   private boolean isWakeUpScheduled;
-  private long cursorCount;
-  private long responseCount;
-  private long sentBytes;
 
   public FetchHandler(
       EventLoop loop,
       ClusterView view,
       PartitionClient partitions,
-      MemoryBudget budget,
+      ClusterState cluster,
+      SharedLimits limits,
       TrafficSampler traffic,
       Tuning tuning) {
+    this.limits = limits;
     this.context =
         new FetchContext(
-            loop, view, partitions, budget, traffic, tuning.get(Settings.KAFKA_MAX_FETCH_BYTES));
-    this.quota = new ByteRateQuota(loop, view::getImage, QuotaType.CONSUMER_BYTE_RATE, tuning);
+            loop,
+            view,
+            cluster,
+            partitions,
+            limits.budget,
+            traffic,
+            tuning.get(Settings.KAFKA_MAX_FETCH_BYTES));
+    this.quota =
+        new ByteRateQuota(
+            loop, view::getImage, QuotaType.CONSUMER_BYTE_RATE, limits.quotaBuckets, tuning);
     this.pacer =
         new FetchPacer(
             TimeUnit.MICROSECONDS.toNanos(tuning.get(Settings.KAFKA_FETCH_INTERVAL_MICROS)),
+            limits.loopCount,
             loop.nanoTime());
-    this.memory = new FetchMemory(loop, budget, sessions);
+    this.memory = new FetchMemory(loop, limits.budget, sessions, limits.loopCount);
     this.maxCursorCount = tuning.get(Settings.KAFKA_MAX_FETCH_SESSION_PARTITIONS);
     view.addListener(() -> sessions.forEach(FetchSession::onViewChanged));
   }
@@ -73,18 +110,22 @@ public final class FetchHandler {
                 .startRequest(request));
   }
 
+  /** Thread-safe. */
   public Stats getStats() {
-    return new Stats(responseCount, sentBytes, sessions.size(), cursorCount);
+    return new Stats(
+        responseCount.get(), sentBytes.get(), (int) sessionCount.get(), cursorCount.get());
   }
 
   private FetchSession createSession(Connection connection) {
     FetchSession session = new FetchSession(this, context, pacer, memory, connection);
     sessions.add(session);
+    sessionCount.add(1);
     return session;
   }
 
   void removeSession(FetchSession session) {
     sessions.remove(session);
+    sessionCount.add(-1);
   }
 
   void scheduleWakeUp(FetchSession session) {
@@ -110,11 +151,14 @@ public final class FetchHandler {
   }
 
   void addCursorCount(int count) {
-    cursorCount += count;
+    if (count != 0) {
+      cursorCount.add(count);
+      limits.cursorCount.addAndGet(count);
+    }
   }
 
   boolean hasTooManyCursors() {
-    return cursorCount > maxCursorCount;
+    return limits.cursorCount.get() > maxCursorCount;
   }
 
   /** A larger response would pause every connection that shares the quota. */
@@ -128,8 +172,8 @@ public final class FetchHandler {
 
   /** Returns the response's throttle time in milliseconds. */
   int recordResponse(KafkaRequest request, int sizeBytes) {
-    responseCount++;
-    sentBytes += sizeBytes;
+    responseCount.add(1);
+    sentBytes.add(sizeBytes);
     return quota.recordBytes(request, sizeBytes);
   }
 }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Shares the response memory among the fetch sessions. Confined to the node's event loop.
+ * Shares the response memory among the fetch sessions of one loop.
  *
  * <p>While half of the budget is free, sessions read at once. Otherwise they queue for allowances,
  * which fill the budget to three quarters, and to one half with the records of slow clients. The
@@ -26,10 +26,13 @@ final class FetchMemory {
   private final EventLoop loop;
   private final MemoryBudget budget;
   private final Collection<FetchSession> sessions;
+  private final int loopCount;
   private final Set<FetchSession> waiters = new LinkedHashSet<>();
   private boolean isGrantScheduled;
 
-  FetchMemory(EventLoop loop, MemoryBudget budget, Collection<FetchSession> sessions) {
+  FetchMemory(
+      EventLoop loop, MemoryBudget budget, Collection<FetchSession> sessions, int loopCount) {
+    this.loopCount = loopCount;
     this.loop = loop;
     this.budget = budget;
     this.sessions = sessions;
@@ -63,7 +66,7 @@ final class FetchMemory {
 
   private void grantAllowances() {
     long nowNanos = loop.nanoTime();
-    long slowClientAvailableBytes = budget.getLimitBytes() / 2;
+    long slowClientAvailableBytes = budget.getLimitBytes() / 2 / loopCount;
     for (FetchSession session : sessions) {
       session.releaseIdleRecords(nowNanos);
       slowClientAvailableBytes -= session.isFastClient() ? 0 : session.getHeldBytes();

@@ -13,11 +13,14 @@ final class FetchPacer {
   private static final double FULL_LOAD_APPENDS_PER_NANO = 8_000 / 1e9;
 
   private final long maxIntervalNanos;
+  private final int loopCount;
   private long windowStartNanos;
   private long appendCount;
   private long intervalNanos;
 
-  FetchPacer(long maxIntervalNanos, long nowNanos) {
+  /** The broker's rate counts as {@code loopCount} times that of this loop. */
+  FetchPacer(long maxIntervalNanos, int loopCount, long nowNanos) {
+    this.loopCount = loopCount;
     this.maxIntervalNanos = maxIntervalNanos;
     this.windowStartNanos = nowNanos;
   }
@@ -30,7 +33,7 @@ final class FetchPacer {
   long getIntervalNanos(long nowNanos) {
     long elapsedNanos = nowNanos - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {
-      double load = appendCount / (elapsedNanos * FULL_LOAD_APPENDS_PER_NANO);
+      double load = appendCount * loopCount / (elapsedNanos * FULL_LOAD_APPENDS_PER_NANO);
       intervalNanos = (long) (maxIntervalNanos * Math.min(1, load));
       windowStartNanos = nowNanos;
       appendCount = 0;

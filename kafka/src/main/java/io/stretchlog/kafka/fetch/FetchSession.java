@@ -156,11 +156,15 @@ final class FetchSession implements Connection.Attachment, CursorSet.Listener {
       return;
     }
     isPolling = true;
-    if (isViewChanged) {
-      isViewChanged = false;
-      cursors.resolveCursors(waitingRequest);
-    }
-    cursors.refreshCursors(allowanceBytes);
+    do {
+      if (isViewChanged) {
+        isViewChanged = false;
+        cursors.resolveCursors(waitingRequest);
+      }
+      cursors.refreshCursors(allowanceBytes);
+      // The records may be newer than a revocation of access that this loop has not applied yet.
+      context.cluster().catchUp();
+    } while (isViewChanged);
     isPolling = false;
     if (!cursors.isSatisfied(cursors.hasMemory() ? minBytes : 1)) {
       if (cursors.needsMemory()) {

@@ -3,7 +3,6 @@ package io.stretchlog.kafka.network;
 import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.DuplexChannel;
-import io.netty.handler.ssl.SslHandler;
 import io.stretchlog.kafka.api.ApiRegistry.Ordering;
 import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
@@ -25,7 +24,6 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
@@ -36,15 +34,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Starts one client's requests in arrival order and sends the responses in the same order.
  *
- * <p>The {@code on...} methods are called on the channel's thread and move to the node's event
- * loop, which owns all state that is not volatile.
+ * <p>Confined to the loop of its channel, except where noted.
  */
 final class ClientConnection implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
-  private static final int MAX_ACTIVE_LOOKUP_COUNT = 1024;
-
-  /** How long a client may keep the socket of a connection whose output has ended. */
-  private static final int LINGER_SECONDS = 5;
 
   /**
    * How long a stopping broker stores batches with {@code acks=0} after it has ended its output.
@@ -55,7 +48,7 @@ final class ClientConnection implements Connection {
   private static final Set<ApiKeys> PRODUCER_APIS =
       Set.of(ApiKeys.API_VERSIONS, ApiKeys.SASL_AUTHENTICATE, ApiKeys.METADATA, ApiKeys.PRODUCE);
 
-  private final KafkaListener listener;
+  private final ConnectionSet connections;
   private final ListenerContext context;
   private final EventLoop loop;
   private final Channel channel;
@@ -63,7 +56,8 @@ final class ClientConnection implements Connection {
   private final String clientRegion;
   private final long openNanos;
   private final Authentication authentication;
-  private final ProduceWindow.Flow produceFlow;
+  private final ProduceGate produceGate;
+  private final ConnectionTimeouts timeouts;
   private final UnsentBytes unsentBytes;
 
   /** Frames that may not start yet. Bounded by the codec's byte limit, as is the next queue. */
@@ -74,12 +68,9 @@ final class ClientConnection implements Connection {
 
   private final Map<Class<?>, Attachment> attachments = new LinkedHashMap<>(4);
   private @Nullable RequestHeader lastHeader;
-  private @Nullable WriteOrderBarrier writeOrderBarrier;
-  private boolean hasProduced;
-  private boolean awaitsAnnouncement;
   private boolean hasSentWithoutAcks;
   private @Nullable Consumer<ApiKeys> nextRequestListener;
-  private boolean isOpen = true;
+  private volatile boolean isOpen = true;
   private boolean isInputEnded;
   private boolean isOutputShutDown;
   private boolean isAdvancing;
@@ -88,18 +79,14 @@ final class ClientConnection implements Connection {
   private boolean isClosing;
   private boolean isShutdownPending;
   private boolean isFlushPending;
-
-  // Progress is a flag that the listener's sweep samples, so that requests read no clock.
-  private volatile boolean hasIncompleteFrame;
-  private volatile boolean hasStartedFrame;
-  private boolean hasProgressed;
-
-  private long millisWithoutProgress;
-  private long ageMillis;
+  private boolean hasIncompleteFrame;
 
   ClientConnection(
-      KafkaListener listener, ListenerContext context, Channel channel, InetAddress clientAddress) {
-    this.listener = listener;
+      ConnectionSet connections,
+      ListenerContext context,
+      Channel channel,
+      InetAddress clientAddress) {
+    this.connections = connections;
     this.context = context;
     this.loop = context.loop();
     this.channel = channel;
@@ -109,87 +96,65 @@ final class ClientConnection implements Connection {
         loop.nanoTime()
             - TimeUnit.MILLISECONDS.toNanos(NettyChannels.getAcceptDelayMillis(channel));
     this.authentication = context.security().startAuthentication(loop);
-    this.produceFlow = listener.getProduceWindow().createFlow(this::advance);
+    this.produceGate = new ProduceGate(this, context, connections.getListener(), waitingFrames);
+    this.timeouts = new ConnectionTimeouts(this, context.limits());
     this.unsentBytes = new UnsentBytes(loop, context.responseBudget());
   }
 
   ReplyWriter createReplyWriter() {
-    return new ReplyWriter(unsentBytes, listener::enforceResponseBudget);
-  }
-
-  void onFrame(Frame frame) {
-    if (hasIncompleteFrame) {
-      hasIncompleteFrame = false;
-    }
-    if (loop.inEventLoop()) {
-      enqueueFrame(frame);
-    } else {
-      loop.execute(() -> enqueueFrame(frame));
-    }
+    return new ReplyWriter(unsentBytes, connections::enforceResponseBudget);
   }
 
   void onIncompleteFrame() {
-    hasStartedFrame = true;
+    timeouts.recordProgress();
     hasIncompleteFrame = true;
   }
 
   void onCertificate(String subjectName) {
-    runOnLoop(() -> authentication.acceptCertificate(subjectName));
-  }
-
-  void onWritabilityChanged() {
-    runOnLoop(this::advance);
+    authentication.acceptCertificate(subjectName);
   }
 
   void onMalformedInput(RuntimeException cause) {
-    runOnLoop(() -> close("malformed request: " + cause));
+    close("malformed request: " + cause);
   }
 
   void onChannelFailure(Throwable cause) {
     if (cause instanceof IOException) {
       LOG.debug("Connection from {} failed", channel.remoteAddress(), cause);
     } else {
-      runOnLoop(() -> close(cause.toString()));
+      close(cause.toString());
     }
   }
 
   /** The client has closed a connection with {@code acks=0}, and all its frames have arrived. */
   void onInputEnded() {
-    runOnLoop(() -> {
-      isInputEnded = true;
-      advance();
-    });
+    isInputEnded = true;
+    advance();
   }
 
   void onChannelClosed() {
     loop.execute(this::releaseState);
   }
 
-  private void runOnLoop(Runnable task) {
-    if (loop.inEventLoop()) {
-      task.run();
-    } else {
-      loop.execute(task);
-    }
-  }
-
-  private void enqueueFrame(Frame frame) {
+  void onFrame(Frame frame) {
+    hasIncompleteFrame = false;
+    context.cluster().catchUp();
     if (isOpen) {
-      hasProgressed = true;
-      listener.countRequest();
+      timeouts.recordProgress();
+      connections.countRequest();
       if (frame instanceof Frame.Request request) {
         lastHeader = request.header();
       }
       if (!hasSentWithoutAcks && !frame.expectsResponse()) {
         hasSentWithoutAcks = true;
-        if (!listener.isStartingRequests()) {
+        if (!connections.isStartingRequests()) {
           onListenerStopping();
         }
       }
       waitingFrames.add(frame);
       notifyNextRequestListener();
       if (frame instanceof Frame.Request request && !request.isProduce()) {
-        listener.getRequestScheduler().runTask(this::advance);
+        connections.getRequestScheduler().runTask(this::advance);
       } else {
         advance();
       }
@@ -198,6 +163,7 @@ final class ClientConnection implements Connection {
 
   /** Sends and starts whatever the ordering rules allow. Reentrant calls return at once. */
   void advance() {
+    loop.assertInEventLoop();
     if (isAdvancing) {
       return;
     }
@@ -241,20 +207,20 @@ final class ClientConnection implements Connection {
   private boolean admitFrame() {
     Frame frame = waitingFrames.peek();
     if (frame == null
-        || (isPaused && !listener.isDraining())
+        || (isPaused && !connections.isDraining())
         || isSuspended
         || isClosing
         || isHeldByStop(frame)
-        || !canRespond()) {
+        || !canRespond()
+        || connections.holdsRequests()) {
       return false;
     }
-    if (!activeRequests.isEmpty() && !canOverlapActiveRequests(frame)) {
+    if (!activeRequests.isEmpty() && !RequestOverlap.canOverlap(frame, activeRequests)) {
       return false;
     }
     if (frame instanceof Frame.Request request
         && request.isProduce()
-        && !(passesWriteOrderBarrier(request)
-            && produceFlow.tryAcquireBytes(request.chargedBytes()))) {
+        && !produceGate.tryAdmitRequest(request)) {
       return false;
     }
     waitingFrames.remove();
@@ -274,7 +240,7 @@ final class ClientConnection implements Connection {
 
   /** Other requests do not hold back the batches with {@code acks=0} that follow them. */
   private boolean isHeldByStop(Frame frame) {
-    return !listener.isStartingRequests()
+    return !connections.isStartingRequests()
         && frame.expectsResponse()
         && (!hasSentWithoutAcks || (frame instanceof Frame.Request request && request.isProduce()));
   }
@@ -284,40 +250,8 @@ final class ClientConnection implements Connection {
     return isOpen && waitingFrames.stream().anyMatch(frame -> !frame.expectsResponse());
   }
 
-  /** Precedes the Produce window, so that a waiting request cannot block the one it waits for. */
-  private boolean passesWriteOrderBarrier(Frame.Request produce) {
-    if (!hasProduced && isAuthenticated()) {
-      hasProduced = true;
-      if (WriteOrderBarrier.lacksIdempotence(produce)) {
-        prepareWritesWithoutIdempotence(produce);
-      }
-    }
-    return !awaitsAnnouncement
-        && (writeOrderBarrier == null || writeOrderBarrier.tryAdmitRequest(produce));
-  }
-
-  private void prepareWritesWithoutIdempotence(Frame.Request produce) {
-    if (ClientSoftware.isJavaClient(this)) {
-      writeOrderBarrier =
-          new WriteOrderBarrier(context.otherGateways(), encodeClientAddress(), this::advance);
-    }
-    if (produce.expectsResponse()) {
-      awaitsAnnouncement = true;
-      Runnable onAnnounced =
-          () -> {
-            awaitsAnnouncement = false;
-            advance();
-          };
-      listener
-          .getProducerAnnouncer()
-          .announceProducer(this, clientAddress, produce.header().clientId(), onAnnounced);
-    }
-  }
-
   void resetWriteOrderBarrier() {
-    if (writeOrderBarrier != null) {
-      writeOrderBarrier.forgetPartitions();
-    }
+    produceGate.resetWriteOrderBarrier();
   }
 
   /** Returns whether a request that matches {@code query} is unanswered, or may be unread. */
@@ -334,44 +268,20 @@ final class ClientConnection implements Connection {
             .anyMatch(frame -> WriteOrderBarrier.matchesQuery(frame, query));
   }
 
-  /**
-   * librdkafka looks up each partition in its own request, and each takes a round trip to a leader.
-   * These run together like the partitions of one request, and are exclusive towards all others.
-   */
-  private boolean canOverlapActiveRequests(Frame frame) {
-    ClientRequest oldest = activeRequests.element();
-    if (isSinglePartitionLookup(oldest.getFrame())) {
-      return isSinglePartitionLookup(frame) && activeRequests.size() < MAX_ACTIVE_LOOKUP_COUNT;
-    }
-    return oldest.getOrdering() != Ordering.EXCLUSIVE && !isExclusive(frame);
-  }
-
-  private static boolean isSinglePartitionLookup(Frame frame) {
-    return frame instanceof Frame.Request request
-        && request.body() instanceof ListOffsetsRequest lookup
-        && lookup.topics().size() == 1
-        && lookup.topics().getFirst().partitions().size() == 1;
-  }
-
-  private static boolean isExclusive(Frame frame) {
-    return !(frame instanceof Frame.Request request)
-        || request.api().ordering() == Ordering.EXCLUSIVE;
-  }
-
   private void admitRequest(Frame.Request frame) {
     if (!authentication.admitRequest(frame.header().apiKey())) {
       String reason =
           frame.header().apiKey() + " request before authentication, or after its expiry";
-      if (hasProduced) {
+      if (produceGate.hasProduced()) {
         // The earlier writes take effect anyway, and their client would resend unanswered ones.
-        listener.reportRejection(channel, reason);
+        connections.reportRejection(channel, reason);
         closeWhenIdle();
       } else {
         close(reason);
       }
       return;
     }
-    ClientRequest request = new ClientRequest(this, frame, listener.getProduceWindow());
+    ClientRequest request = new ClientRequest(this, frame, produceGate.getFlow());
     activeRequests.add(request);
     if (request.getOrdering() != Ordering.DEFERRED) {
       startRequest(request);
@@ -388,7 +298,7 @@ final class ClientConnection implements Connection {
     } catch (RuntimeException e) {
       // Produce and Fetch call into replication, where an exception is a broken invariant.
       if (request.getHeader().apiKey() == ApiKeys.PRODUCE && !(e instanceof KafkaException)) {
-        listener.reportFatalError(e);
+        connections.reportFatalError(e);
       }
       LOG.error("Handler of {} failed", request.getHeader().apiKey(), e);
       close("internal error");
@@ -424,7 +334,7 @@ final class ClientConnection implements Connection {
   }
 
   private void send(Reply reply) {
-    hasProgressed = true;
+    timeouts.recordProgress();
     Reply sent = isOutputShutDown ? new Reply.Empty(reply.chargedBytes()) : reply;
     if (sent instanceof Reply.Response response && response.recordBytes() > 0) {
       unsentBytes.acquire(response.recordBytes());
@@ -432,7 +342,7 @@ final class ClientConnection implements Connection {
     channel.write(sent, channel.voidPromise());
     if (!isFlushPending) {
       isFlushPending = true;
-      listener.scheduleFlush(this);
+      connections.scheduleFlush(this);
     }
   }
 
@@ -443,29 +353,17 @@ final class ClientConnection implements Connection {
 
   /** Closes the connection if it has been idle or stalled for too long. */
   void checkTimeouts(long elapsedMillis) {
-    boolean isReceiving = hasIncompleteFrame;
-    millisWithoutProgress =
-        hasProgressed || hasStartedFrame ? 0 : millisWithoutProgress + elapsedMillis;
-
-    hasProgressed = false;
-    hasStartedFrame = false;
-    ageMillis += elapsedMillis;
-    int stallTimeoutMillis = context.limits().stallTimeoutMillis();
-    if (!isAuthenticated() && ageMillis > stallTimeoutMillis) {
-      close("not authenticated within " + stallTimeoutMillis + " ms");
-    } else if (getSendStallNanos(loop.nanoTime())
-        > TimeUnit.MILLISECONDS.toNanos(stallTimeoutMillis)) {
-      close("a response was not read within " + stallTimeoutMillis + " ms");
-    } else if (millisWithoutProgress > stallTimeoutMillis
-        && isReceiving
-        && !hasRequests()
-        && !isPaused) {
-      close("a request was not completed within " + stallTimeoutMillis + " ms");
-    } else if (millisWithoutProgress > context.limits().idleTimeoutMillis() && !hasRequests()) {
-      closeQuietly();
-    }
+    timeouts.checkTimeouts(
+        elapsedMillis, loop.nanoTime(), hasIncompleteFrame && !hasRequests() && !isPaused);
   }
 
+  /** Releases the unsent responses' share of the budget at once, and closes. Thread-safe. */
+  void abandonResponses(String reason) {
+    unsentBytes.close();
+    loop.execute(() -> close(reason));
+  }
+
+  /** Thread-safe. */
   long getSendStallNanos(long nowNanos) {
     return unsentBytes.getStallNanos(nowNanos);
   }
@@ -481,12 +379,8 @@ final class ClientConnection implements Connection {
 
   @Override
   public <T extends Attachment> T getAttachment(Class<T> type, Supplier<T> factory) {
-    Attachment attachment = attachments.get(type);
-    if (attachment == null) {
-      attachment = factory.get();
-      attachments.put(type, attachment);
-    }
-    return type.cast(attachment);
+    loop.assertInEventLoop();
+    return Attachment.getOrCreate(attachments, type, factory);
   }
 
   @Override
@@ -561,23 +455,9 @@ final class ClientConnection implements Connection {
     }
     isOutputShutDown = true;
     if (reason != null) {
-      listener.reportRejection(channel, reason);
+      connections.reportRejection(channel, reason);
     }
-    channel.eventLoop().execute(this::shutdownChannelOutput);
-  }
-
-  /** OpenSSL 3 answers an end of the stream without {@code close_notify} with a fatal alert. */
-  private void shutdownChannelOutput() {
-    if (!(channel.flush() instanceof DuplexChannel socket)) {
-      channel.close();
-      return;
-    }
-    SslHandler tls = channel.pipeline().get(SslHandler.class);
-    if (tls == null) {
-      socket.shutdownOutput();
-    } else {
-      tls.closeOutbound().addListener(_ -> socket.shutdownOutput());
-    }
+    ChannelClosing.shutdownOutput(channel);
   }
 
   /**
@@ -598,7 +478,7 @@ final class ClientConnection implements Connection {
   @Override
   public void close(String reason) {
     if (isOpen) {
-      listener.reportRejection(channel, reason);
+      connections.reportRejection(channel, reason);
       closeQuietly();
     }
   }
@@ -607,13 +487,7 @@ final class ClientConnection implements Connection {
   public void closeQuietly() {
     isOpen = false;
     unsentBytes.close();
-    // In a later task, because this method may be running inside the codec.
-    channel
-        .eventLoop()
-        .execute(() -> {
-          channel.flush();
-          channel.close();
-        });
+    ChannelClosing.closeChannel(channel);
   }
 
   /**
@@ -628,19 +502,10 @@ final class ClientConnection implements Connection {
     }
     isOpen = false;
     unsentBytes.close();
-    if (hasProduced && ClientSoftware.of(this).pipelinesBatches()) {
-      listener.addLingeringProducer(channel);
+    if (produceGate.hasProduced() && ClientSoftware.of(this).pipelinesBatches()) {
+      connections.addLingeringProducer(channel);
     }
-    channel
-        .eventLoop()
-        .execute(() -> {
-          if (channel.isActive()) {
-            shutdownChannelOutput();
-            channel.pipeline().get(FrameCodec.class).detachConnection();
-            channel.config().setAutoRead(true);
-            channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
-          }
-        });
+    ChannelClosing.closeAfterClient(channel);
   }
 
   private void releaseState() {
@@ -649,19 +514,24 @@ final class ClientConnection implements Connection {
     waitingFrames.clear();
     activeRequests.clear();
     attachments.values().forEach(Attachment::onClose);
-    listener.removeConnection(this);
+    connections.removeConnection(this);
   }
 
   boolean isOpen() {
     return isOpen;
   }
 
-  /** May be called on any thread. */
+  /**
+   * Like {@link #isOpen}, but false as soon as the loop has read the client's close. Thread-safe.
+   */
+  boolean isSocketOpen() {
+    return isOpen && channel.isOpen();
+  }
+
   boolean isAuthenticated() {
     return authentication.isAuthenticated();
   }
 
-  /** May be called on any thread. */
   boolean expectsSaslToken() {
     return authentication.expectsBareToken();
   }
@@ -686,7 +556,9 @@ final class ClientConnection implements Connection {
     return clientRegion;
   }
 
-  boolean isAuthorized(AclOperation operation, ResourceType type, String name) {
-    return context.security().isAuthorized(getPrincipal(), clientAddress, operation, type, name);
+  /** Thread-safe. */
+  boolean isAuthorized(
+      KafkaPrincipal principal, AclOperation operation, ResourceType type, String name) {
+    return context.security().isAuthorized(principal, clientAddress, operation, type, name);
   }
 }

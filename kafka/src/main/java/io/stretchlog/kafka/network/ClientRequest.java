@@ -15,17 +15,17 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.jspecify.annotations.Nullable;
 
-/** A request in its connection's queue. Confined to the node's event loop. */
+/** A request in its connection's queue. Confined to that connection's loop. */
 final class ClientRequest implements KafkaRequest {
   private final ClientConnection connection;
   private final Frame.Request frame;
-  private final ProduceWindow window;
+  private final SharedProduceWindow.Flow window;
   private final ProduceWindow.@Nullable Admission admission;
   private boolean isStarted;
   private @Nullable Reply reply;
   private @Nullable Runnable sentTask;
 
-  ClientRequest(ClientConnection connection, Frame.Request frame, ProduceWindow window) {
+  ClientRequest(ClientConnection connection, Frame.Request frame, SharedProduceWindow.Flow window) {
     this.window = window;
     this.admission = frame.isProduce() ? window.createAdmission(frame.chargedBytes()) : null;
     this.connection = connection;
@@ -100,7 +100,7 @@ final class ClientRequest implements KafkaRequest {
   @Override
   public boolean isAuthorized(
       AclOperation operation, ResourceType resourceType, String resourceName) {
-    return connection.isAuthorized(operation, resourceType, resourceName);
+    return connection.isAuthorized(getPrincipal(), operation, resourceType, resourceName);
   }
 
   @Override

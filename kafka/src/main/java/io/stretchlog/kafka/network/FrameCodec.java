@@ -226,7 +226,7 @@ final class FrameCodec extends ChannelDuplexHandler {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    connection.onWritabilityChanged();
+    connection.advance();
   }
 
   @Override

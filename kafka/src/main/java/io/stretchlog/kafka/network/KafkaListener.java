@@ -1,55 +1,46 @@
 package io.stretchlog.kafka.network;
 
-import com.google.protobuf.ByteString;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.ChannelGroupFuture;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.ImmediateEventExecutor;
-import io.stretchlog.kafka.api.ApiRegistry;
-import io.stretchlog.kafka.api.ApiRegistry.Ordering;
-import io.stretchlog.kafka.api.Connection;
-import io.stretchlog.kafka.network.proto.EarlierWriteQuery;
-import io.stretchlog.transport.Timer;
+import io.stretchlog.kafka.loop.LoopCounter;
+import io.stretchlog.replication.congestion.CongestionMonitor;
+import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.netty.NettyChannels;
+import io.stretchlog.transport.netty.NettyEventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.agrona.collections.MutableBoolean;
+import org.agrona.collections.MutableInteger;
 
 /**
- * Accepts Kafka clients. Except where noted, methods run on the node's event loop.
- *
- * <p>Responses are flushed once per loop batch, so a connection costs one write for all the
- * responses that the batch completed.
+ * Accepts Kafka clients, and assigns each to the {@link ConnectionSet} of one loop. Except where
+ * noted, methods run on the core loop.
  */
 public final class KafkaListener {
-  private static final Logger LOG = LoggerFactory.getLogger(KafkaListener.class);
-  private static final int MAX_LOGGED_REJECTIONS_PER_SWEEP = 10;
+  /** Lets a loop read the client sockets that became readable together with a query. */
+  private static final long ANSWER_DELAY_MILLIS = 2;
 
   /** Counters since the start, and gauges. */
   public record Stats(
@@ -59,137 +50,92 @@ public final class KafkaListener {
       long requestBufferBytes,
       long responseBufferBytes) {}
 
-  private final ListenerContext context;
-  private final ProduceWindow produceWindow;
-  private final RequestScheduler requestScheduler;
-  private final Set<ClientConnection> connections = new LinkedHashSet<>();
-  private final Map<ByteString, Set<ClientConnection>> connectionsByAddress = new HashMap<>();
+  private final EventLoop loop;
+  private final OtherGateways otherGateways;
+  private final MemoryBudget requestBudget;
+  private final MemoryBudget responseBudget;
+  private final SharedProduceWindow produceWindow;
+  private final StalledResponses stalledResponses;
+  private final List<ConnectionSet> connectionSets = new ArrayList<>();
   private final AtomicInteger socketCount = new AtomicInteger();
-  private final AtomicInteger lingeringProducerCount = new AtomicInteger();
-  private final ArrayDeque<ClientConnection> unflushedConnections = new ArrayDeque<>();
-  private final Runnable flushTask = this::flushConnections;
-  private final long sweepIntervalMillis;
   private final ChannelGroup serverChannels =
       new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
-  private ProducerAnnouncer producerAnnouncer = (_, _, _, task) -> task.run();
-  private @Nullable Timer sweepTimer;
-  private boolean isFlushScheduled;
-  private boolean isStartingRequests = true;
-  private boolean isDraining;
-  private boolean isClosed;
-  private long lastAbsenceNanos;
-  private long requestCount;
-  private long rejectedConnectionCount;
-  private int rejectionCountSinceSweep;
+  private boolean isStopping;
 
-  /** Also registers ApiVersions and the SASL APIs in the context's registry. */
-  public KafkaListener(ListenerContext context, String clusterId) {
-    this.context = context;
-    ListenerLimits limits = context.limits();
-    this.produceWindow =
-        new ProduceWindow(
-            context.loop(),
-            new WindowSizer(
-                context.loop(),
-                context.congestion(),
-                limits.produceWindowBytes(),
-                limits.getMinProduceBytesPerSecond()));
-    this.requestScheduler = new RequestScheduler(context.loop());
-    this.sweepIntervalMillis =
-        Math.min(limits.idleTimeoutMillis(), limits.stallTimeoutMillis()) / 8;
-    ApiRegistry registry = context.registry();
-    registry.register(
-        ApiKeys.API_VERSIONS,
-        Ordering.DEFERRED,
-        new ApiVersionsHandler(context.loop(), registry, clusterId));
-    registry.register(ApiKeys.SASL_HANDSHAKE, SaslHandlers::handleHandshake);
-    registry.register(ApiKeys.SASL_AUTHENTICATE, SaslHandlers::handleAuthenticate);
-    context.security().addCredentialRemovalListener(this::closeRevokedConnections);
-    context.otherGateways().setQueryHandler(this::hasPendingWrite);
+  public KafkaListener(
+      EventLoop loop,
+      ListenerLimits limits,
+      MemoryBudget responseBudget,
+      CongestionMonitor congestion,
+      OtherGateways otherGateways) {
+    this.loop = loop;
+    this.otherGateways = otherGateways;
+    this.responseBudget = responseBudget;
+    requestBudget = new MemoryBudget(limits.requestBufferBytes());
+    stalledResponses = new StalledResponses(responseBudget);
+    produceWindow =
+        new SharedProduceWindow(
+            new ProduceWindow(
+                loop,
+                new WindowSizer(
+                    loop,
+                    congestion,
+                    limits.produceWindowBytes(),
+                    limits.getMinProduceBytesPerSecond())));
+    otherGateways.setQueryHandler((query, responder) ->
+        askAllLoops(
+            (connections, answer) ->
+                connections
+                    .getLoop()
+                    .scheduleMillis(
+                        ANSWER_DELAY_MILLIS,
+                        () -> answer.accept(connections.hasPendingWrite(query))),
+            responder));
   }
 
-  private boolean hasPendingWrite(EarlierWriteQuery query) {
-    return connectionsByAddress.getOrDefault(query.getClientAddress(), Set.of()).stream()
-        .anyMatch(connection -> connection.hasPendingWrite(query));
-  }
-
-  public void setProducerAnnouncer(ProducerAnnouncer announcer) {
-    producerAnnouncer = announcer;
-  }
-
-  ProducerAnnouncer getProducerAnnouncer() {
-    return producerAnnouncer;
-  }
-
-  /** Call it when the region's gateways have changed, which can return partitions to this one. */
-  public void resetWriteOrderBarriers() {
-    connections.forEach(ClientConnection::resetWriteOrderBarrier);
+  /** Lets the loop of {@code context} serve connections. Call it before {@link #bind}. */
+  public ConnectionSet addLoop(ListenerContext context, String clusterId) {
+    ConnectionSet connections = new ConnectionSet(this, context, clusterId);
+    connectionSets.add(connections);
+    return connections;
   }
 
   /**
-   * Half-closes the Java producers' connections that accept no more writes after this broker's
-   * absence, once for each {@code absenceNanos}. A close at their next write would fail a pipeline
-   * of batches, which the client resends in reverse.
-   */
-  public void shutdownAbandonedProducers(long absenceNanos, Predicate<Connection> mayBeAbandoned) {
-    if (absenceNanos != lastAbsenceNanos) {
-      lastAbsenceNanos = absenceNanos;
-      List<ClientConnection> abandoned = connections.stream().filter(mayBeAbandoned).toList();
-      context
-          .loop()
-          .execute(() -> abandoned.forEach(ClientConnection::shutdownJavaProducerWhenIdle));
-    }
-  }
-
-  private void closeRevokedConnections() {
-    List.copyOf(connections).forEach(ClientConnection::closeIfRevoked);
-  }
-
-  /**
-   * Starts to accept connections.
+   * Starts to accept connections. All loops must be {@link NettyEventLoop}s.
    *
-   * @param networkThreads the node's own event loop, or extra threads for the sockets
    * @return the bound address
    */
-  public CompletableFuture<InetSocketAddress> bind(
-      InetSocketAddress address, EventLoopGroup networkThreads) {
-    return bindPort(address, networkThreads, this::acceptChannel);
+  public CompletableFuture<InetSocketAddress> bind(InetSocketAddress address) {
+    return bindPort(address, ConnectionSet::acceptChannel);
   }
 
   /** Like {@link #bind}, for connections that a proxy starts with a PROXY protocol header. */
   public CompletableFuture<InetSocketAddress> bindForProxies(
-      InetSocketAddress address, EventLoopGroup networkThreads, Predicate<InetAddress> isProxy) {
-    return bindPort(address, networkThreads, channel -> acceptProxyChannel(channel, isProxy));
+      InetSocketAddress address, Predicate<InetAddress> isProxy) {
+    return bindPort(
+        address, (connections, channel) -> connections.acceptProxyChannel(channel, isProxy));
   }
 
   private CompletableFuture<InetSocketAddress> bindPort(
-      InetSocketAddress address, EventLoopGroup networkThreads, Consumer<Channel> acceptor) {
+      InetSocketAddress address, BiConsumer<ConnectionSet, Channel> acceptor) {
+    runOnAllLoops(ConnectionSet::startSweeping);
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(networkThreads)
+            .group(((NettyEventLoop) loop).getNettyLoop())
             .channel(NettyChannels.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, 4096)
-            .childOption(ChannelOption.TCP_NODELAY, true)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            // A read that fills its buffer is followed by another system call.
-            .childOption(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(8 << 10, 8 << 10, 1 << 20))
-            .childOption(
-                ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(32 << 10, 64 << 10))
-            .childHandler(
-                new ChannelInitializer<>() {
+            // It takes each socket before the bootstrap would, whose child handler stays unused.
+            .handler(
+                new ChannelInboundHandlerAdapter() {
                   @Override
-                  protected void initChannel(Channel channel) {
-                    acceptor.accept(channel);
+                  public void channelRead(ChannelHandlerContext context, Object socket) {
+                    registerChannel((Channel) socket, acceptor);
                   }
                 })
+            .childHandler(new ChannelInboundHandlerAdapter())
             .bind(address);
     serverChannels.add(binding.channel());
-    if (sweepTimer == null) {
-      sweepConnections();
-    }
     CompletableFuture<InetSocketAddress> result = new CompletableFuture<>();
     binding.addListener(_ -> {
       if (binding.isSuccess()) {
@@ -207,226 +153,123 @@ public final class KafkaListener {
     return result;
   }
 
-  /** Serves a connected channel. Runs on the channel's thread. */
-  public void acceptChannel(Channel channel) {
-    if (admitSocket(channel)) {
-      serveChannel(channel, getRemoteAddress(channel));
+  private void registerChannel(Channel channel, BiConsumer<ConnectionSet, Channel> acceptor) {
+    ConnectionSet connections = assignSocket();
+    channel
+        .pipeline()
+        .addLast(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel registered) {
+                acceptor.accept(connections, registered);
+                setSocketOptions(registered);
+              }
+            });
+    ((NettyEventLoop) connections.getLoop()).getNettyLoop().register(channel);
+  }
+
+  private static void setSocketOptions(Channel channel) {
+    if (channel.isOpen()) {
+      ChannelConfig config = channel.config();
+      config.setOption(ChannelOption.TCP_NODELAY, true);
+      config.setOption(ChannelOption.SO_KEEPALIVE, true);
+      // A read that fills its buffer is followed by another system call.
+      config.setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(8 << 10, 8 << 10, 1 << 20));
+      config.setWriteBufferWaterMark(new WriteBufferWaterMark(32 << 10, 64 << 10));
     }
   }
 
-  private void acceptProxyChannel(Channel channel, Predicate<InetAddress> isProxy) {
-    if (!isProxy.test(getRemoteAddress(channel))) {
-      rejectChannel(channel, "its address is not in proxy_listener.source_cidrs");
-    } else if (admitSocket(channel)) {
-      ProxyHeaderReader.readHeader(
-          channel,
-          context.limits().stallTimeoutMillis(),
-          clientAddress -> serveChannel(channel, clientAddress),
-          reason -> rejectChannel(channel, reason));
-    }
+  /** Returns the loop with the fewest sockets, which must then accept one. Thread-safe. */
+  public ConnectionSet assignSocket() {
+    ConnectionSet connections =
+        Collections.min(connectionSets, Comparator.comparingInt(set -> set.socketCount.get()));
+    connections.socketCount.incrementAndGet();
+    return connections;
   }
 
-  private static InetAddress getRemoteAddress(Channel channel) {
-    return ((InetSocketAddress) channel.remoteAddress()).getAddress();
-  }
-
-  private boolean admitSocket(Channel channel) {
-    int maxConnections = context.limits().maxConnections();
+  /** Counts {@code channel} until it closes, and returns whether it is allowed. Thread-safe. */
+  boolean tryCountSocket(Channel channel, int maxSocketCount) {
     channel.closeFuture().addListener(_ -> socketCount.decrementAndGet());
-    if (socketCount.incrementAndGet() > maxConnections) {
-      rejectChannel(channel, "kafka.max_connections (" + maxConnections + ") is reached");
-      return false;
-    }
-    return true;
-  }
-
-  private void rejectChannel(Channel channel, String reason) {
-    context.loop().execute(() -> reportRejection(channel, reason));
-    channel.close();
-  }
-
-  private void serveChannel(Channel channel, InetAddress clientAddress) {
-    ClientConnection connection = new ClientConnection(this, context, channel, clientAddress);
-    SslHandler tls = context.security().createTlsHandler(channel.alloc());
-    if (tls != null) {
-      channel.pipeline().addLast(tls);
-    }
-    channel.pipeline().addLast(new FrameCodec(context, connection));
-    context.loop().execute(() -> addConnection(connection));
-  }
-
-  private void addConnection(ClientConnection connection) {
-    connections.add(connection);
-    connectionsByAddress
-        .computeIfAbsent(connection.encodeClientAddress(), _ -> new HashSet<>())
-        .add(connection);
-    if (isClosed) {
-      connection.closeQuietly();
-    }
-  }
-
-  void removeConnection(ClientConnection connection) {
-    connections.remove(connection);
-    connectionsByAddress.computeIfPresent(
-        connection.encodeClientAddress(),
-        (_, others) -> others.remove(connection) && others.isEmpty() ? null : others);
-  }
-
-  void scheduleFlush(ClientConnection connection) {
-    unflushedConnections.add(connection);
-    if (!isFlushScheduled) {
-      isFlushScheduled = true;
-      context.loop().executeAfterBatch(flushTask);
-    }
-  }
-
-  private void flushConnections() {
-    while (!unflushedConnections.isEmpty()) {
-      unflushedConnections.remove().flush();
-    }
-    isFlushScheduled = false;
-  }
-
-  private void sweepConnections() {
-    if (!isClosed) {
-      rejectionCountSinceSweep = 0;
-      connections.forEach(connection -> connection.checkTimeouts(sweepIntervalMillis));
-      sweepTimer = context.loop().scheduleMillis(sweepIntervalMillis, this::sweepConnections);
-    }
-  }
-
-  /** Closes connections if unsent responses exceed their budget. May be called on any thread. */
-  void enforceResponseBudget() {
-    if (context.responseBudget().isExhausted()) {
-      context.loop().execute(this::closeStalledConnections);
-    }
-  }
-
-  /** Spares the newest response, so that one that exceeds the budget by itself is still sent. */
-  private void closeStalledConnections() {
-    MemoryBudget budget = context.responseBudget();
-    long nowNanos = context.loop().nanoTime();
-    while (budget.isExhausted()) {
-      List<ClientConnection> stalled =
-          connections.stream().filter(connection -> connection.getUnsentBytes() > 0).toList();
-      if (stalled.size() <= 1) {
-        return;
-      }
-      Collections.max(
-              stalled,
-              Comparator.comparingLong(connection -> connection.getSendStallNanos(nowNanos)))
-          .close(
-              "it has the oldest unread response, and kafka.response_buffer_bytes ("
-                  + budget.getLimitBytes()
-                  + ") is reached");
-    }
-  }
-
-  RequestScheduler getRequestScheduler() {
-    return requestScheduler;
-  }
-
-  ProduceWindow getProduceWindow() {
-    return produceWindow;
-  }
-
-  void countRequest() {
-    requestCount++;
-  }
-
-  void reportRejection(Channel channel, String reason) {
-    rejectedConnectionCount++;
-    if (++rejectionCountSinceSweep <= MAX_LOGGED_REJECTIONS_PER_SWEEP) {
-      LOG.info(
-          "Closing the connection from {}: {}",
-          channel.remoteAddress(),
-          reason.replaceAll("\\p{Cntrl}", "?"));
-    }
-  }
-
-  /** Rethrows {@code error} outside Netty's pipeline, where it stops the node. */
-  void reportFatalError(RuntimeException error) {
-    context
-        .loop()
-        .execute(() -> {
-          throw error;
-        });
-  }
-
-  /**
-   * While draining, no quota pauses a connection. A producer would not resend the batches that are
-   * queued at the stop if it uses {@code acks=0}, and Java's would reverse them without
-   * idempotence.
-   */
-  public void setDraining(boolean draining) {
-    if (isDraining != draining) {
-      isDraining = draining;
-      context.loop().execute(() -> List.copyOf(connections).forEach(ClientConnection::advance));
-    }
-  }
-
-  boolean isDraining() {
-    return isDraining || !isStartingRequests;
-  }
-
-  /** Returns whether {@link #close} would drop batches that no client resends. */
-  public boolean hasWaitingWritesWithoutAcks() {
-    return connections.stream().anyMatch(ClientConnection::hasWaitingWritesWithoutAcks);
+    return socketCount.incrementAndGet() <= maxSocketCount;
   }
 
   /** Stops accepting, and starts no further request that its client would resend. */
   public void stopStartingRequests() {
-    if (!isStartingRequests) {
+    if (isStopping) {
       return;
     }
-    isStartingRequests = false;
-    ChannelGroupFuture closure = serverChannels.isEmpty() ? null : serverChannels.close();
-    if (closure != null && !isClosed) {
+    isStopping = true;
+    runOnAllLoops(ConnectionSet::stopStartingRequests);
+    if (!serverChannels.isEmpty()) {
       // KafkaJS reconnects at once, and refreshes its metadata only if that is refused.
-      closure.addListener(_ ->
-          context.loop().execute(() -> connections.forEach(ClientConnection::onListenerStopping)));
+      serverChannels
+          .close()
+          .addListener(_ ->
+              loop.execute(() -> runOnAllLoops(ConnectionSet::endOutputOfProducersWithoutAcks)));
     }
-  }
-
-  /** Returns whether a producer with {@code acks=0} can still have batches in transit. */
-  public boolean mayReceiveWritesWithoutAcks() {
-    return connections.stream().anyMatch(ClientConnection::mayReceiveWritesWithoutAcks);
-  }
-
-  boolean isStartingRequests() {
-    return isStartingRequests;
   }
 
   /** Stops accepting and closes every connection. */
   public void close() {
-    isClosed = true;
-    if (sweepTimer != null) {
-      sweepTimer.cancel();
-    }
     stopStartingRequests();
-    connections.forEach(ClientConnection::closeAfterClient);
+    runOnAllLoops(ConnectionSet::close);
   }
 
-  /** Counts {@code channel}, whose output is ending, until it closes. */
-  void addLingeringProducer(Channel channel) {
-    lingeringProducerCount.incrementAndGet();
-    channel.closeFuture().addListener(_ -> lingeringProducerCount.decrementAndGet());
+  private void runOnAllLoops(Consumer<ConnectionSet> task) {
+    connectionSets.forEach(set -> set.getLink().runOnClientLoop(() -> task.accept(set)));
   }
 
   /**
-   * Returns whether a producer may not have read its last responses yet. The process's exit would
-   * reset its connection, and it would resend batches that are stored.
+   * Passes whether {@code condition} holds on any loop. Each loop tests it after the effects of all
+   * earlier calls to this listener.
    */
-  public boolean hasLingeringProducers() {
-    return lingeringProducerCount.get() > 0;
+  public void testAnyLoop(Predicate<ConnectionSet> condition, Consumer<Boolean> callback) {
+    askAllLoops((connections, answer) -> answer.accept(condition.test(connections)), callback);
+  }
+
+  private void askAllLoops(
+      BiConsumer<ConnectionSet, Consumer<Boolean>> question, Consumer<Boolean> callback) {
+    MutableInteger pendingCount = new MutableInteger(connectionSets.size());
+    MutableBoolean isAnyTrue = new MutableBoolean();
+    Consumer<Boolean> collector =
+        answer -> {
+          isAnyTrue.set(isAnyTrue.get() || answer);
+          if (pendingCount.decrementAndGet() == 0) {
+            callback.accept(isAnyTrue.get());
+          }
+        };
+    runOnAllLoops(set ->
+        question.accept(set, answer -> set.getLink().runOnCore(() -> collector.accept(answer))));
+  }
+
+  // The getters are thread-safe.
+
+  public MemoryBudget getRequestBudget() {
+    return requestBudget;
+  }
+
+  OtherGateways getOtherGateways() {
+    return otherGateways;
+  }
+
+  SharedProduceWindow getProduceWindow() {
+    return produceWindow;
+  }
+
+  StalledResponses getStalledResponses() {
+    return stalledResponses;
   }
 
   public Stats getStats() {
     return new Stats(
-        connections.size(),
-        requestCount,
-        rejectedConnectionCount,
-        context.requestBudget().getUsedBytes(),
-        context.responseBudget().getUsedBytes());
+        (int) sumCounters(set -> set.connectionCount),
+        sumCounters(set -> set.requestCount),
+        sumCounters(set -> set.rejectionCount),
+        requestBudget.getUsedBytes(),
+        responseBudget.getUsedBytes());
+  }
+
+  private long sumCounters(Function<ConnectionSet, LoopCounter> counter) {
+    return connectionSets.stream().map(counter).mapToLong(LoopCounter::get).sum();
   }
 }

@@ -12,7 +12,8 @@ import io.stretchlog.transport.RpcFailure;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** {@link OtherGateways} on the sessions that client routing keeps within a region. */
 public final class PeerGateways implements OtherGateways {
@@ -23,9 +24,6 @@ public final class PeerGateways implements OtherGateways {
   private static final long ANSWER_TIMEOUT_MILLIS = 500;
 
   private static final long POLL_MILLIS = 10;
-
-  /** Lets the loop read the client sockets that became readable together with the query. */
-  private static final long ANSWER_DELAY_MILLIS = 2;
 
   private final EventLoop loop;
   private final Transport transport;
@@ -44,15 +42,12 @@ public final class PeerGateways implements OtherGateways {
   }
 
   @Override
-  public void setQueryHandler(Predicate<EarlierWriteQuery> hasPendingWrite) {
+  public void setQueryHandler(BiConsumer<EarlierWriteQuery, Consumer<Boolean>> handler) {
     rpc.setHandler((_, query, responder) ->
-        loop.scheduleMillis(
-            ANSWER_DELAY_MILLIS,
-            () ->
-                responder.accept(
-                    EarlierWriteAnswer.newBuilder()
-                        .setIsPending(hasPendingWrite.test(query))
-                        .build())));
+        handler.accept(
+            query,
+            isPending ->
+                responder.accept(EarlierWriteAnswer.newBuilder().setIsPending(isPending).build())));
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.stretchlog.kafka.network.proto.EarlierWriteQuery;
 import io.stretchlog.records.BatchHeader;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -23,14 +24,18 @@ final class WriteOrderBarrier {
   /** Forgetting a partition costs only one more query. */
   private static final int MAX_PARTITION_COUNT = 50_000;
 
-  private final OtherGateways otherGateways;
+  private final BiConsumer<EarlierWriteQuery, Runnable> earlierWriteWaiter;
   private final ByteString clientAddress;
   private final Runnable onUnblocked;
   private final LongHashSet seenPartitionKeys = new LongHashSet();
   private boolean isBlocked;
 
-  WriteOrderBarrier(OtherGateways otherGateways, ByteString clientAddress, Runnable onUnblocked) {
-    this.otherGateways = otherGateways;
+  /** {@code earlierWriteWaiter} acts as {@link OtherGateways#awaitEarlierWrites}. */
+  WriteOrderBarrier(
+      BiConsumer<EarlierWriteQuery, Runnable> earlierWriteWaiter,
+      ByteString clientAddress,
+      Runnable onUnblocked) {
+    this.earlierWriteWaiter = earlierWriteWaiter;
     this.clientAddress = clientAddress;
     this.onUnblocked = onUnblocked;
   }
@@ -61,7 +66,7 @@ final class WriteOrderBarrier {
     }
     streamPartitionKeys(produce).forEach(seenPartitionKeys::add);
     isBlocked = true;
-    otherGateways.awaitEarlierWrites(
+    earlierWriteWaiter.accept(
         EarlierWriteQuery.newBuilder()
             .setClientAddress(clientAddress)
             .setClientId(produce.header().clientId())

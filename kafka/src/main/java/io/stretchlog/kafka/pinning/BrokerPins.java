@@ -5,7 +5,10 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** The last known pins of one broker, which outlast its session until their lease expires. */
+/**
+ * The last known pins of one broker, which outlast its session until their lease expires.
+ * Thread-safe.
+ */
 public final class BrokerPins {
   /** Exceeds {@link LocalPins#MAX_ABSENCE_NANOS} by the time to open a session after a pause. */
   private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -24,7 +27,7 @@ public final class BrokerPins {
   }
 
   /** Applies {@code update}, which was received at {@code nowNanos}. */
-  public void applyUpdate(PinUpdate update, long nowNanos) {
+  public synchronized void applyUpdate(PinUpdate update, long nowNanos) {
     if (update.getIsSnapshot()) {
       clientKeys.clear();
       ambiguousKeys.clear();
@@ -40,35 +43,35 @@ public final class BrokerPins {
   }
 
   /** Records that the broker has closed its session, as its exit does. */
-  void recordSessionClose() {
+  synchronized void recordSessionClose() {
     mode = PinUpdate.Mode.HANDING_OVER;
   }
 
-  PinUpdate.Mode getMode() {
+  synchronized PinUpdate.Mode getMode() {
     return mode;
   }
 
-  long getUpdateNanos() {
+  synchronized long getUpdateNanos() {
     return updateNanos;
   }
 
-  long getExpiryNanos() {
+  synchronized long getExpiryNanos() {
     return expiryNanos;
   }
 
-  boolean isExpired(long nowNanos) {
+  synchronized boolean isExpired(long nowNanos) {
     return nowNanos - expiryNanos >= 0;
   }
 
-  boolean hasKey(long clientKey) {
+  synchronized boolean hasKey(long clientKey) {
     return clientKeys.contains(clientKey);
   }
 
-  void addAmbiguousKey(long clientKey) {
+  synchronized void addAmbiguousKey(long clientKey) {
     ambiguousKeys.add(clientKey);
   }
 
-  boolean hasAmbiguousKey(long clientKey) {
+  synchronized boolean hasAmbiguousKey(long clientKey) {
     return ambiguousKeys.contains(clientKey);
   }
 }

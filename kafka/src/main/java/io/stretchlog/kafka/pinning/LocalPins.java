@@ -2,23 +2,18 @@ package io.stretchlog.kafka.pinning;
 
 import io.stretchlog.health.HealthView;
 import io.stretchlog.health.NodeStatus;
-import io.stretchlog.kafka.api.ClientSoftware;
-import io.stretchlog.kafka.api.Connection;
-import io.stretchlog.kafka.pinning.ConnectionPin.Kind;
 import io.stretchlog.kafka.pinning.proto.PinUpdate;
 import io.stretchlog.kafka.routing.ClusterView;
-import io.stretchlog.kafka.routing.PinPolicy;
 import io.stretchlog.transport.EventLoop;
-import java.net.InetAddress;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Pins this broker's producers without idempotence to it: the other brokers do not move them while
  * its lease lasts, so it executes their queued requests after a shorter absence. Confined to the
- * node's event loop. See journal/paused-broker-duplicates-records.md.
+ * core loop. See journal/paused-broker-duplicates-records.md.
  */
-public final class LocalPins implements PinPolicy {
+public final class LocalPins {
   private static final long RENEWAL_INTERVAL_MILLIS = 250;
 
   /** Apache Kafka's default {@code broker.session.timeout.ms}, plus the measurement's error. */
@@ -34,8 +29,8 @@ public final class LocalPins implements PinPolicy {
   private final HealthView health;
   private final PinExchange exchange;
   private final long startNanos;
-  private long lastPresenceNanos;
-  private long lastLongAbsenceNanos;
+  private volatile long lastPresenceNanos;
+  private volatile long lastLongAbsenceNanos;
   private long lastTickNanos;
   private long lastPauseNanos;
   private long previousPauseNanos;
@@ -43,7 +38,7 @@ public final class LocalPins implements PinPolicy {
   /** Set while this broker redirects the clients of its region. */
   private @Nullable Long redirectionStartNanos;
 
-  private PinUpdate.Mode mode = PinUpdate.Mode.SERVING;
+  private volatile PinUpdate.Mode mode = PinUpdate.Mode.SERVING;
 
   public LocalPins(EventLoop loop, ClusterView view, HealthView health, PinExchange exchange) {
     this.loop = loop;
@@ -64,43 +59,13 @@ public final class LocalPins implements PinPolicy {
     loop.scheduleMillis(RENEWAL_INTERVAL_MILLIS, this::runTick);
   }
 
-  /**
-   * Pins {@code connection}, whose first write lacks idempotence and expects a response. That write
-   * may start when {@code task} runs, which can be at once.
-   */
-  public void pinProducer(
-      Connection connection, InetAddress address, String clientId, Runnable task) {
-    ConnectionPin pin = ConnectionPin.of(connection);
-    pin.kind = Kind.PINNED;
-    // Without an announcement, new metadata can have made the client resend this write. The Java
-    // client needs a rebootstrap for that, which no broker starts for such a producer.
-    if (view.mayBeAbandoned(connection) && !ClientSoftware.isJavaClient(connection)) {
-      task.run();
-      return;
-    }
-    long clientKey = ConnectionPin.computeClientKey(address, clientId);
-    pin.withdrawal = () -> exchange.withdrawKey(clientKey);
-    exchange.announceKey(clientKey, task);
+  /** Returns whether the other brokers leave the pinned producers here. Thread-safe. */
+  boolean isServing() {
+    return mode == PinUpdate.Mode.SERVING;
   }
 
-  @Override
-  public long getLastAbsenceNanos(Connection connection, long brokerAbsenceNanos) {
-    ConnectionPin pin = ConnectionPin.of(connection);
-    boolean isPinned =
-        pin.withdrawal != null
-            || (pin.kind == Kind.UNKNOWN && ClientSoftware.isJavaClient(connection));
-    return isPinned && exchange.isEnabled() ? getLastLongAbsenceNanos() : brokerAbsenceNanos;
-  }
-
-  @Override
-  public boolean keepsProducer(Connection connection) {
-    return mode == PinUpdate.Mode.SERVING
-        && exchange.isEnabled()
-        && ConnectionPin.of(connection).withdrawal != null;
-  }
-
-  /** It is correct even in the first task after a pause. */
-  private long getLastLongAbsenceNanos() {
+  /** It is correct even in the first task after a pause. Thread-safe. */
+  long getLastLongAbsenceNanos() {
     long nowNanos = loop.nanoTime();
     return nowNanos - lastPresenceNanos > MAX_ABSENCE_NANOS ? nowNanos : lastLongAbsenceNanos;
   }
@@ -115,7 +80,7 @@ public final class LocalPins implements PinPolicy {
       lastPauseNanos = nowNanos;
     }
     lastTickNanos = nowNanos;
-    if (!health.hasLostAllSessions()) {
+    if (!health.hasLostAllSessions() && !health.hasStalledLoop()) {
       lastPresenceNanos = nowNanos;
     }
     updateMode();

@@ -17,7 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.agrona.collections.MutableInteger;
 
 /** {@link PinExchange} on the sessions that client routing keeps within a region. */
@@ -29,7 +29,7 @@ public final class PeerPinExchange implements PinExchange {
   private final Transport transport;
   private final Rpc<PinUpdate, PinUpdateAck> rpc;
   private final Map<Long, Integer> connectionCountsByKey = new HashMap<>();
-  private final Map<Integer, BrokerPins> pinsByNodeId = new TreeMap<>();
+  private final Map<Integer, BrokerPins> pinsByNodeId = new ConcurrentSkipListMap<>();
 
   /** The brokers whose present session has carried a snapshot. */
   private final Set<Integer> subscriberIds = new HashSet<>();

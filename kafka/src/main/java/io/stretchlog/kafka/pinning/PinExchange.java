@@ -3,9 +3,9 @@ package io.stretchlog.kafka.pinning;
 import io.stretchlog.kafka.pinning.proto.PinUpdate;
 import java.util.Map;
 
-/** Shares the keys of pinned producers within a region. Used on the node's event loop. */
+/** Shares the keys of pinned producers within a region. Used on one loop. */
 public interface PinExchange {
-  /** Returns whether all brokers of the cluster take part. */
+  /** Returns whether all brokers of the cluster take part. Thread-safe. */
   boolean isEnabled();
 
   /** Runs {@code task} once each responsive broker of the region knows {@code clientKey}. */
@@ -17,6 +17,8 @@ public interface PinExchange {
   /** Publishes this broker's {@code mode}, and optionally renews its lease at the others. */
   void publishMode(PinUpdate.Mode mode, boolean renewsLease);
 
-  /** Returns what the region's brokers have published, this one included, by node id. */
+  /**
+   * Returns what the region's brokers have published, this one included, by node id. Thread-safe.
+   */
   Map<Integer, BrokerPins> getPinsByNodeId();
 }

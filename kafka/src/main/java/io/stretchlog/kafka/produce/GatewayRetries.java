@@ -4,7 +4,6 @@ import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.routing.ClusterView;
-import io.stretchlog.metadata.ControllerClient;
 import io.stretchlog.partition.AppendCallback;
 import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.partition.PartitionError;
@@ -118,7 +117,7 @@ final class GatewayRetries implements Connection.Attachment {
    */
   void startAfterRefresh(
       KafkaRequest request,
-      ControllerClient controller,
+      MetadataRefresher controller,
       BooleanSupplier isStillUnknown,
       Runnable task) {
     if (loop.nanoTime() - nextRefreshNanos < 0) {
@@ -129,7 +128,7 @@ final class GatewayRetries implements Connection.Attachment {
     connection.setSuspended(true);
     controller.refreshMetadata(
         REFRESH_TIMEOUT_MILLIS,
-        _ -> {
+        () -> {
           if (isStillUnknown.getAsBoolean()) {
             nextRefreshNanos = loop.nanoTime() + REFRESH_BACKOFF_NANOS;
           }

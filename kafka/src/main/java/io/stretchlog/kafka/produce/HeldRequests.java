@@ -3,18 +3,20 @@ package io.stretchlog.kafka.produce;
 import io.stretchlog.kafka.api.KafkaRequest;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.requests.ProduceRequest;
 
 /**
  * Bounds the bytes of the Produce requests that {@link GatewayRetries} holds on all connections.
- * They no longer count in the Produce window. Confined to the node's event loop.
+ * They no longer count in the Produce window. Each loop has its own, and they share the count.
  */
 final class HeldRequests {
   private final long maxBytes;
   private final Map<KafkaRequest, Long> bytesByRequest = new IdentityHashMap<>();
-  private long heldBytes;
+  private final AtomicLong heldBytes;
 
-  HeldRequests(long maxBytes) {
+  HeldRequests(long maxBytes, AtomicLong heldBytes) {
+    this.heldBytes = heldBytes;
     this.maxBytes = maxBytes;
   }
 
@@ -26,7 +28,7 @@ final class HeldRequests {
     if (bytesByRequest.containsKey(request)) {
       return true;
     }
-    if (heldBytes >= (isOutcomeUnknown ? maxBytes : maxBytes / 2)) {
+    if (heldBytes.get() >= (isOutcomeUnknown ? maxBytes : maxBytes / 2)) {
       return false;
     }
     long sizeBytes =
@@ -37,7 +39,7 @@ final class HeldRequests {
                 .mapToLong(partition -> partition.records().sizeInBytes())
                 .sum();
     bytesByRequest.put(request, sizeBytes);
-    heldBytes += sizeBytes;
+    heldBytes.addAndGet(sizeBytes);
     request.releaseProduceWindow();
     return true;
   }
@@ -46,7 +48,7 @@ final class HeldRequests {
   void removeRequest(KafkaRequest request) {
     Long sizeBytes = bytesByRequest.isEmpty() ? null : bytesByRequest.remove(request);
     if (sizeBytes != null) {
-      heldBytes -= sizeBytes;
+      heldBytes.addAndGet(-sizeBytes);
     }
   }
 }

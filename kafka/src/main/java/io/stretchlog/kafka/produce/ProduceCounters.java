@@ -1,14 +1,15 @@
 package io.stretchlog.kafka.produce;
 
+import io.stretchlog.kafka.loop.LoopCounter;
 import java.util.function.LongConsumer;
 
-/** The values of {@link ProduceHandler.Stats}. Confined to one event loop. */
+/** The values of {@link ProduceHandler.Stats}. One loop changes them. */
 final class ProduceCounters {
-  long requestCount;
-  long acknowledgedBatchCount;
-  long acknowledgedRecordCount;
-  long acknowledgedBytes;
-  long failedBatchCount;
-  int pendingRequestCount;
+  final LoopCounter requestCount = new LoopCounter();
+  final LoopCounter acknowledgedBatchCount = new LoopCounter();
+  final LoopCounter acknowledgedRecordCount = new LoopCounter();
+  final LoopCounter acknowledgedBytes = new LoopCounter();
+  final LoopCounter failedBatchCount = new LoopCounter();
+  final LoopCounter pendingRequestCount = new LoopCounter();
   LongConsumer latencyObserver = durationNanos -> {};
 }

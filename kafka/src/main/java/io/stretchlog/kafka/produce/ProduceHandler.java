@@ -11,11 +11,11 @@ import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.kafka.security.ByteRateQuota;
 import io.stretchlog.kafka.security.QuotaType;
-import io.stretchlog.metadata.ControllerClient;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.transport.EventLoop;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.agrona.collections.MutableInteger;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -35,19 +35,36 @@ public final class ProduceHandler {
       long acknowledgedRecordCount,
       long acknowledgedBytes,
       long failedBatchCount,
-      int pendingRequestCount) {}
+      int pendingRequestCount) {
+    public Stats add(Stats other) {
+      return new Stats(
+          requestCount + other.requestCount,
+          acknowledgedBatchCount + other.acknowledgedBatchCount,
+          acknowledgedRecordCount + other.acknowledgedRecordCount,
+          acknowledgedBytes + other.acknowledgedBytes,
+          failedBatchCount + other.failedBatchCount,
+          pendingRequestCount + other.pendingRequestCount);
+    }
+  }
+
+  /** The limits that the handlers of all loops share. Thread-safe. */
+  public static final class SharedLimits {
+    private final ByteRateQuota.Buckets quotaBuckets = new ByteRateQuota.Buckets();
+    private final AtomicLong heldBytes = new AtomicLong();
+  }
 
   private final ProduceCounters counters = new ProduceCounters();
   private final ProduceContext context;
-  private final ControllerClient controller;
+  private final MetadataRefresher controller;
 
   public ProduceHandler(
       EventLoop loop,
       ClusterView view,
       PartitionClient partitions,
-      ControllerClient controller,
+      MetadataRefresher controller,
       MetadataRefreshTrigger refreshTrigger,
       TrafficSampler traffic,
+      SharedLimits limits,
       Tuning tuning) {
     this.controller = controller;
     context =
@@ -57,12 +74,13 @@ public final class ProduceHandler {
             partitions,
             traffic,
             refreshTrigger,
-            new ByteRateQuota(loop, view::getImage, QuotaType.PRODUCER_BYTE_RATE, tuning),
+            new ByteRateQuota(
+                loop, view::getImage, QuotaType.PRODUCER_BYTE_RATE, limits.quotaBuckets, tuning),
             new BatchValidator(tuning.get(Settings.KAFKA_MAX_DECOMPRESSED_BYTES)),
             new ProducerRedirector(loop, view, tuning.get(Settings.KAFKA_FORWARDING_GRACE_MS)),
             new SequenceConflicts(partitions),
             // The other half of the request buffer remains for available partitions.
-            new HeldRequests(tuning.get(Settings.KAFKA_REQUEST_BUFFER_BYTES) / 2),
+            new HeldRequests(tuning.get(Settings.KAFKA_REQUEST_BUFFER_BYTES) / 2, limits.heldBytes),
             new MutableInteger(),
             counters);
   }
@@ -109,13 +127,14 @@ public final class ProduceHandler {
     return context.redirector().isDrained();
   }
 
+  /** Thread-safe. */
   public Stats getStats() {
     return new Stats(
-        counters.requestCount,
-        counters.acknowledgedBatchCount,
-        counters.acknowledgedRecordCount,
-        counters.acknowledgedBytes,
-        counters.failedBatchCount,
-        counters.pendingRequestCount);
+        counters.requestCount.get(),
+        counters.acknowledgedBatchCount.get(),
+        counters.acknowledgedRecordCount.get(),
+        counters.acknowledgedBytes.get(),
+        counters.failedBatchCount.get(),
+        (int) counters.pendingRequestCount.get());
   }
 }

@@ -67,8 +67,8 @@ final class ProduceOperation {
   }
 
   void start() {
-    context.counters().requestCount++;
-    context.counters().pendingRequestCount++;
+    context.counters().requestCount.add(1);
+    context.counters().pendingRequestCount.add(1);
     context.validator().startRequest(body.transactionalId() != null);
     context.redirector().registerProducer(request.getConnection(), body.acks() != 0);
     boolean usesTopicIds = request.getVersion() >= ProduceContext.FIRST_TOPIC_ID_VERSION;
@@ -273,14 +273,14 @@ final class ProduceOperation {
         .setBaseOffset(PartitionClient.UNKNOWN)
         .setLogAppendTimeMs(RecordBatch.NO_TIMESTAMP);
     lastError = error;
-    context.counters().failedBatchCount++;
+    context.counters().failedBatchCount.add(1);
   }
 
   void finishPart() {
     if (--pendingCount > 0) {
       return;
     }
-    context.counters().pendingRequestCount--;
+    context.counters().pendingRequestCount.add(-1);
     context.heldRequests().removeRequest(request);
     if (lastError == Errors.NONE) {
       context.counters().latencyObserver.accept(context.loop().nanoTime() - startNanos);

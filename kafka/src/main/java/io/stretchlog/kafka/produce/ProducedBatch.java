@@ -176,11 +176,11 @@ final class ProducedBatch implements AppendCallback {
     if (oldestBatches != null) {
       oldestBatches.recordAcknowledgement(groupId, bytes);
     }
-    context.counters().acknowledgedBatchCount++;
+    context.counters().acknowledgedBatchCount.add(1);
     int recordCount = BatchHeader.getRecordCount(bytes);
-    context.counters().acknowledgedRecordCount += recordCount;
+    context.counters().acknowledgedRecordCount.add(recordCount);
     context.traffic().recordWrite(request, groupId, recordCount, bytes.length);
-    context.counters().acknowledgedBytes += bytes.length;
+    context.counters().acknowledgedBytes.add(bytes.length);
     if (!usesLogAppendTime) {
       finishBatch();
       return;

@@ -2,6 +2,7 @@ package io.stretchlog.kafka.produce;
 
 import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
+import io.stretchlog.kafka.loop.LoopCounter;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.transport.EventLoop;
@@ -28,9 +29,9 @@ final class ProducerRedirector {
   private final Map<Long, Long> graceEndNanosByGroupId = new HashMap<>();
 
   /** Set while this broker redirects all clients of its region. */
-  private @Nullable Long brokerGraceEndNanos;
+  private volatile @Nullable Long brokerGraceEndNanos;
 
-  private int dependentConnectionCount;
+  private final LoopCounter dependentConnectionCount = new LoopCounter();
 
   ProducerRedirector(EventLoop loop, ClusterView view, int graceMillis) {
     this.loop = loop;
@@ -76,21 +77,22 @@ final class ProducerRedirector {
     return nowNanos - endNanos >= 0;
   }
 
-  /** Returns whether a draining broker can stop without harm to its producers. */
+  /** Returns whether a draining broker can stop without harm to its producers. Thread-safe. */
   boolean isDrained() {
-    return brokerGraceEndNanos == null
-        || dependentConnectionCount == 0
-        || loop.nanoTime() - brokerGraceEndNanos >= REDIRECT_NANOS;
+    Long endNanos = brokerGraceEndNanos;
+    return endNanos == null
+        || dependentConnectionCount.get() == 0
+        || loop.nanoTime() - endNanos >= REDIRECT_NANOS;
   }
 
   private final class DependentConnection implements Connection.Attachment {
     DependentConnection() {
-      dependentConnectionCount++;
+      dependentConnectionCount.add(1);
     }
 
     @Override
     public void onClose() {
-      dependentConnectionCount--;
+      dependentConnectionCount.add(-1);
     }
   }
 }

@@ -7,9 +7,9 @@ import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
@@ -43,6 +43,11 @@ public final class BrokerAliases {
     }
   }
 
+  /** The connected admin clients that have received aliases. One per broker; thread-safe. */
+  public static final class Recipients {
+    private final Map<Client, Integer> connectionCountsByClient = new ConcurrentHashMap<>();
+  }
+
   private final class State implements Connection.Attachment {
     int pollCount;
     long lastPollNanos;
@@ -70,10 +75,10 @@ public final class BrokerAliases {
   private final EventLoop loop;
   private final ClusterView view;
 
-  /** The connected admin clients that have received aliases. */
-  private final Map<Client, Integer> connectionCountsByClient = new HashMap<>();
+  private final Map<Client, Integer> connectionCountsByClient;
 
-  public BrokerAliases(EventLoop loop, ClusterView view) {
+  public BrokerAliases(EventLoop loop, ClusterView view, Recipients recipients) {
+    this.connectionCountsByClient = recipients.connectionCountsByClient;
     this.loop = loop;
     this.view = view;
   }

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cluster as this broker shows it to clients: the brokers of the client's region, and one
  * gateway per partition. It needs only the local metadata and node health, so it stays current with
- * every controller down. Confined to the node's event loop.
+ * every controller down. Each loop has its own.
  */
 public final class ClusterView implements RoutingView {
   /** Covers the error of a connection's age, which only Linux reports for its time in the queue. */
@@ -95,6 +95,13 @@ public final class ClusterView implements RoutingView {
     metadata.addListener((_, _, delta) -> onImageChanged(delta));
     health.addListener(this::onHealthChanged);
     metadata.addLeaseListener(this::invalidate);
+  }
+
+  /** Creates the same view for the loop that has these mirrors. */
+  public ClusterView createSibling(MetadataSource metadataMirror, HealthView healthMirror) {
+    var sibling = new ClusterView(self, clientRegions, List.of(), metadataMirror, healthMirror);
+    sibling.trustedAddresses.addAll(trustedAddresses);
+    return sibling;
   }
 
   private void onHealthChanged() {

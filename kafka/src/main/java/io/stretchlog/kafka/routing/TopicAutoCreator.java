@@ -13,19 +13,20 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Creates the unknown topics that Metadata requests name, or reports that this is disabled: the
- * response has no field for a reason, and clients retry forever. Confined to the node's event loop.
+ * response has no field for a reason, and clients retry forever. Thread-safe.
  */
 public final class TopicAutoCreator {
   private static final Logger LOG = LoggerFactory.getLogger(TopicAutoCreator.class);
   private static final int MAX_PENDING_CREATIONS = 16;
   private static final int MAX_WARNINGS_PER_INTERVAL = 10;
-  private static final long WARNING_INTERVAL_MILLIS = 60_000;
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final EventLoop loop;
   private final ControllerClient controller;
@@ -33,8 +34,10 @@ public final class TopicAutoCreator {
   private final Map<String, String> configs;
   private final Set<String> pendingNames = new HashSet<>();
   private final Set<String> loggedNames = new HashSet<>();
+  private long intervalStartNanos;
   private long refusalCount;
 
+  /** {@code controller} is used on {@code loop}. */
   public TopicAutoCreator(EventLoop loop, ControllerClient controller, Tuning tuning) {
     this.loop = loop;
     this.controller = controller;
@@ -46,7 +49,7 @@ public final class TopicAutoCreator {
   }
 
   /** Returns how often a topic was not created because {@code auto_create_topics} is off. */
-  public long getRefusalCount() {
+  public synchronized long getRefusalCount() {
     return refusalCount;
   }
 
@@ -62,19 +65,34 @@ public final class TopicAutoCreator {
     if (!AuthorizedOperations.canCreateTopic(request, name)) {
       return Errors.TOPIC_AUTHORIZATION_FAILED;
     }
-    if (pendingNames.size() < MAX_PENDING_CREATIONS && pendingNames.add(name)) {
+    if (tryAddPendingName(name)) {
       NewTopic topic = new NewTopic(name, -1, -1, List.of(), configs);
-      controller.createTopic(topic, false, _ -> pendingNames.remove(name));
+      loop.execute(() -> controller.createTopic(topic, false, _ -> removePendingName(name)));
     }
     return Errors.LEADER_NOT_AVAILABLE;
   }
 
-  private void recordRefusal(KafkaRequest request, String name) {
+  private synchronized boolean tryAddPendingName(String name) {
+    return pendingNames.size() < MAX_PENDING_CREATIONS && pendingNames.add(name);
+  }
+
+  private synchronized void removePendingName(String name) {
+    pendingNames.remove(name);
+  }
+
+  /** Returns whether to log this refusal. */
+  private synchronized boolean countRefusal(String name) {
     refusalCount++;
-    if (loggedNames.isEmpty()) {
-      loop.scheduleMillis(WARNING_INTERVAL_MILLIS, loggedNames::clear);
+    long nowNanos = loop.nanoTime();
+    if (loggedNames.isEmpty() || nowNanos - intervalStartNanos >= WARNING_INTERVAL_NANOS) {
+      loggedNames.clear();
+      intervalStartNanos = nowNanos;
     }
-    if (loggedNames.size() < MAX_WARNINGS_PER_INTERVAL && loggedNames.add(name)) {
+    return loggedNames.size() < MAX_WARNINGS_PER_INTERVAL && loggedNames.add(name);
+  }
+
+  private void recordRefusal(KafkaRequest request, String name) {
+    if (countRefusal(name)) {
       LOG.warn(
           "Client '{}' at {} waits for topic '{}', which does not exist and is not created on first"
               + " use. Run 'stretchlog topic create', or set tuning.kafka.auto_create_topics. A"

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the byte rates of users and client ids, by pausing the connection that exceeds its quota.
- * Confined to the node's event loop.
+ * Each loop has its own, and they share the {@link Buckets}.
  */
 public final class ByteRateQuota {
   /** Only this many characters of a client id are significant. */
@@ -32,6 +32,30 @@ public final class ByteRateQuota {
   /** Includes the rate, so that changing a quota discards the excess under the previous one. */
   private record Bucket(String user, String clientId, long bytesPerSecond) {}
 
+  /** When each bucket's recorded bytes are within its rate again. Thread-safe. */
+  public static final class Buckets {
+    /** Least recently used first. */
+    private final LinkedHashMap<Bucket, Long> deadlineNanosByBucket =
+        new LinkedHashMap<>(16, 0.75f, true);
+
+    /** Counts {@code bytes}, and returns the time from {@code nowNanos} to the new deadline. */
+    private synchronized long addBytes(Bucket bucket, long bytes, long nowNanos) {
+      long previousNanos = deadlineNanosByBucket.getOrDefault(bucket, nowNanos - BURST_NANOS);
+      long excessNanos =
+          Math.max(previousNanos - nowNanos, -BURST_NANOS)
+              + (long) (bytes * 1e9 / bucket.bytesPerSecond());
+      deadlineNanosByBucket.put(bucket, nowNanos + excessNanos);
+      if (deadlineNanosByBucket.size() > MAX_BUCKET_COUNT) {
+        deadlineNanosByBucket.pollFirstEntry();
+      }
+      return excessNanos;
+    }
+
+    private synchronized long getDeadlineNanos(Bucket bucket, long nowNanos) {
+      return deadlineNanosByBucket.getOrDefault(bucket, nowNanos);
+    }
+  }
+
   private static final class LastFetch implements Connection.Attachment {
     @Nullable Bucket bucket;
     long deadlineNanos;
@@ -42,15 +66,17 @@ public final class ByteRateQuota {
   private final QuotaType type;
   private final long configuredRate;
 
-  /** When each bucket's recorded bytes are within its rate again; least recently used first. */
-  private final LinkedHashMap<Bucket, Long> deadlineNanosByBucket =
-      new LinkedHashMap<>(16, 0.75f, true);
-
+  private final Buckets buckets;
   private Map<QuotaEntity, Long> rates = Map.of();
   private long imageVersion = Long.MIN_VALUE;
 
   public ByteRateQuota(
-      EventLoop loop, Supplier<MetadataImage> imageSupplier, QuotaType type, Tuning tuning) {
+      EventLoop loop,
+      Supplier<MetadataImage> imageSupplier,
+      QuotaType type,
+      Buckets buckets,
+      Tuning tuning) {
+    this.buckets = buckets;
     this.loop = loop;
     this.imageSupplier = imageSupplier;
     this.type = type;
@@ -67,14 +93,7 @@ public final class ByteRateQuota {
       return 0;
     }
     long nowNanos = loop.nanoTime();
-    long previousNanos = deadlineNanosByBucket.getOrDefault(bucket, nowNanos - BURST_NANOS);
-    long excessNanos =
-        Math.max(previousNanos - nowNanos, -BURST_NANOS)
-            + (long) (bytes * 1e9 / bucket.bytesPerSecond());
-    deadlineNanosByBucket.put(bucket, nowNanos + excessNanos);
-    if (deadlineNanosByBucket.size() > MAX_BUCKET_COUNT) {
-      deadlineNanosByBucket.pollFirstEntry();
-    }
+    long excessNanos = buckets.addBytes(bucket, bytes, nowNanos);
     if (type == QuotaType.CONSUMER_BYTE_RATE && bytes > 0) {
       LastFetch lastFetch = request.getConnection().getAttachment(LastFetch.class, LastFetch::new);
       lastFetch.bucket = bucket;
@@ -101,7 +120,7 @@ public final class ByteRateQuota {
     long nowNanos = loop.nanoTime();
     if (!bucket.equals(lastFetch.bucket)) {
       lastFetch.bucket = bucket;
-      lastFetch.deadlineNanos = deadlineNanosByBucket.getOrDefault(bucket, nowNanos);
+      lastFetch.deadlineNanos = buckets.getDeadlineNanos(bucket, nowNanos);
     }
     return lastFetch.deadlineNanos - nowNanos > TimeUnit.MILLISECONDS.toNanos(MAX_PAUSE_MILLIS);
   }

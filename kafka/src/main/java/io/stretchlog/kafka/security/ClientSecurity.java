@@ -57,9 +57,6 @@ public final class ClientSecurity implements AutoCloseable {
   private volatile MetadataImage image = MetadataImage.EMPTY;
   private volatile AclSet acls = new AclSet(MetadataImage.EMPTY);
 
-  // Confined to the node's event loop.
-  private final List<Runnable> credentialRemovalListeners = new ArrayList<>();
-
   /** Reads the certificate and password files, so it must not run on an event loop. */
   public ClientSecurity(ClientSecurityConfig config, int nodeId, String region) throws IOException {
     this.config = config;
@@ -134,9 +131,6 @@ public final class ClientSecurity implements AutoCloseable {
       if (changesSettings(delta, AclSet.KEY_PREFIX)) {
         acls = new AclSet(newImage);
       }
-      if (changesSettings(delta, ScramCredentials.KEY_PREFIX)) {
-        credentialRemovalListeners.forEach(Runnable::run);
-      }
     });
   }
 
@@ -145,9 +139,16 @@ public final class ClientSecurity implements AutoCloseable {
         .anyMatch(key -> key.startsWith(keyPrefix));
   }
 
-  /** Runs {@code listener} on the event loop after a SCRAM credential has been set or deleted. */
-  public void addCredentialRemovalListener(Runnable listener) {
-    credentialRemovalListeners.add(listener);
+  /**
+   * Runs {@code listener} after a SCRAM credential has been set or deleted. {@code metadata} is the
+   * source of {@link #followMetadata}, or a later mirror of it.
+   */
+  public static void addCredentialRemovalListener(MetadataSource metadata, Runnable listener) {
+    metadata.addListener((_, _, delta) -> {
+      if (changesSettings(delta, ScramCredentials.KEY_PREFIX)) {
+        listener.run();
+      }
+    });
   }
 
   @Override

@@ -76,7 +76,7 @@ public final class Settings {
 
   /**
    * Relieves a busy core loop, but costs a lightly loaded node wake-ups. Enable it together with
-   * {@link #KAFKA_NETWORK_THREADS}; see journal/several-cores.md.
+   * {@link #BROKER_CLIENT_LOOPS}; see journal/several-cores.md.
    */
   public static final Setting<Boolean> TRANSPORT_LIVE_THREAD =
       register(
@@ -139,10 +139,18 @@ public final class Settings {
 
   // Section: kafka
 
-  /**
-   * With {@link #TRANSPORT_LIVE_THREAD}, gains 15% of rate for 27% more CPU per message. Set it for
-   * a broker whose core loop is saturated; see journal/several-cores.md.
-   */
+  /** See docs/threading.md and journal/client-loops.md. */
+  public static final Setting<Integer> BROKER_CLIENT_LOOPS =
+      register(
+          Setting.ofInt(
+              "broker.client_loops",
+              0,
+              0,
+              32,
+              "Event loops for client connections, Produce and Fetch; 0 serves them on the core"
+                  + " event loop."));
+
+  /** Kept so that the configuration files of 0.2 still load. */
   public static final Setting<Integer> KAFKA_NETWORK_THREADS =
       register(
           Setting.ofInt(
@@ -150,7 +158,7 @@ public final class Settings {
               0,
               0,
               64,
-              "Threads for client sockets and TLS; 0 serves them on the core event loop."));
+              "Deprecated: a value above 0 replaces broker.client_loops, up to its limit."));
 
   public static final Setting<Integer> KAFKA_MAX_CONNECTIONS =
       register(

@@ -53,7 +53,7 @@ public final class Replica implements RaftHost {
   private long appliedSessionVersion;
   private boolean hasAppliedLeaderLog;
 
-  /** Whether the last flush found this replica caught up with a leader. */
+  /** Whether the last flush found this replica caught up with its present leader. */
   private boolean wasCaughtUp;
 
   private boolean hasChangedGaps;
@@ -535,6 +535,7 @@ public final class Replica implements RaftHost {
 
   @Override
   public void onLeaderChanged(long term, @Nullable ReplicaId leader) {
+    wasCaughtUp = false;
     leaderTracker.recordLeader(leader);
     if (leader != null && messenger.isIgnoringNode()) {
       context.loop().executeAfterBatch(this::stopIgnoringNode);

@@ -3,6 +3,7 @@ package io.stretchlog.simulator.clients;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.stretchlog.kafka.network.ConnectionSet;
 import io.stretchlog.simulator.SimulatedCluster;
 import io.stretchlog.simulator.SimulatedProcess;
 import io.stretchlog.transport.PeerAddress;
@@ -16,6 +17,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.apache.kafka.common.network.ChannelState;
 import org.apache.kafka.common.network.NetworkReceive;
@@ -150,6 +152,7 @@ final class SimulatedSelector implements Selectable {
     private final SimulatedStream inbound;
     private final ByteBuf input = Unpooled.buffer();
     private SimulatedProcess process;
+    private Executor loop;
     private SimulatedChannel channel;
     private boolean isConnectUnreported;
     private boolean isClosedByBroker;
@@ -169,7 +172,7 @@ final class SimulatedSelector implements Selectable {
           bytes.length,
           () -> {
             if (process.node().isAlive()) {
-              process.execute(() -> channel.receiveSegment(bytes));
+              loop.execute(() -> channel.receiveSegment(bytes));
             } else {
               runWhenPoweredOn(this::sendClose);
             }
@@ -179,7 +182,7 @@ final class SimulatedSelector implements Selectable {
     void close() {
       isClosedByClient = true;
       if (process != null) {
-        outbound.send(0, () -> process.execute(() -> channel.close()));
+        outbound.send(0, () -> loop.execute(() -> channel.close()));
       }
     }
 
@@ -211,15 +214,17 @@ final class SimulatedSelector implements Selectable {
               sendClose();
             }
           });
-      process.execute(() -> {
+      ConnectionSet connections = process.clientServices().getKafka().getListener().assignSocket();
+      loop = connections.getLoop();
+      loop.execute(() -> {
         channel =
             new SimulatedChannel(
-                process::execute,
+                loop,
                 new InetSocketAddress(
                     InetAddress.ofLiteral(localAddress.host()), localAddress.port()),
                 bytes -> sendToClient(bytes.length, () -> input.writeBytes(bytes)));
         channel.closeFuture().addListener(_ -> sendClose());
-        process.clientServices().getKafka().getListener().acceptChannel(channel);
+        connections.acceptChannel(channel);
       });
     }
 

@@ -28,6 +28,8 @@ final class ClusterNode {
   /** Whether a bit flip or a restore entitles the node to give up its disk id. */
   boolean hasDamagedDisk;
 
+  boolean hasFilledDisk;
+
   /** Receives what each new process has found on the disk. */
   Consumer<Recovery> recoveryListener = recovery -> {};
 

@@ -76,10 +76,11 @@ final class FaultCluster {
     scheduler.setAfterStep(this::notifyStepListeners);
   }
 
-  /** Gives each later start of a broker from 0 to 3 replica loops. */
-  void drawReplicaLoopCounts() {
+  /** Gives each later start of a broker from 0 to 3 replica loops and from 0 to 3 client loops. */
+  void drawLoopCounts() {
     RandomGenerator counts = new SplittableRandom(seed);
     base.replicaLoopCounts = () -> counts.nextInt(4);
+    base.clientLoopCounts = () -> counts.nextInt(4);
   }
 
   /** Starts all nodes, and runs until every broker serves and knows the offsets topic. */

@@ -37,6 +37,7 @@ final class FaultInjector {
     SKEW_CLOCK,
     PAUSE_PROCESS,
     PAUSE_CORE_THREAD,
+    PAUSE_CLIENT_LOOP,
     KILL,
     POWER_OFF,
     POWER_OFF_REGION,
@@ -164,6 +165,7 @@ final class FaultInjector {
       case PAUSE_PROCESS -> changeLoop(node, SimulatedLoop::pause, SimulatedLoop::resume);
       case PAUSE_CORE_THREAD ->
           changeOwnerLoop(node, SimulatedLoop::pauseThread, SimulatedLoop::resume);
+      case PAUSE_CLIENT_LOOP -> pauseClientLoop(node);
       case KILL -> stopNodes(List.of(node), ClusterNode::kill);
       case POWER_OFF -> stopNodes(List.of(node), ClusterNode::powerOff);
       case POWER_OFF_REGION -> stopNodes(cluster.listNodes(node.region), ClusterNode::powerOff);
@@ -187,6 +189,7 @@ final class FaultInjector {
         yield () -> node.maxIoNanos = Math.min(node.maxIoNanos, previousNanos);
       }
       case FILL_DISK -> {
+        node.hasFilledDisk = true;
         disk.setFreeBytes(
             random.nextBoolean()
                 ? 0
@@ -291,6 +294,17 @@ final class FaultInjector {
   private void skewClock(SimulatedLoop loop) {
     loop.setClockRate(Math.pow(2, random.nextDouble(-2, 2)));
     loop.setWallClockOffsetMillis(random.nextLong(-3_600_000, 3_600_000));
+  }
+
+  private Runnable pauseClientLoop(ClusterNode node) {
+    List<SimulatedLoop> loops =
+        node.isRunning() ? node.getProcess().getLoop().listChildLoops("client-") : List.of();
+    if (loops.isEmpty()) {
+      return () -> {};
+    }
+    SimulatedLoop loop = cluster.chooseRandom(loops);
+    loop.pauseThread();
+    return loop::resume;
   }
 
   private static Runnable changeLoop(

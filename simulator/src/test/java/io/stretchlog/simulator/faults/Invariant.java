@@ -27,6 +27,8 @@ enum Invariant {
   CONTIGUOUS_OFFSETS,
   NO_READ_PAST_COMMIT,
   NO_FALSE_OUT_OF_RANGE,
+  /** The view of a replica that other loops read is the one that its owner would compute. */
+  PUBLISHED_VIEW,
   /** A latest offset includes everything that any replica had applied when it was requested. */
   LATEST_OFFSET_MONOTONIC,
   /** A group's fetched offset includes every commit that was acknowledged or fetched before. */

@@ -49,7 +49,7 @@ final class Simulation implements Scenario {
     cluster =
         new FaultCluster(
             seed, ClusterOptions.createRandom(new SplittableRandom(~seed)), isTracePrinted);
-    cluster.drawReplicaLoopCounts();
+    cluster.drawLoopCounts();
     random = cluster.random;
   }
 
@@ -77,6 +77,7 @@ final class Simulation implements Scenario {
     }
     auditPlacementChanges();
     auditSnapshots();
+    new ViewChecker(cluster, checked.logs).checkPeriodically();
     recordChunkedSnapshots();
     ModelOperator operator = new ModelOperator(checked);
     if (random.nextInt(3) > 0) {

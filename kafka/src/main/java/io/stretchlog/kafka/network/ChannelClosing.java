@@ -1,0 +1,52 @@
+package io.stretchlog.kafka.network;
+
+import io.netty.channel.Channel;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The ways to end a client's channel. Each acts in a later task, because the codec may be running.
+ */
+final class ChannelClosing {
+  /** How long a client may keep the socket of a connection whose output has ended. */
+  private static final int LINGER_SECONDS = 5;
+
+  private ChannelClosing() {}
+
+  static void closeChannel(Channel channel) {
+    channel.eventLoop().execute(() -> channel.flush().close());
+  }
+
+  static void shutdownOutput(Channel channel) {
+    channel.eventLoop().execute(() -> shutdownOutputNow(channel));
+  }
+
+  /** Ends the output, and discards the input until the client closes. */
+  static void closeAfterClient(Channel channel) {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          if (channel.isActive()) {
+            shutdownOutputNow(channel);
+            channel.pipeline().get(FrameCodec.class).detachConnection();
+            channel.config().setAutoRead(true);
+            channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+          }
+        });
+  }
+
+  /** OpenSSL 3 answers an end of the stream without {@code close_notify} with a fatal alert. */
+  private static void shutdownOutputNow(Channel channel) {
+    if (!(channel.flush() instanceof DuplexChannel socket)) {
+      channel.close();
+      return;
+    }
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls == null) {
+      socket.shutdownOutput();
+    } else {
+      tls.closeOutbound().addListener(_ -> socket.shutdownOutput());
+    }
+  }
+}
