@@ -84,3 +84,15 @@ Script: `restart-lists-groups-twice`, which now accepts a failure of the listing
 **Cost.** A second round trip within the region. A client that has asked only one broker gets one error for each such listing of the last 60 s when that broker stops.
 
 **What remains.** `listing-mistaken-for-other-client` needs a client that does not ask every broker. Kafka omits groups for such a client even without a second one, so it is listed as a client defect. The records are in memory, so a listing during which every broker of the region restarts is not covered.
+
+## Two restarts in one listing
+
+Script: `two-restarts-list-groups-twice`. A tester got 8, 0 and 8 groups from three brokers, of which the first and the third crashed after the second had answered.
+
+**Cause.** Only the lister recorded which processes it had notified, so the promise needed the lister or the asked broker to survive, not any one broker. Also, the lowest advertised broker never asked the others about a KafkaJS listing, although a lower one may have answered and stopped.
+
+**Fix.** A notice names the notified processes, and every receiver keeps them for 60 s. Every broker that lists asks. Listings of its own node id do not count, nor for KafkaJS those of a higher one, so the lister's restart fails no new listing.
+
+**Alternative**, by reasoning. A broker could refuse all listings for 60 s after its start. That needs no message, but fails listings after every restart and in a new cluster.
+
+**Test.** `ListGroupsTest.listingFailsAfterTheListerAndTheLastBrokerHaveCrashed` and the two after it.

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -76,14 +75,14 @@ final class ListedShards {
   }
 
   ShardResponse handleRankRequest(ShardRequest request) {
-    ListingNotice notice = request.getListingNotice();
-    if (request.hasGatewayIncarnation()
-        && notices.hasUnreportedListing(
-            notice.getClientDigest(), request.getGatewayIncarnation())) {
+    if (request.hasGatewayIncarnation() && notices.hasUnreportedListing(request)) {
       return ShardResponse.newBuilder().setHasUnreportedListing(true).build();
     }
     if (request.hasListingNotice()) {
-      notices.addNotice(notice);
+      notices.addNotice(request.getListingNotice());
+    }
+    if (request.getNotifiedIncarnationsCount() > 0) {
+      notices.recordListing(request);
     }
     return createRankReport();
   }
@@ -199,14 +198,16 @@ final class ListedShards {
     private CompletableFuture<List<Long>> claimListing(
         Candidate self, List<Candidate> peers, boolean mayHaveWaited) {
       failRequestIf(gateway.shouldRedirect(client));
-      notices.recordOwnListing(
-          clientDigest,
-          peers.stream().map(peer -> peer.report().getIncarnation()).collect(Collectors.toSet()));
-      ShardRequest.Builder request = RANK_REQUEST.toBuilder().setListingNotice(createNotice(self));
-      if (mayHaveWaited) {
-        request.setGatewayIncarnation(localNode.incarnation());
-      }
-      return callPeers(peers.stream().map(Candidate::nodeId).toList(), request.build())
+      ShardRequest request =
+          RANK_REQUEST.toBuilder()
+              .setListingNotice(createNotice(self))
+              .setGatewayIncarnation(localNode.incarnation())
+              .setIsSequentialListing(!mayHaveWaited)
+              .addAllNotifiedIncarnations(
+                  peers.stream().map(peer -> peer.report().getIncarnation()).toList())
+              .build();
+      notices.recordListing(request);
+      return callPeers(peers.stream().map(Candidate::nodeId).toList(), request)
           .thenApply(responses -> {
             failRequestIf(
                 notices.takeAnyNotice(clientDigest)

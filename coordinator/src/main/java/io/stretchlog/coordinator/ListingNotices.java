@@ -2,6 +2,7 @@ package io.stretchlog.coordinator;
 
 import com.google.protobuf.ByteString;
 import io.stretchlog.coordinator.proto.ListingNotice;
+import io.stretchlog.coordinator.proto.ShardRequest;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,8 +15,9 @@ import java.util.function.Predicate;
 
 /**
  * Pairs each ListGroups request at this broker with at most one notice that another broker lists
- * the groups for the same client. Either may arrive first. Also records whom this broker has
- * notified of its own listings. Confined to the event loop.
+ * the groups for the same client. Either may arrive first. Also records which processes each
+ * listing has notified, so that any one surviving broker can warn the others. Confined to the event
+ * loop.
  */
 final class ListingNotices {
   /** Covers a client's connection set-up and login at the other broker. */
@@ -34,10 +36,11 @@ final class ListingNotices {
 
   private record WaitingRequest(ListingNotice notice, CompletableFuture<Boolean> result) {}
 
-  private record OwnListing(ByteString clientDigest, Set<Long> notifiedIncarnations) {}
+  private record KnownListing(
+      ByteString clientDigest, int nodeId, Set<Long> notifiedIncarnations) {}
 
   private final EventLoop loop;
-  private final SequencedMap<OwnListing, Long> nanosByOwnListing = new LinkedHashMap<>();
+  private final SequencedMap<KnownListing, Long> nanosByListing = new LinkedHashMap<>();
   private final Deque<ReceivedNotice> notices = new ArrayDeque<>();
   private final Deque<WaitingRequest> requests = new ArrayDeque<>();
 
@@ -77,20 +80,33 @@ final class ListingNotices {
     return removeNotice(notice -> notice.getClientDigest().equals(clientDigest), MAX_LISTING_NANOS);
   }
 
-  void recordOwnListing(ByteString clientDigest, Set<Long> notifiedIncarnations) {
-    nanosByOwnListing.putLast(new OwnListing(clientDigest, notifiedIncarnations), loop.nanoTime());
-    if (nanosByOwnListing.size() > MAX_ENTRY_COUNT) {
-      nanosByOwnListing.pollFirstEntry();
+  /** Records the listing that {@code claim}, a request of this broker or another, announces. */
+  void recordListing(ShardRequest claim) {
+    ListingNotice notice = claim.getListingNotice();
+    var incarnations = Set.copyOf(claim.getNotifiedIncarnationsList());
+    nanosByListing.putLast(
+        new KnownListing(notice.getClientDigest(), notice.getNodeId(), incarnations),
+        loop.nanoTime());
+    if (nanosByListing.size() > MAX_ENTRY_COUNT) {
+      nanosByListing.pollFirstEntry();
     }
   }
 
-  /** Returns whether process {@code incarnation} has no notice of a listing that may be open. */
-  boolean hasUnreportedListing(ByteString clientDigest, long incarnation) {
-    nanosByOwnListing.values().removeIf(nanos -> loop.nanoTime() - nanos > MAX_LISTING_NANOS);
-    return nanosByOwnListing.keySet().stream()
-        .anyMatch(listing ->
-            listing.clientDigest().equals(clientDigest)
-                && !listing.notifiedIncarnations().contains(incarnation));
+  /**
+   * Returns whether the sender of {@code claim} has no notice of a listing to which its client's
+   * request may belong. A listing asks no node twice, and a sequential one never a lower node id.
+   */
+  boolean hasUnreportedListing(ShardRequest claim) {
+    ListingNotice notice = claim.getListingNotice();
+    nanosByListing.values().removeIf(nanos -> loop.nanoTime() - nanos > MAX_LISTING_NANOS);
+    return nanosByListing.keySet().stream()
+        .filter(listing -> listing.clientDigest().equals(notice.getClientDigest()))
+        .filter(listing ->
+            claim.getIsSequentialListing()
+                ? listing.nodeId() < notice.getNodeId()
+                : listing.nodeId() != notice.getNodeId())
+        .anyMatch(
+            listing -> !listing.notifiedIncarnations().contains(claim.getGatewayIncarnation()));
   }
 
   private boolean removeNotice(Predicate<ListingNotice> filter, long maxAgeNanos) {

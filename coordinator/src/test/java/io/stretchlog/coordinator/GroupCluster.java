@@ -81,7 +81,7 @@ final class GroupCluster {
   boolean hasControllerLeader = true;
   IntFunction<Tuning> tuningByBrokerIndex;
 
-  private final Broker[] brokers = new Broker[BROKER_COUNT];
+  private final Broker[] brokers;
   private final TestCluster nodes;
   private final List<ReplicaId> replicas;
   private final Map<Integer, MetadataImage> frozenImages = new HashMap<>();
@@ -96,13 +96,19 @@ final class GroupCluster {
   }
 
   GroupCluster(long seed, Tuning tuning, int featureLevel) {
+    this(seed, tuning, featureLevel, BROKER_COUNT);
+  }
+
+  /** Brokers from index 6 have no replica either. */
+  GroupCluster(long seed, Tuning tuning, int featureLevel, int brokerCount) {
+    brokers = new Broker[brokerCount];
     setFeatureLevel(featureLevel);
     tuningByBrokerIndex = _ -> tuning;
-    nodes = new TestCluster(seed, BROKER_COUNT);
+    nodes = new TestCluster(seed, brokerCount);
     scheduler = nodes.scheduler;
     network = nodes.network;
     replicas = nodes.defineGroup(0, 1, 2, 3);
-    IntStream.range(0, BROKER_COUNT).forEach(this::registerBroker);
+    IntStream.range(0, brokerCount).forEach(this::registerBroker);
     putTopic(Topic.CONSUMER_OFFSETS, SHARD_COUNT);
     IntStream.range(0, SHARD_COUNT)
         .forEach(index -> nodes.defineGroup(getRaftGroupId(index), 1, 2, 3));
@@ -231,14 +237,16 @@ final class GroupCluster {
     nodes.start(brokerIndex + 1);
   }
 
-  /** Connects the two brokers of each region, as their agents do in a real cluster. */
+  /** Connects the brokers of each region, as their agents do in a real cluster. */
   void openRegionSessions() {
-    for (int brokerIndex = 0; brokerIndex < REGIONS.size(); brokerIndex++) {
+    for (int brokerIndex = 0; brokerIndex < brokers.length; brokerIndex++) {
       SimulatedNode node = brokers[brokerIndex].node();
-      int peerNodeId = brokerIndex + 4;
-      node.getLoop()
-          .execute(() ->
-              node.getTransport().setInterest(Service.METADATA, peerNodeId, PeerInterest.SLOW));
+      for (int peerIndex = brokerIndex + 3; peerIndex < brokers.length; peerIndex += 3) {
+        int peerNodeId = peerIndex + 1;
+        node.getLoop()
+            .execute(() ->
+                node.getTransport().setInterest(Service.METADATA, peerNodeId, PeerInterest.SLOW));
+      }
     }
     scheduler.runForMillis(3_000);
   }
@@ -265,7 +273,7 @@ final class GroupCluster {
     SimulatedLoop loop = process.loop();
     ReplicationHost groups = process.host();
     groups.getHealth().setServingClients(true);
-    for (int peerIndex = 0; peerIndex < BROKER_COUNT; peerIndex++) {
+    for (int peerIndex = 0; peerIndex < brokers.length; peerIndex++) {
       if (brokerIndex >= 3 || peerIndex >= 3) {
         process.transport().setInterest(Service.REPLICATION, peerIndex + 1, PeerInterest.NONE);
       }
@@ -364,7 +372,7 @@ final class GroupCluster {
     @Override
     public List<Node> getAdvertisedBrokers(String clientRegion) {
       int brokerIndex = REGIONS.indexOf(clientRegion);
-      return IntStream.of(brokerIndex, brokerIndex + 3)
+      return IntStream.iterate(brokerIndex, index -> index < brokers.length, index -> index + 3)
           .filter(index -> advertisesDeadBrokers || brokers[index].node().isAlive())
           .filter(index ->
               !(index == localIndex ? redirectingIndexes : drainingIndexes).contains(index))

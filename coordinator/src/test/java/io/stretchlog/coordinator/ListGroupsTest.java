@@ -2,6 +2,8 @@ package io.stretchlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.transport.FeatureLevel;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ListGroupsTest {
   private static final String GROUP_ID = GroupCluster.createGroupId(0);
 
-  private final GroupCluster cluster = new GroupCluster(1);
+  private GroupCluster cluster = new GroupCluster(1);
 
   @Test
   void javaClientGetsEveryGroupFromABrokerThatIsNoGateway() {
@@ -227,6 +229,62 @@ class ListGroupsTest {
     assertListingFails(cluster.connect(1), 4);
     assertThat(listGroups(cluster.connect(1))).containsExactly(GROUP_ID);
     assertThat(listGroups(cluster.connect(4))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "4, false", "4, true"})
+  void listingFailsAfterTheListerAndTheLastBrokerHaveCrashed(int version, boolean restartsLister) {
+    startListingAtThreeBrokers(version);
+    assertThat(listGroups(cluster.connect(4), version)).isEmpty();
+    cluster.powerOff(1);
+    cluster.powerOff(7);
+    if (restartsLister) {
+      cluster.startBroker(1);
+    }
+    cluster.startBroker(7);
+    cluster.openRegionSessions();
+    cluster.scheduler.runForMillis(5_000);
+    TestConnection otherClient = cluster.connect(7);
+    otherClient.clientId = "other-client";
+    assertThat(listGroups(otherClient, version)).containsExactly(GROUP_ID);
+
+    assertListingFails(cluster.connect(7), version);
+  }
+
+  @Test
+  void sequentialListingFailsAtARestartedBrokerThatHasBecomeTheLowest() {
+    startListingAtThreeBrokers(2);
+    cluster.powerOff(1);
+    cluster.powerOff(4);
+    cluster.startBroker(4);
+    cluster.openRegionSessions();
+
+    assertListingFails(cluster.connect(4), 2);
+    cluster.scheduler.runForMillis(60_000);
+    assertThat(listGroups(cluster.connect(4), 2)).containsExactly(GROUP_ID);
+    assertThat(listGroups(cluster.connect(7), 2)).isEmpty();
+  }
+
+  @Test
+  void sequentialListingSucceedsAtOnceAfterTheListersRestart() {
+    startListingAtThreeBrokers(2);
+    assertThat(listGroups(cluster.connect(4), 2)).isEmpty();
+    assertThat(listGroups(cluster.connect(7), 2)).isEmpty();
+    cluster.powerOff(1);
+    cluster.startBroker(1);
+    cluster.openRegionSessions();
+
+    assertThat(listGroups(cluster.connect(1), 2)).containsExactly(GROUP_ID);
+    assertThat(listGroups(cluster.connect(4), 2)).isEmpty();
+    assertThat(listGroups(cluster.connect(7), 2)).isEmpty();
+  }
+
+  /** Region b has brokers 1, 4 and 7, of which the first has answered. */
+  private void startListingAtThreeBrokers(int version) {
+    cluster = new GroupCluster(1, Tuning.DEFAULTS, FeatureLevel.MAX_SUPPORTED, 9);
+    cluster.connect(0).commit(GROUP_ID, 1);
+    cluster.openRegionSessions();
+    assertThat(listGroups(cluster.connect(1), version)).containsExactly(GROUP_ID);
   }
 
   private static void assertListingFails(TestConnection connection, int version) {
