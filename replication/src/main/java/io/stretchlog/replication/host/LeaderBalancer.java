@@ -38,7 +38,7 @@ public final class LeaderBalancer {
   public void handOverLeaderships(Collection<Replica> replicas) {
     NodeStatus status = health.getStatus(context.nodeId());
     if (status.isImpaired() || status.isDraining() || health.hasAnyLinkFault()) {
-      int remainingCount = MAX_HANDOVER_COUNT;
+      int remainingCount = MAX_HANDOVER_COUNT / context.loopCount();
       for (Replica replica : replicas) {
         if (startTransfer(replica, NO_NODE) && --remainingCount == 0) {
           return;
@@ -55,7 +55,11 @@ public final class LeaderBalancer {
     List<Replica> dueReplicas =
         replicas.stream()
             .filter(replica -> selectTarget(replica, replica.getPreferredLeaderNodeId()) != NO_NODE)
-            .limit(Math.clamp(2L * lastReturnCount, MIN_RETURN_COUNT, MAX_RETURN_COUNT))
+            .limit(
+                Math.clamp(
+                    2L * lastReturnCount,
+                    Math.ceilDiv(MIN_RETURN_COUNT, context.loopCount()),
+                    MAX_RETURN_COUNT / context.loopCount()))
             .toList();
     lastReturnCount = dueReplicas.size();
     for (int i = 0; i < lastReturnCount; i++) {

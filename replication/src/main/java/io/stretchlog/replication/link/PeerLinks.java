@@ -16,7 +16,6 @@ import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.LoopBridge;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.Payload;
-import io.stretchlog.transport.PeerInterest;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SessionListener;
 import io.stretchlog.transport.Transport;
@@ -25,26 +24,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Batches the messages of all groups per peer, and admits a peer only after the disk check.
- *
- * <p>In a new session each side sends a hello with its memory of the other's disk. A node answers
- * "ready" once it has checked that hello and, after a start, the hellos of all reachable peers. A
- * peer is connected when both sides have said so.
- *
- * <p>A hello that names lost writes makes the node give up its disk id. But after a restore of the
- * whole cluster, so does the hello of any directory that was not part of the backup. Such a peer is
- * refused instead, if it lacks a boot too, or if this disk has never met it and nodes of both other
- * regions confirm this disk's boots.
+ * Batches the messages of all groups per peer, and admits a peer only after its {@link DiskCheck}.
+ * Runs on the core loop, whose {@link GroupLinks} it is.
  */
 public final class PeerLinks implements GroupLinks, SessionListener {
   /** The events that concern the whole node. */
@@ -59,8 +46,6 @@ public final class PeerLinks implements GroupLinks, SessionListener {
     void requestFlush();
   }
 
-  private static final Logger LOG = LoggerFactory.getLogger(PeerLinks.class);
-  private static final int OTHER_REGION_COUNT = 2;
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
   /** Bounds the staleness of one peer's messages, whatever the heap. */
@@ -69,7 +54,7 @@ public final class PeerLinks implements GroupLinks, SessionListener {
   private final EventLoop loop;
   private final Transport transport;
   private final DiskHistory history;
-  private final long diskCheckTimeoutMillis;
+  private final DiskCheck diskCheck;
 
   /** See {@link #isBacklogged}. The log drops these entries after seconds, but the queue cannot. */
   private final long raftBudgetBytes;
@@ -85,19 +70,8 @@ public final class PeerLinks implements GroupLinks, SessionListener {
   private final List<Link> linksToFlush = new ArrayList<>();
   private final PeerBatchCodec codec = new PeerBatchCodec();
 
-  /** The other regions in which a known peer remembers a boot of this disk, and no lost write. */
-  private final Set<String> confirmingRegions = new HashSet<>();
-
-  private final Set<String> refusingRegions = new HashSet<>();
-
-  /** A node that this disk has never met has named a boot that the disk lacks. */
-  private boolean isDisputed;
-
   private long totalBytes;
   private long totalRaftBytes;
-  private boolean isOutOfSpace;
-  private boolean hasHadRemoteSession;
-  private boolean isDiskTrusted;
   private boolean isStopped;
 
   public PeerLinks(
@@ -123,7 +97,9 @@ public final class PeerLinks implements GroupLinks, SessionListener {
 
     this.transport = transport;
     this.history = history;
-    diskCheckTimeoutMillis = options.diskCheckTimeoutMillis();
+    diskCheck =
+        new DiskCheck(
+            loop, transport, history, options.diskCheckTimeoutMillis(), links, new Handshakes());
     raftBudgetBytes = options.maxPendingProposalBytes() / 4;
     maxTotalBytes = options.maxPendingProposalBytes() + 2 * raftBudgetBytes;
     this.listener = listener;
@@ -137,7 +113,7 @@ public final class PeerLinks implements GroupLinks, SessionListener {
   public void start() {
     transport.registerHandler(Service.REPLICATION, this::handleBatch);
     transport.addSessionListener(this);
-    setInterestInFormerPeers(PeerInterest.SLOW);
+    diskCheck.start();
     transport.getPeers().forEach(this::onSessionUp);
   }
 
@@ -160,13 +136,6 @@ public final class PeerLinks implements GroupLinks, SessionListener {
   /** Sends and delivers nothing from now on. */
   public void stop() {
     isStopped = true;
-  }
-
-  /** Ends the wait for the hellos of peers that have not been reachable since the start. */
-  private void trustDisk() {
-    isDiskTrusted = true;
-    setInterestInFormerPeers(PeerInterest.NONE);
-    advanceHandshakes();
   }
 
   @Override
@@ -265,22 +234,8 @@ public final class PeerLinks implements GroupLinks, SessionListener {
   }
 
   /** While the WAL waits for space, no peer is connected, but the transport keeps its sessions. */
-  public void setOutOfSpace(boolean newValue) {
-    if (isOutOfSpace != newValue) {
-      isOutOfSpace = newValue;
-      if (newValue) {
-        disconnectPeers("the disk has no space for the WAL");
-      }
-      advanceHandshakes();
-    }
-  }
-
-  private void disconnectPeers(String reason) {
-    for (Link link : links.values()) {
-      if (link.isReadySent) {
-        transport.endSession(link.peer.nodeId(), reason);
-      }
-    }
+  public void setOutOfSpace(boolean isOutOfSpace) {
+    diskCheck.setOutOfSpace(isOutOfSpace);
   }
 
   @Override
@@ -362,49 +317,14 @@ public final class PeerLinks implements GroupLinks, SessionListener {
 
   /** Sends the hellos and ready notices that have become possible. */
   public void advanceHandshakes() {
-    if (isStopped || !history.isBootDurable()) {
-      return;
-    }
-    isDiskTrusted |=
-        !history.getPeerNodeIds().isEmpty()
-            && history.getPeerNodeIds().stream().allMatch(this::isHelloChecked);
-    for (Link link : new ArrayList<>(links.values())) {
-      if (!link.isHelloSent) {
-        link.isHelloSent = true;
-        sendBatch(
-            link,
-            PeerBatch.newBuilder()
-                .setHello(history.getPeer(link.peer))
-                .addAllBootIds(history.listBootIds())
-                .setAcceptsFragments(true),
-            List.of());
-      }
-      if (link.isRefusalDue && !isAwaitingConfirmation()) {
-        link.isRefusalDue = false;
-        sendBatch(link, PeerBatch.newBuilder().setIsRefused(true), List.of());
-      }
-      if (isDiskTrusted
-          && !isAwaitingConfirmation()
-          && !isOutOfSpace
-          && link.isHelloChecked
-          && !link.isReadySent) {
-        link.isReadySent = true;
-        sendBatch(link, PeerBatch.newBuilder().setIsReady(true), List.of());
-        notifyIfConnected(link);
-      }
-    }
+    diskCheck.advanceHandshakes();
   }
 
   @Override
   public void onSessionUp(NodeInfo peer) {
-    if (!hasHadRemoteSession && !peer.region().equals(transport.getLocalNode().region())) {
-      // Counted from the start, the timeout could pass while this region is isolated.
-      hasHadRemoteSession = true;
-      loop.scheduleMillis(diskCheckTimeoutMillis, this::trustDisk);
-    }
     links.put(
         peer.nodeId(), new Link(peer, (link, message) -> countQueuedBytes(link, message, -1)));
-    advanceHandshakes();
+    diskCheck.onSessionUp(peer);
   }
 
   @Override
@@ -437,18 +357,7 @@ public final class PeerLinks implements GroupLinks, SessionListener {
     }
     PeerBatchCodec.Batch decoded = codec.decodeBatch(payload);
     PeerBatch batch = decoded.header();
-    if (batch.hasHello()) {
-      checkHello(link, batch);
-    } else if (batch.getIsRefused()) {
-      addIfRemote(refusingRegions, peer);
-      if (refusingRegions.size() >= OTHER_REGION_COUNT) {
-        stop();
-        listener.onDiskRefused();
-      }
-    } else if (batch.getIsReady()) {
-      link.isPeerReady = true;
-      notifyIfConnected(link);
-    } else if (link.isConnected()) {
+    if (!diskCheck.handleHandshake(link, batch) && link.isConnected()) {
       if (batch.getIsFragmentAck()) {
         link.fragments.onAcknowledged(loop.nanoTime());
         scheduleFlush(link);
@@ -481,72 +390,6 @@ public final class PeerLinks implements GroupLinks, SessionListener {
     return false;
   }
 
-  private void checkHello(Link link, PeerBatch hello) {
-    NodeInfo peer = link.peer;
-    DiskPosition seen = hello.getHello();
-    if (!history.isRolledBack(peer.nodeId(), seen)) {
-      link.isHelloChecked = true;
-      if (history.isOwnBoot(seen) && history.isKnownPeer(peer.nodeId())) {
-        addIfRemote(confirmingRegions, peer);
-      }
-    } else if (!history.isOwnBoot(seen) && history.hasSeenOtherBoot(peer, hello.getBootIdsList())) {
-      LOG.error("Refusing {}: its disk and this one each lack a boot that the other saw", peer);
-      link.isRefusalDue = true;
-    } else if (!history.isOwnBoot(seen)
-        && !history.isKnownPeer(peer.nodeId())
-        && !history.getPeerNodeIds().isEmpty()) {
-      handleUnknownWitness(link);
-    } else {
-      stop();
-      listener.onDiskRolledBack(peer, seen);
-    }
-    advanceHandshakes();
-  }
-
-  private void handleUnknownWitness(Link witness) {
-    isDisputed = true;
-    witness.isRefusalDue = true;
-    LOG.error(
-        "{} is unknown to this disk, but has seen a boot that the disk lacks. {}",
-        witness.peer,
-        isAwaitingConfirmation()
-            ? "This node leaves its groups until both other regions confirm or contradict its disk"
-            : "It is refused, because both other regions confirm this disk");
-    if (isAwaitingConfirmation()) {
-      disconnectPeers("this node's disk may have been rolled back");
-    }
-  }
-
-  private boolean isAwaitingConfirmation() {
-    return isDisputed && confirmingRegions.size() < OTHER_REGION_COUNT;
-  }
-
-  private void addIfRemote(Set<String> regions, NodeInfo peer) {
-    if (!peer.region().equals(transport.getLocalNode().region())) {
-      regions.add(peer.region());
-    }
-  }
-
-  /** Some former peers share no group with this node, so nothing else would dial them. */
-  private void setInterestInFormerPeers(PeerInterest interest) {
-    for (int nodeId : history.getPeerNodeIds()) {
-      transport.setInterest(Service.DISK_CHECK, nodeId, interest);
-    }
-  }
-
-  private boolean isHelloChecked(int nodeId) {
-    Link link = links.get(nodeId);
-    return link != null && link.isHelloChecked;
-  }
-
-  private void notifyIfConnected(Link link) {
-    if (link.isConnected()) {
-      reportConnectivity(link.peer.nodeId());
-      sendBatch(link, PeerBatch.newBuilder(), List.of());
-      router.reportConnection(link);
-    }
-  }
-
   private void reportConnectivity(int changedNodeId) {
     if (history.getPeerNodeIds().contains(changedNodeId)) {
       congestion.setConnected(history.getPeerNodeIds().stream().anyMatch(this::isConnected));
@@ -576,6 +419,39 @@ public final class PeerLinks implements GroupLinks, SessionListener {
           Channel.LIVE,
           Service.REPLICATION,
           codec.encodeBatch(batch.build(), messages));
+    }
+  }
+
+  private final class Handshakes implements DiskCheck.Owner {
+    @Override
+    public boolean isStopped() {
+      return isStopped;
+    }
+
+    @Override
+    public void sendHandshake(Link link, PeerBatch.Builder batch) {
+      sendBatch(link, batch, List.of());
+    }
+
+    @Override
+    public void notifyIfConnected(Link link) {
+      if (link.isConnected()) {
+        reportConnectivity(link.peer.nodeId());
+        sendBatch(link, PeerBatch.newBuilder(), List.of());
+        router.reportConnection(link);
+      }
+    }
+
+    @Override
+    public void onDiskRolledBack(NodeInfo peer, DiskPosition seen) {
+      stop();
+      listener.onDiskRolledBack(peer, seen);
+    }
+
+    @Override
+    public void onDiskRefused() {
+      stop();
+      listener.onDiskRefused();
     }
   }
 }
