@@ -76,7 +76,7 @@ final class ClientRamp {
 
   /** Call it once, when the replicas are open. */
   void start() {
-    awaitLeaders(LEADER_TIMEOUT_MILLIS / LEADER_POLL_MILLIS);
+    awaitLeaders(loop.nanoTime() + MILLISECONDS.toNanos(LEADER_TIMEOUT_MILLIS));
   }
 
   void close() {
@@ -84,14 +84,14 @@ final class ClientRamp {
   }
 
   /** Until a replica knows its leader, another broker of the region serves its clients faster. */
-  private void awaitLeaders(long remainingPollCount) {
+  private void awaitLeaders(long deadlineNanos) {
     groups.queryGroups(
         owned -> owned.listOpenGroupIds().stream().allMatch(groupId -> hasLeader(owned, groupId)),
         answers -> {
-          if (!answers.contains(false) || remainingPollCount == 0) {
+          if (!answers.contains(false) || loop.nanoTime() - deadlineNanos >= 0) {
             awaitCatchUp(loop.nanoTime() + CATCH_UP_TIMEOUT_NANOS);
           } else {
-            schedule(LEADER_POLL_MILLIS, () -> awaitLeaders(remainingPollCount - 1));
+            schedule(LEADER_POLL_MILLIS, () -> awaitLeaders(deadlineNanos));
           }
         });
   }

@@ -162,6 +162,15 @@ class ReplicaLoopTest extends GateFixture {
     assertThat(leaderIds).doesNotContain(1);
   }
 
+  @Test
+  void slowLoopDoesNotMultiplyTheWaitForLeadersAtTheStart() {
+    List.of(1, 2, 3).forEach(cluster::kill);
+    SimulatedProcess broker = cluster.start(1);
+    broker.listOwnerLoops().getLast().setMaxInboxDelayNanos(200_000_000);
+
+    cluster.scheduler.runUntil(broker.broker().getAgent()::isServing, 6_000);
+  }
+
   private List<Long> listGroupIds(String topic) {
     return cluster.getImage().findTopic(topic).groupIds();
   }

@@ -1,0 +1,49 @@
+# Partitions on several event loops
+
+## Problem
+
+One event loop did all of a broker's work. Its profile at 30,000 messages/s gave 12.2 µs per message to Raft, apply and the logs,
+3.1 µs to the peer sockets and 16.1 µs to clients (`several-cores.md` has the earlier attempts). Moving the clients away therefore
+leaves a loop that is half busy at about 33,000 messages/s. The partitions themselves have to be spread over threads, with one
+broker id, one WAL, and the same disk format and peer protocol.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Where do the coordinators run? | On the core loop, which is also a group owner | A coordinator loop of its own. It isolates the sockets from joins, but the agent, the gateway for group requests and the coordinators use sessions and health synchronously. All would have needed a complete transport of their own, for 0.6 µs per message. |
+| How do replica loops use the transport? | A read-only copy of the sessions, and calls that the core loop makes for them | A transport per loop, with the loop in the low bits of each call id and a maximum over the loops' interests. One `Rpc` and one `OnDemandSessions` on the core loop need neither. |
+| What marks a session? | The identity of its link object, which travels with each list of messages | A counter per peer. It is the same test, plus a lookup. |
+| Backfill | Windows and staged responses on the core loop; plans, writes and scrubbing per loop | Everything on one loop with an asynchronous log: the scheduler reads and writes the log in a dozen places. Everything per loop: each window would measure up to 1 ms of hand-offs against a target delay of 2 ms. |
+| Who opens replicas? | One `ReplicaManager`, which sends slices and waits for all loops | One per loop, each with its own image. Leases, reports and purges would each have had to combine their states. |
+| Which image does a replica loop read? | The newest, from a volatile field | A copy in order with its commands. The image already ran ahead of the replicas by slices, so every reader tolerates that. |
+| Is the broker drained? | An atomic count of the groups that it leads | A numbered confirmation by every loop. The count is the same point-in-time test as before, and a permit's safety rests on the probes. |
+| Memory limits | Shared counters, read only by a loop above half of its share | Equal parts: one hot partition would get a fraction of the retained entries, and its follower a snapshot sooner. An exact sum: a cache miss per proposal. |
+
+## Wrong guesses
+
+- **The table can be fixed before recovery.** A new broker does not know the ids of the offsets topic, and a topic that is created
+  while the cluster forms gets lower ones. A guess was meant to cost only isolation, but without a coordinator loop a shard on
+  another loop cannot run. So the core loop owns all ids until an image names that topic, and keeps every id that has stored state.
+- **A copy of the channel's writability is enough for peers' reads.** It would be up to a second old, and an overflowing channel
+  ends the session. The core loop now makes that test when it sends the response.
+- **A stalled loop's inbox is bounded by Raft's windows.** They bound each group, not their sum, and the core loop keeps reading
+  where a saturated single loop did not. Ending the session at a limit would turn overload into elections, so the live channels
+  stop being read instead.
+
+## What the simulator found
+
+The first 120 seeds with 0 to 3 loops per start violated no invariant because of the loops. They exposed two assumptions of the
+simulator itself:
+
+- Its log checker reads each batch from the tail cache as it is applied. A quarter of the simulated 16 KiB is smaller than a chunk
+  with one large batch, so the simulated cache now grows with the number of loops.
+- An accepted connection got its handler through the loop's inbox, which now has a delay, while its bytes did not.
+
+Two schedules of `RollbackTest` failed on a replica loop. Over 60 seeds they fail as often without it (15 and 24 times) as with it
+(18 and 21), because they depend on who wins an election and when. They run only without it.
+
+## Not measured
+
+No rate or CPU figure exists for these loops yet: they were built on a shared machine, with four cores for three brokers and their
+clients. The estimate is 38,000 messages/s per replica loop at half a core.
