@@ -49,6 +49,20 @@ enum Invariant {
   BOUNDED_WAIT,
   /** A recovery from one copy completes, and every region then serves that copy and new batches. */
   SINGLE_COPY_RECOVERY,
+  /** A {@code read_committed} consumer gets no record of a transaction without a commit call. */
+  ABORTED_READ,
+  /** Every record of an acknowledged commit reaches those consumers. */
+  COMMITTED_RECORD_LOST,
+  /** A transaction's records and offsets take effect together or not at all. */
+  TORN_TRANSACTION,
+  /** All those consumers get the same records at the same offsets. */
+  REGIONS_DISAGREE,
+  /** A commit that begins after a successor's InitProducerId has returned takes no effect. */
+  FENCED_PRODUCER_COMMITTED,
+  /** Each input below a copy job's committed offset has exactly one output. */
+  INPUT_NOT_PROCESSED_ONCE,
+  /** Those consumers pass an abandoned transaction within its timeout plus 15 s. */
+  HANGING_TRANSACTION,
   /** After all faults end, moves and permits finish, gaps close and clients catch up. */
   CONVERGENCE;
 

@@ -29,8 +29,12 @@ abstract class ProtocolClient implements WorkloadClient {
 
   /** Fails the run unless a stock client would retry after {@code error}. */
   final void prepareRetry(Errors error) {
+    prepareRetry(client, this, error);
+  }
+
+  static void prepareRetry(SimulatedClient client, Object caller, Errors error) {
     Invariant.NO_FATAL_CLIENT_ERROR.check(
-        error.exception() instanceof RetriableException, "%s got %s", this, error);
+        error.exception() instanceof RetriableException, "%s got %s", caller, error);
     if (error.exception() instanceof InvalidMetadataException) {
       client.requestMetadataUpdate();
     }

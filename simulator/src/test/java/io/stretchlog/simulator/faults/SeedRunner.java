@@ -25,10 +25,12 @@ public final class SeedRunner {
 
   private SeedRunner() {}
 
-  /** Arguments: optionally {@code --degraded}, the first seed, and optionally two counts. */
+  /** Arguments: optionally a scenario option, the first seed, and optionally two counts. */
   public static void main(String[] arguments) {
     if (arguments.length > 0 && arguments[0].equals("--degraded")) {
       runScenario(DegradationScenario::new, Arrays.copyOfRange(arguments, 1, arguments.length));
+    } else if (arguments.length > 0 && arguments[0].equals("--transactions")) {
+      runScenario(TransactionScenario::new, Arrays.copyOfRange(arguments, 1, arguments.length));
     } else {
       runScenario(Simulation::new, arguments);
     }
@@ -39,7 +41,8 @@ public final class SeedRunner {
         || arguments.length > 3
         || !Arrays.stream(arguments).allMatch(argument -> argument.matches("[0-9]{1,9}"))) {
       System.err.println(
-          "usage: simulator/run-seeds [--degraded] FIRST_SEED [SEED_COUNT [THREAD_COUNT]]");
+          "usage: simulator/run-seeds [--degraded | --transactions] FIRST_SEED"
+              + " [SEED_COUNT [THREAD_COUNT]]");
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[0]);

@@ -1,11 +1,18 @@
 package io.stretchlog.kafka.produce.transaction;
 
 import io.stretchlog.partition.PartitionClient;
+import io.stretchlog.partition.PartitionQuery;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** What one connection knows of one epoch of a transactional producer. */
 final class ProducerEpoch {
-  final PartitionClient partitions;
+  /** See {@link PartitionClient#queryPartition}. */
+  interface QueryRunner {
+    <T> void queryPartition(long groupId, PartitionQuery<T> query, Consumer<T> callback);
+  }
+
+  final QueryRunner partitions;
   final TransactionalProducer producer;
   final short epoch;
 
@@ -24,7 +31,7 @@ final class ProducerEpoch {
   private final Long2ObjectHashMap<ParticipantWriter> writersByGroupId = new Long2ObjectHashMap<>();
 
   ProducerEpoch(
-      PartitionClient partitions,
+      QueryRunner partitions,
       TransactionalProducer producer,
       short epoch,
       boolean registersPartitions,

@@ -64,7 +64,7 @@ public final class TransactionalAppends implements Connection.Attachment {
     if (state == null || state.epoch != epoch || state.registersPartitions != registersPartitions) {
       state =
           new ProducerEpoch(
-              partitions,
+              partitions::queryPartition,
               producer,
               epoch,
               registersPartitions,

@@ -1,0 +1,60 @@
+# Transactions in a partition
+
+## Problem
+
+A transaction's batches go to partitions, and its decision to a coordinator in another Raft group. Requests and markers can be
+delayed, repeated and reordered between the two. A replica can also have gaps, and compacts at another time than its peers, so
+it cannot rebuild anything from its log. Kafka's answer costs a round trip to the coordinator before the first append, and
+leaves the filtering of aborted batches to the client.
+
+## Decision
+
+**The index is replicated state** (`TransactionIndex`), with its own snapshot section. It is null until a partition's first
+transactional command, so other batches pay a bit test and a null check. That cost was not measured.
+
+**Five rules order writes and markers** (`ParticipantState`). Each has a planted bug.
+
+| Rule | Without it |
+| --- | --- |
+| A batch of a higher epoch than the open transaction is refused, retriably | It joins the previous transaction |
+| So is such a marker | The next abort ends a committed transaction |
+| A marker whose number is not above the last has no effect | A duplicate ends the next transaction of a version 1 producer |
+| After an abort that keeps the epoch, a batch needs a later transaction's number as a stamp | A delayed batch of the aborted transaction is committed by the next |
+| An orphan's abort names its first offset | It ends a newer transaction |
+
+A duplicate succeeds only inside the open transaction. Otherwise a client would be told that aborted records are stored.
+
+**The gateway appends and registers in parallel**, and acknowledges after both (`ParticipantWriter`). If only the append
+succeeds, the transaction is an orphan. The leader asks the coordinator about each transaction that two sweeps have seen, fences
+an unlisted one's epoch, and then aborts it (`ParticipantHost`). A listed one is checked again only every minute, because Flink
+keeps transactions open for a checkpoint interval.
+
+**Brokers drop aborted batches**, and generate a marker where that would leave the consumer's position short. A read takes the
+aborted ranges before it reads the log, since a range is removed once every member has compacted it away.
+
+## Options
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Where are the sequences of transactional producers? | In the index, never archived. An idle producer is forgotten after a day, and resumes with a retried batch. | In the producer registry. Its proof of absence uses the same seven header bytes as the stamp, and an archive gains nothing where no duplicate outlives its transaction. |
+| How does a marker reach a partition of feature level 1? | It raises the level itself | A preceding entry, which every sender would have to propose in order |
+| Who may use a producer id? | A connection's first batch of that id waits for its registration or verification, one round trip | A separate query of the region's shard replica: one more call, which a lagging replica cannot answer for a new id |
+| How do other threads read the aborted ranges? | A persistent sorted set from PCollections, which the group coordinator already ships | Append-only arrays, as in Kafka. They are smaller, but cannot merge a producer's consecutive aborts. |
+| When does a producer expire? | By its last marker's time | By offset, as idempotent producers. A marker without an open transaction takes no offset, so an idle partition would stay full. |
+| What ends an orphan? | A fence | Registering it on the producer's behalf. That would spare a version 2 producer the fence, but a partition does not know the version, and a version 1 orphan would join the next transaction. |
+
+## What went wrong
+
+- A congested link turns a forwarded read into a transfer after the replica has answered. That dropped the filter, and would
+  have delivered aborted records. It was found by reading the code; the replica now answers again with a filter. No test
+  congests that link.
+- The first draft of the gateway never appended a batch that arrived inside the callback of a finished registration.
+
+## Evidence
+
+`simulator/run-seeds --transactions 1 416` passed at the first attempt. The model clients send one request at a time, so only
+`ParticipantWriterTest` and the real clients pipeline batches.
+
+## Not built
+
+The limits are per partition. Nothing bounds the indexes of a whole broker, and no metric shows the number of aborted ranges.
