@@ -8,12 +8,16 @@ import signal
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
+from typing import TypeVar
 
 from experiment import Experiment
 from progress import print_progress
 from systems import SYSTEMS
 from workload import Workload
+
+ExperimentT = TypeVar("ExperimentT", bound=Experiment)
 
 # The rows of the comparison, and their paths in a report.
 FIGURES = {
@@ -45,8 +49,14 @@ def parse_options() -> argparse.Namespace:
         metavar="[SYSTEM=]FILE",
         help="apply FILE over the workload, for one system or all",
     )
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--repeats", type=int, default=1, help="runs of each system, alternating")
+    parser.add_argument("--report-dir", type=Path, help="where to keep SYSTEM-RUN.json")
+    add_experiment_options(parser)
+    return parser.parse_args()
+
+
+def add_experiment_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--shards-per-region", type=int, default=1, help="load processes")
     parser.add_argument("--broker-heap", default="3g")
     parser.add_argument("--load-heap", default="3g", help="initial heap of each load process")
@@ -58,7 +68,6 @@ def parse_options() -> argparse.Namespace:
         help="capacity of each pair's links, instead of link.mbit; 0 is unlimited",
     )
     parser.add_argument("--start-delay-s", type=float, default=10, help="time for clients to start")
-    parser.add_argument("--report-dir", type=Path, help="where to keep SYSTEM-RUN.json")
     parser.add_argument("--keep-logs", action="store_true", help="also after a run that passes")
     parser.add_argument(
         "--record-metrics", action="store_true", help="of Stretchlog's brokers; use --keep-logs"
@@ -68,7 +77,6 @@ def parse_options() -> argparse.Namespace:
         action="store_true",
         help="fail unless all regions serve identical bytes after the run; for Stretchlog",
     )
-    return parser.parse_args()
 
 
 def read_workload(system_name: str, options: argparse.Namespace) -> Workload:
@@ -83,14 +91,20 @@ def read_workload(system_name: str, options: argparse.Namespace) -> Workload:
 
 
 def run_experiment(
-    system_name: str, workload: Workload, report_file: Path, options: argparse.Namespace
-) -> bool:
+    experiment_class: type[ExperimentT],
+    system_name: str,
+    workload: Workload,
+    report_file: Path,
+    options: argparse.Namespace,
+) -> tuple[ExperimentT, bool]:
+    """Returns the finished experiment, and whether it has passed."""
     directory = Path(tempfile.mkdtemp(prefix="harness-"))
     print_progress(f"starting {system_name} in {directory}")
     has_passed = False
     try:
-        has_passed = Experiment(system_name, workload, directory, options).run_workload(report_file)
-        return has_passed
+        experiment = experiment_class(system_name, workload, directory, options)
+        has_passed = experiment.run_workload(report_file)
+        return experiment, has_passed
     finally:
         shutil.rmtree(directory / "data", ignore_errors=True)
         if has_passed and not options.keep_logs:
@@ -121,15 +135,22 @@ def main() -> int:
             for name, workload in workloads.items():
                 report_file = report_directory / f"{name}-{run_number}.json"
                 report_file.unlink(missing_ok=True)
-                results[report_file] = run_experiment(name, workload, report_file, options)
+                _, results[report_file] = run_experiment(
+                    Experiment, name, workload, report_file, options
+                )
         print_comparison(list(results))
     return 0 if all(results.values()) else 1
 
 
-if __name__ == "__main__":
+def run_command(command: Callable[[], int]) -> int | str:
+    """Returns the argument for sys.exit."""
     try:
-        sys.exit(main())
+        return command()
     except (OSError, ValueError, subprocess.SubprocessError) as error:
-        sys.exit(f"error: {error}")
+        return f"error: {error}"
     except KeyboardInterrupt:
-        sys.exit(130)
+        return 130
+
+
+if __name__ == "__main__":
+    sys.exit(run_command(main))

@@ -30,7 +30,7 @@ final class FetchSession {
   }
 
   FetchRequest.SimpleBuilder buildRequest(
-      String topicName, Uuid topicId, Map<Integer, Long> positions) {
+      String rack, String topicName, Uuid topicId, Map<Integer, Long> positions) {
     FetchTopic topic = new FetchTopic().setTopic(topicName).setTopicId(topicId);
     for (int partition : session.isFull() ? partitions : advancedPartitions) {
       topic
@@ -46,6 +46,7 @@ final class FetchSession {
         new FetchRequestData()
             .setMaxWaitMs(MAX_WAIT_MILLIS)
             .setMinBytes(1)
+            .setRackId(rack)
             .setMaxBytes(MAX_RESPONSE_BYTES)
             .setSessionId(session.sessionId())
             .setSessionEpoch(session.epoch())

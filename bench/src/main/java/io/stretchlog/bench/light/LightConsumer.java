@@ -28,24 +28,32 @@ public final class LightConsumer implements Runnable {
   private final ClientLoop loop;
   private final ClientMetadata metadata;
   private final OffsetCommitter committer;
+  private final String rack;
   private final String topic;
   private final Consumer<ConsumerRecords<byte[], byte[]>> onRecords;
   private final Consumer<Exception> onError;
   private final Map<Integer, Long> positions = new HashMap<>();
   private final Map<Node, FetchSession> sessions = new HashMap<>();
+
+  /** By partition: the id of the broker to which its leader has referred this consumer. */
+  private final Map<Integer, Integer> preferredReplicas = new HashMap<>();
+
   private final Set<Node> busyConnections = new HashSet<>();
 
   /** The metadata from which {@link #sessions} were created. */
   private @Nullable Cluster sessionCluster;
 
+  /** {@code rack} is the setting {@code client.rack}, which may be empty. */
   public LightConsumer(
       ClientLoop loop,
       String groupId,
+      String rack,
       String topic,
       List<Integer> partitions,
       Consumer<ConsumerRecords<byte[], byte[]>> onRecords,
       Consumer<Exception> onError) {
     this.loop = loop;
+    this.rack = rack;
     this.topic = topic;
     this.onRecords = onRecords;
     this.onError = onError;
@@ -80,18 +88,26 @@ public final class LightConsumer implements Runnable {
     sessionCluster = metadata.getCluster();
     sessions.clear();
     for (int partition : positions.keySet()) {
-      Node connection = metadata.findLeaderConnection(new TopicPartition(topic, partition));
+      Node connection = findConnection(partition);
       if (connection != null) {
         sessions.computeIfAbsent(connection, _ -> new FetchSession()).addPartition(partition);
       }
     }
   }
 
+  private @Nullable Node findConnection(int partition) {
+    Integer replicaId = preferredReplicas.get(partition);
+    Node replica = replicaId == null ? null : metadata.getCluster().nodeById(replicaId);
+    return replica == null
+        ? metadata.findLeaderConnection(new TopicPartition(topic, partition))
+        : metadata.getConnection(replica);
+  }
+
   private void sendFetch(Node connection, FetchSession session) {
     busyConnections.add(connection);
     loop.sendRequest(
         connection,
-        session.buildRequest(topic, metadata.getCluster().topicId(topic), positions),
+        session.buildRequest(rack, topic, metadata.getCluster().topicId(topic), positions),
         response -> handleResponse(connection, session, (FetchResponseData) response.data()),
         () ->
             handleResponse(
@@ -111,6 +127,10 @@ public final class LightConsumer implements Runnable {
     for (var topicResponse : response.responses()) {
       for (FetchResponseData.PartitionData partition : topicResponse.partitions()) {
         checkError(connection, partition.errorCode());
+        if (FetchResponse.isPreferredReplica(partition)) {
+          preferredReplicas.put(partition.partitionIndex(), partition.preferredReadReplica());
+          sessionCluster = null;
+        }
         List<ConsumerRecord<byte[], byte[]>> records = decodeRecords(partition);
         if (!records.isEmpty()) {
           received.put(new TopicPartition(topic, partition.partitionIndex()), records);
@@ -147,6 +167,7 @@ public final class LightConsumer implements Runnable {
     if (errorCode != 0) {
       onError.accept(Errors.forCode(errorCode).exception());
       sessions.remove(connection);
+      preferredReplicas.clear();
       metadata.markStale();
     }
   }

@@ -3,6 +3,7 @@ package io.stretchlog.bench.load;
 import io.stretchlog.bench.light.ClientLoop;
 import io.stretchlog.bench.light.LightConsumer;
 import io.stretchlog.bench.workload.Key;
+import io.stretchlog.bench.workload.OverrideScope;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -26,6 +27,10 @@ final class LightConsumerTask extends MemberTask {
         new LightConsumer(
             loop,
             context.topology().getGroupId(group),
+            context
+                .workload()
+                .getOverrides(OverrideScope.CONSUMER, context.id().region())
+                .getOrDefault("client.rack", ""),
             topic,
             partitions,
             records -> recorder.recordPoll(records, context.clock().getMicros()),

@@ -217,7 +217,8 @@ public final class LoadShard implements AutoCloseable {
           createThread("producer-" + source.getProducerId(), producers.getLast()::runOnThread));
     } else {
       ClientLoop loop = lightLoops.get(producers.size() % lightLoops.size());
-      LightProducer producer = new LightProducer(loop);
+      LightProducer producer =
+          new LightProducer(loop, () -> context.metrics().recordBatchAck(clock.getMicros()));
       producers.add(new ProducerTask(context, source, producer));
       loop.addClient(producers.getLast().createLoopStep(producer));
     }

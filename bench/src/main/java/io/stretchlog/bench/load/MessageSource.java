@@ -88,7 +88,7 @@ final class MessageSource {
 
   /** Draws Poisson arrivals at the peak rate and accepts them in proportion to the current rate. */
   private boolean advanceToNextArrival() {
-    double peakFactor = Math.max(1, burstFactor);
+    double peakFactor = Math.max(1, burstFactor) * clock.getSteps().getPeakFactor();
     double peakRate = topicSampler.getTotalWeight() * peakFactor;
     while (peakRate > 0) {
       arrivalMicros += random.nextExponential() * 1e6 / peakRate;
@@ -98,7 +98,9 @@ final class MessageSource {
       boolean isBurst =
           burstPeriodMicros > 0
               && arrivalMicros % burstPeriodMicros >= burstPeriodMicros - burstLengthMicros;
-      if (random.nextDouble() * peakFactor < (isBurst ? burstFactor : 1)) {
+      double factor =
+          (isBurst ? burstFactor : 1) * clock.getSteps().getFactor((long) arrivalMicros);
+      if (random.nextDouble() * peakFactor < factor) {
         return true;
       }
     }

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 
 /** The latency series and counters of one shard, and the names that reports use. Thread-safe. */
 public final class Metrics {
@@ -22,6 +23,8 @@ public final class Metrics {
   public static final String ACKS_IN_WINDOW = "acks_completed_in_window";
   public static final String PAYLOAD_BYTES_IN_WINDOW = "payload_bytes_completed_in_window";
   public static final String ACKS_WITHOUT_OFFSET = "acks_without_offset";
+  public static final String ACKS_IN_STEP = "acks_completed_in_step_";
+  public static final String BATCHES_IN_STEP = "batches_completed_in_step_";
 
   /** What happened since the previous sample. */
   public record ProgressSample(long ackCount, long maxAckWaitMicros, long deliveryCount) {}
@@ -38,9 +41,30 @@ public final class Metrics {
   private final LongAdder recentAckCount = new LongAdder();
   private final LongAdder recentDeliveryCount = new LongAdder();
   private final LongAccumulator recentMaxAckWaitMicros = new LongAccumulator(Math::max, 0);
+  private final List<LongAdder> stepAckCounts;
+  private final List<LongAdder> stepBatchCounts;
 
   public Metrics(RunClock clock) {
     this.clock = clock;
+    stepAckCounts = createStepCounters(ACKS_IN_STEP);
+    stepBatchCounts = createStepCounters(BATCHES_IN_STEP);
+  }
+
+  private List<LongAdder> createStepCounters(String prefix) {
+    return IntStream.range(0, clock.getSteps().getRates().size())
+        .mapToObj(index -> getCounter(prefix + index))
+        .toList();
+  }
+
+  private void countInStep(List<LongAdder> stepCounts, long micros) {
+    int stepIndex = clock.getSteps().findMeasuredStep(micros);
+    if (stepIndex >= 0) {
+      stepCounts.get(stepIndex).increment();
+    }
+  }
+
+  public void recordBatchAck(long ackMicros) {
+    countInStep(stepBatchCounts, ackMicros);
   }
 
   LatencySeries getSeries(String name) {
@@ -76,6 +100,7 @@ public final class Metrics {
       getCounter(ACKS_IN_WINDOW).increment();
       getCounter(PAYLOAD_BYTES_IN_WINDOW).add(payloadBytes);
     }
+    countInStep(stepAckCounts, ackMicros);
     recentAckCount.increment();
     recentMaxAckWaitMicros.accumulate(ackMicros - scheduledMicros);
   }

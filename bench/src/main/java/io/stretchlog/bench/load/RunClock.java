@@ -1,6 +1,7 @@
 package io.stretchlog.bench.load;
 
 import io.stretchlog.bench.workload.Key;
+import io.stretchlog.bench.workload.RateSteps;
 import io.stretchlog.bench.workload.Workload;
 import java.time.Duration;
 import java.time.Instant;
@@ -10,6 +11,7 @@ public final class RunClock {
 
   private final long windowStartMicros;
   private final long windowEndMicros;
+  private final RateSteps steps;
 
   private volatile long startEpochMs;
   private volatile long startNanos;
@@ -17,6 +19,7 @@ public final class RunClock {
   public RunClock(Workload workload, long startEpochMs) {
     windowStartMicros = workload.getMicros(Key.WARMUP_S);
     windowEndMicros = windowStartMicros + workload.getMicros(Key.DURATION_S);
+    steps = new RateSteps(workload);
     setStartEpochMs(startEpochMs);
   }
 
@@ -46,6 +49,10 @@ public final class RunClock {
 
   public long getWindowEndMicros() {
     return windowEndMicros;
+  }
+
+  RateSteps getSteps() {
+    return steps;
   }
 
   public boolean isInWindow(long micros) {

@@ -22,7 +22,8 @@ public record RegionReport(
     Map<String, Long> counters,
     Map<String, Long> errors,
     Map<String, String> firstErrorMessages,
-    @JsonIgnore Map<String, List<List<Number>>> timelines) {
+    @JsonIgnore Map<String, List<List<Number>>> timelines,
+    @JsonIgnore Map<String, List<LatencySeries.Encoded>> seriesByName) {
 
   static RegionReport mergeOutputs(List<ShardOutput> outputs) {
     RegionReport report =
@@ -32,8 +33,9 @@ public record RegionReport(
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>(),
+            new TreeMap<>(),
             new TreeMap<>());
-    Map<String, List<LatencySeries.Encoded>> seriesByName = new TreeMap<>();
+    Map<String, List<LatencySeries.Encoded>> seriesByName = report.seriesByName;
     for (ShardOutput output : outputs) {
       output.counters().forEach((name, count) -> report.counters.merge(name, count, Long::sum));
       output.errors().forEach((name, count) -> report.errors.merge(name, count, Long::sum));
@@ -63,6 +65,17 @@ public record RegionReport(
 
   public Percentiles getLatency(String seriesName) {
     return latencyMs.getOrDefault(seriesName, Percentiles.EMPTY);
+  }
+
+  /** Returns the latency of what started from {@code startSecond} to before {@code endSecond}. */
+  Percentiles mergeSeconds(String seriesName, int startSecond, int endSecond) {
+    List<byte[]> histograms =
+        seriesByName.getOrDefault(seriesName, List.of()).stream()
+            .flatMap(series -> series.seconds().entrySet().stream())
+            .filter(second -> second.getKey() >= startSecond && second.getKey() < endSecond)
+            .map(Map.Entry::getValue)
+            .toList();
+    return histograms.isEmpty() ? Percentiles.EMPTY : mergeHistograms(histograms);
   }
 
   public long getCounter(String name) {

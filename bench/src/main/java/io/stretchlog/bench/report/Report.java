@@ -25,6 +25,7 @@ import java.util.Objects;
 public record Report(
     Map<String, String> workload,
     Summary summary,
+    List<StepReport> steps,
     CheckReport check,
     RunRecord run,
     List<IsolationWindow> isolationWindows,
@@ -67,6 +68,7 @@ public record Report(
     return new Report(
         workload.getEffectiveValues(),
         summary,
+        StepReport.listSteps(workload, regions),
         CheckReport.checkRun(workload, outputs, faults, windows, summary),
         run,
         windows,

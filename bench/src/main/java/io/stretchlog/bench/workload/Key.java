@@ -20,6 +20,7 @@ public enum Key {
   TOPICS_PER_PRODUCER("1", ValueType.ofInteger(1, 1_000_000)),
   PRODUCER_REGION_WEIGHTS("1,1,1", ValueType.ofTriple(1_000_000)),
   RATE(null, ValueType.ofDecimal(1, 100_000_000)),
+  RATE_STEPS("", ValueType.ofList(1, 100_000_000)),
   TOPIC_ZIPF("0", ValueType.ofDecimal(0, 10)),
   KEYS("100000", ValueType.ofInteger(0, 10_000_000)),
   KEY_ZIPF("0.9", ValueType.ofDecimal(0, 10)),

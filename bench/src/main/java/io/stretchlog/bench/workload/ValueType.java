@@ -35,6 +35,17 @@ record ValueType(String description, Predicate<String> predicate) {
         });
   }
 
+  static ValueType ofList(int min, int max) {
+    ValueType element = ofDecimal(min, max);
+    return new ValueType(
+        "comma-separated numbers from " + min + " to " + max,
+        text ->
+            text.isEmpty()
+                || Arrays.stream(text.split(",", -1))
+                    .map(String::strip)
+                    .allMatch(element::isValid));
+  }
+
   static ValueType ofChoices(String... choices) {
     return new ValueType("one of " + String.join(", ", choices), List.of(choices)::contains);
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -31,6 +32,7 @@ public final class Workload {
         Fault.parseSchedule(
             getString(Key.FAULTS), getInt(Key.DURATION_S), getInt(Key.BROKERS_PER_REGION));
     validateCombinations();
+    var _ = new RateSteps(this);
   }
 
   public static Workload readFile(Path file) throws IOException {
@@ -138,11 +140,11 @@ public final class Workload {
     checkAtMost(Key.SIZE_MEDIAN, Key.SIZE_MAX);
     if (getString(Key.CLIENT_LIBRARY).equals("light")
         && !(getOverrides(OverrideScope.PRODUCER, "").isEmpty()
-            && getOverrides(OverrideScope.CONSUMER, "").isEmpty()
+            && Set.of("client.rack").containsAll(getOverrides(OverrideScope.CONSUMER, "").keySet())
             && getString(Key.COMMIT).equals("auto"))) {
       throw new IllegalArgumentException(
           "client.library=light has fixed settings; expected commit=auto and no producer.config.*"
-              + " or consumer.config.*");
+              + " or consumer.config.*, except client.rack");
     }
     long readerCount =
         Math.max(getLong(Key.TOPICS), getLong(Key.GROUPS) + getLong(Key.REPLAY_GROUPS));

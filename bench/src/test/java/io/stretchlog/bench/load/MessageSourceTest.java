@@ -1,6 +1,7 @@
 package io.stretchlog.bench.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stretchlog.bench.check.Payload;
 import io.stretchlog.bench.workload.ProducerPlan;
@@ -44,6 +45,24 @@ class MessageSourceTest {
                 .count())
         .isBetween(10_400L, 11_200L);
     assertThat(messages.size()).isBetween(24_600, 25_800);
+  }
+
+  @Test
+  void followsTheRateSteps() {
+    Map<Long, Long> countsByPeriod =
+        generateMessages("warmup.s=10", "duration.s=20", "rate.steps=100, 1000").stream()
+            .collect(
+                Collectors.groupingBy(
+                    message -> message.scheduledMicros() / 10_000_000, Collectors.counting()));
+    assertThat(List.of(countsByPeriod.get(0L), countsByPeriod.get(1L)))
+        .allMatch(count -> count > 900 && count < 1100);
+    assertThat(countsByPeriod.get(2L)).isBetween(9_700L, 10_300L);
+  }
+
+  @Test
+  void refusesStepsOfUnequalLength() {
+    assertThatThrownBy(() -> generateMessages("duration.s=20", "rate.steps=1,2,3"))
+        .hasMessageStartingWith("duration.s=20 with 3 rate.steps");
   }
 
   @Test

@@ -68,6 +68,27 @@ class ReportTest {
   }
 
   @Test
+  void reportsEachStepWithoutItsFirstSeconds() throws IOException {
+    String[] steps = {"warmup.s=10", "duration.s=6", "rate.steps=100,200"};
+    RunClock stepClock = new RunClock(TestWorkloads.createWorkload(steps), 0);
+    metricsByRegion.replaceAll((_, _) -> new Metrics(stepClock));
+    recordSend("a", 11_000, 11_900);
+    recordSend("a", 12_000, 12_020);
+    recordSend("b", 12_000, 12_050);
+    recordSend("c", 15_500, 15_700);
+    metricsByRegion.get("a").recordBatchAck(12_020_000);
+
+    assertThat(buildReport(steps).steps())
+        .map(step ->
+            List.of(
+                step.offeredPerSecond(),
+                step.acksPerSecond(),
+                step.batchesPerSecond(),
+                Math.round(step.ackMs().p99() / 10)))
+        .containsExactly(List.of(100L, 2L, 1L, 5L), List.of(200L, 1L, 0L, 20L));
+  }
+
+  @Test
   void reportsAckInsideAScheduledIsolation() throws IOException {
     recordSend("a", 18_000, 18_050);
     recordSend("a", 15_500, 15_550);

@@ -1,0 +1,61 @@
+"""Measures the CPU time of threads from /proc, by the role that their names give."""
+
+import contextlib
+import re
+import time
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+# Linux keeps 15 characters of a name. The first pattern that matches gives the role.
+ROLE_PATTERNS = {
+    "collector": re.compile(r"Z[A-Z]|G1 |GC Thread|Shenandoah|VM Thread"),
+    "compiler": re.compile(r"C[12] Compiler"),
+    "storage-background": re.compile(r"storage-backgro"),
+}
+NUMBER_PATTERN = re.compile(r"[-#]?\d+|-$")
+
+
+@dataclass(frozen=True)
+class ThreadSample:
+    """The role and the total CPU nanoseconds of each thread, by its id."""
+
+    monotonic_s: float
+    threads: dict[int, tuple[str, int]]
+
+
+@dataclass(frozen=True)
+class RoleUsage:
+    cores: float
+    busiest_thread_cores: float
+
+
+def get_role(thread_name: str) -> str:
+    for role, pattern in ROLE_PATTERNS.items():
+        if pattern.match(thread_name):
+            return role
+    return NUMBER_PATTERN.sub("", thread_name)
+
+
+def sample_threads(pids: Iterable[int]) -> ThreadSample:
+    threads = {}
+    for pid in pids:
+        for directory in Path(f"/proc/{pid}/task").glob("*"):
+            # The thread may have ended.
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                threads[int(directory.name)] = (
+                    get_role((directory / "comm").read_text().strip()),
+                    int((directory / "schedstat").read_text().split()[0]),
+                )
+    return ThreadSample(time.monotonic(), threads)
+
+
+def compute_role_usage(first: ThreadSample, last: ThreadSample) -> dict[str, RoleUsage]:
+    """Omits the threads that ended between the samples."""
+    elapsed_ns = (last.monotonic_s - first.monotonic_s) * 1e9
+    cores_by_role = defaultdict(list)
+    for thread_id, (role, total_ns) in last.threads.items():
+        previous_ns = first.threads.get(thread_id, (role, 0))[1]
+        cores_by_role[role].append((total_ns - previous_ns) / elapsed_ns)
+    return {role: RoleUsage(sum(cores), max(cores)) for role, cores in cores_by_role.items()}
