@@ -1,6 +1,7 @@
 package io.stretchlog.bench.load;
 
 import io.stretchlog.bench.workload.Key;
+import io.stretchlog.bench.workload.OverrideScope;
 import io.stretchlog.bench.workload.Topology;
 import io.stretchlog.bench.workload.Workload;
 import java.io.IOException;
@@ -51,9 +52,10 @@ public final class TopicAdmin implements AutoCloseable {
     short replicationFactor = (short) workload.getInt(Key.REPLICATION_FACTOR);
     int partitionCount = workload.getInt(Key.PARTITIONS_PER_TOPIC);
     sendCreateRequest(List.of(new NewTopic(topology.getControlTopicName(), 1, replicationFactor)));
+    Map<String, String> settings = workload.getOverrides(OverrideScope.TOPIC, clients.region());
     List<NewTopic> topics =
         listLoadTopics()
-            .map(name -> new NewTopic(name, partitionCount, replicationFactor))
+            .map(name -> new NewTopic(name, partitionCount, replicationFactor).configs(settings))
             .toList();
     int topicsPerRequest = Math.max(1, PARTITIONS_PER_REQUEST / partitionCount);
     for (int index = 0; index < topics.size(); index += topicsPerRequest) {

@@ -7,12 +7,13 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigDef;
 
-/** The workload keys that pass a setting on to clients or servers. */
+/** The workload keys that pass a setting on to clients, topics or servers. */
 public enum OverrideScope {
   /** Every client, the checker's included; meant for TLS and SASL settings. */
   CLIENT,
   PRODUCER,
   CONSUMER,
+  TOPIC,
   SERVER;
 
   String getPrefix() {
@@ -21,7 +22,7 @@ public enum OverrideScope {
 
   /** Rejects what the Kafka client would ignore or refuse later. Servers check their own keys. */
   void validateSetting(String key, String value) {
-    if (this == SERVER) {
+    if (this == TOPIC || this == SERVER) {
       return;
     }
     ConfigDef definition =

@@ -123,7 +123,7 @@ public final class Workload {
                     "unknown workload key '"
                         + name
                         + "'; expected client.config.*, producer.config.*, consumer.config.*,"
-                        + " server.config.* or one of "
+                        + " topic.config.*, server.config.* or one of "
                         + List.of(Key.values())));
     String normalized = value.toLowerCase(Locale.ROOT);
     if (!key.type.isValid(normalized)) {
