@@ -3,7 +3,6 @@ package io.stretchlog.agent;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.config.ClusterConfig;
-import io.stretchlog.metadata.config.HeapShare;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.TransportConfigs;
 import io.stretchlog.metadata.config.Tuning;
@@ -70,7 +69,7 @@ public final class NodeRuntime implements AutoCloseable {
       storage =
           Storage.open(
               disk,
-              StorageConfig.createForHeap(HeapShare.getBytes()),
+              StorageConfig.createForHeap(Runtime.getRuntime().maxMemory()),
               storageThreads.getExecutors(loop),
               ownerLoops.createStorageLoops(),
               System::nanoTime,

@@ -1,7 +1,6 @@
 package io.stretchlog.coordinator;
 
 import io.stretchlog.coordinator.proto.QuotaUsage;
-import io.stretchlog.metadata.config.HeapShare;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import org.apache.kafka.common.protocol.Errors;
@@ -17,7 +16,7 @@ final class StateQuota {
       long maxBytes =
           configuredMib > 0
               ? configuredMib << 20
-              : Math.min(HeapShare.getBytes() / HEAP_DIVISOR, MAX_DEFAULT_BYTES);
+              : Math.min(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, MAX_DEFAULT_BYTES);
       return new Quotas(
           new StateQuota("committed offsets", maxBytes, Errors.INVALID_COMMIT_OFFSET_SIZE),
           new StateQuota("group members", maxBytes, Errors.GROUP_MAX_SIZE_REACHED),
