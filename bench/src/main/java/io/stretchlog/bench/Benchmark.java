@@ -8,6 +8,7 @@ import io.stretchlog.bench.load.RunClock;
 import io.stretchlog.bench.load.ShardId;
 import io.stretchlog.bench.load.ShardOutput;
 import io.stretchlog.bench.load.TopicAdmin;
+import io.stretchlog.bench.load.ValueGenerator;
 import io.stretchlog.bench.report.Report;
 import io.stretchlog.bench.report.RunRecord;
 import io.stretchlog.bench.workload.Fault;
@@ -56,6 +57,8 @@ public final class Benchmark {
                     Key.NAME_PREFIX.toString(),
                     "load-" + Long.toString(System.currentTimeMillis(), 36)));
     this.target = target;
+    // Refuses an unusable values.file before any topic is created.
+    ValueGenerator.create(workload);
   }
 
   /** {@code output} receives lines of text from several threads. */

@@ -1,20 +1,22 @@
 package io.stretchlog.bench.check;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The record value: CRC32C of the key and the remaining value (4 bytes), message id (8), scheduled
- * send time in epoch microseconds (8), random bytes. An id is a producer and its sequence number.
+ * send time in epoch microseconds (8), then random bytes or text. An id is a producer and its
+ * sequence number.
  */
 public final class Payload {
   public static final long CORRUPT_ID = -1;
+  public static final int HEADER_BYTES = 20;
 
   private static final int ID_OFFSET = 4;
   private static final int TIME_OFFSET = 12;
-  private static final int HEADER_BYTES = 20;
 
   private Payload() {}
 
@@ -36,8 +38,25 @@ public final class Payload {
       long scheduledEpochMicros,
       int size,
       SplittableRandom random) {
+    return writeHeader(key, id, scheduledEpochMicros, createRandomValue(size, random));
+  }
+
+  /** Returns a value for {@link #writeHeader}. */
+  public static byte[] createRandomValue(int size, SplittableRandom random) {
     byte[] value = new byte[Math.max(size, HEADER_BYTES)];
     random.nextBytes(value);
+    return value;
+  }
+
+  /** Returns a value for {@link #writeHeader}, with {@code text} after the header. */
+  public static byte[] createTextValue(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.allocate(HEADER_BYTES + bytes.length).put(HEADER_BYTES, bytes).array();
+  }
+
+  /** Overwrites the start of {@code value}, and returns {@code value}. */
+  public static byte[] writeHeader(
+      byte @Nullable [] key, long id, long scheduledEpochMicros, byte[] value) {
     ByteBuffer buffer =
         ByteBuffer.wrap(value).putLong(ID_OFFSET, id).putLong(TIME_OFFSET, scheduledEpochMicros);
     buffer.putInt(0, computeChecksum(key, value));

@@ -191,10 +191,11 @@ public final class LoadShard implements AutoCloseable {
     Arrays.setAll(ratesByRegion, context.topology()::computeProducerRates);
     WeightedSampler keySampler =
         WeightedSampler.createZipf(workload.getInt(Key.KEYS), workload.getDouble(Key.KEY_ZIPF));
+    ValueGenerator values = ValueGenerator.create(workload);
     for (ProducerPlan plan : ProducerPlan.listPlans(workload)) {
       if (context.id().ownsIndex(plan.id())) {
         double[] topicRates = ratesByRegion[Topology.getProducerRegion(plan.role())];
-        addProducer(new MessageSource(workload, clock, plan, topicRates, keySampler));
+        addProducer(new MessageSource(workload, clock, plan, topicRates, keySampler, values));
       }
     }
   }

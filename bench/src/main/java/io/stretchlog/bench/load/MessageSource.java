@@ -20,6 +20,8 @@ final class MessageSource {
   private final long endMicros;
   private final RunClock clock;
   private final SplittableRandom random;
+  private final ValueGenerator values;
+  private final List<Integer> topics;
   private final List<String> topicNames;
   private final WeightedSampler topicSampler;
   private final WeightedSampler keySampler;
@@ -38,7 +40,9 @@ final class MessageSource {
       RunClock clock,
       ProducerPlan plan,
       double[] topicRates,
-      WeightedSampler keySampler) {
+      WeightedSampler keySampler,
+      ValueGenerator values) {
+    this.values = values;
     producerId = plan.id();
     arrivalMicros = plan.startMicros();
     endMicros = Math.min(plan.endMicros(), clock.getWindowEndMicros());
@@ -46,7 +50,7 @@ final class MessageSource {
     this.keySampler = keySampler;
     random = new SplittableRandom(Payload.hashRecord(workload.getLong(Key.SEED), producerId));
     Topology topology = new Topology(workload);
-    List<Integer> topics = topology.listProducerTopics(plan.role());
+    topics = topology.listProducerTopics(plan.role());
     topicNames = topics.stream().map(topology::getTopicName).toList();
     topicSampler =
         new WeightedSampler(topics.stream().mapToDouble(topic -> topicRates[topic]).toArray());
@@ -73,16 +77,17 @@ final class MessageSource {
     }
     long scheduledMicros = (long) arrivalMicros;
     long id = Payload.createId(producerId, nextSequence++);
-    String topicName = topicNames.get(topicSampler.sampleIndex(random));
+    int topicIndex = topicSampler.sampleIndex(random);
+    String topicName = topicNames.get(topicIndex);
     byte[] key =
         keySampler.getTotalWeight() == 0
             ? null
             : (topicName + "/" + keySampler.sampleIndex(random))
                 .getBytes(StandardCharsets.US_ASCII);
     int size = (int) Math.min(maxSize, medianSize * Math.exp(sizeSigma * random.nextGaussian()));
-    byte[] value =
-        Payload.createValue(
-            key, id, clock.getStartEpochMs() * 1000 + scheduledMicros, size, random);
+    long epochMicros = clock.getStartEpochMs() * 1000 + scheduledMicros;
+    byte[] value = values.createValue(topics.get(topicIndex), epochMicros / 1000, size, random);
+    Payload.writeHeader(key, id, epochMicros, value);
     return new Message(new ProducerRecord<>(topicName, key, value), id, scheduledMicros);
   }
 

@@ -24,6 +24,8 @@ public enum Key {
   TOPIC_ZIPF("0", ValueType.ofDecimal(0, 10)),
   KEYS("100000", ValueType.ofInteger(0, 10_000_000)),
   KEY_ZIPF("0.9", ValueType.ofDecimal(0, 10)),
+  VALUES("random", ValueType.ofChoices("random", "freight-json")),
+  VALUES_FILE("", new ValueType("a path", text -> true)),
   SIZE_MEDIAN("1000", ValueType.ofDecimal(1, 100_000_000)),
   SIZE_SIGMA("0.25", ValueType.ofDecimal(0, 10)),
   SIZE_MAX("100000", ValueType.ofInteger(1, 100_000_000)),

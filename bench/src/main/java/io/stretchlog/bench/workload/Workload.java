@@ -125,7 +125,7 @@ public final class Workload {
                         + "'; expected client.config.*, producer.config.*, consumer.config.*,"
                         + " topic.config.*, server.config.* or one of "
                         + List.of(Key.values())));
-    String normalized = value.toLowerCase(Locale.ROOT);
+    String normalized = key == Key.VALUES_FILE ? value : value.toLowerCase(Locale.ROOT);
     if (!key.type.isValid(normalized)) {
       throw new IllegalArgumentException(
           "workload key " + key + " is '" + value + "'; expected " + key.type.description());
@@ -138,6 +138,10 @@ public final class Workload {
     checkAtMost(Key.BURST_LENGTH_S, Key.BURST_EVERY_S);
     checkAtMost(Key.REPLAY_AT_S, Key.DURATION_S);
     checkAtMost(Key.SIZE_MEDIAN, Key.SIZE_MAX);
+    if (!getString(Key.VALUES_FILE).isEmpty() && !getString(Key.VALUES).equals("random")) {
+      throw new IllegalArgumentException(
+          "values=" + getString(Key.VALUES) + " with values.file; expected only one of them");
+    }
     if (getString(Key.CLIENT_LIBRARY).equals("light")
         && !(getOverrides(OverrideScope.PRODUCER, "").isEmpty()
             && Set.of("client.rack").containsAll(getOverrides(OverrideScope.CONSUMER, "").keySet())

@@ -19,15 +19,23 @@ public final class WorkloadFile {
   private WorkloadFile() {}
 
   public static Map<String, String> readProperties(Path file) throws IOException {
-    if (Files.isDirectory(file) || Files.size(file) > MAX_BYTES) {
-      throw new IOException(file + " is not a workload file of at most " + MAX_BYTES + " bytes");
-    }
     try {
-      return parseProperties(Files.readString(file));
-    } catch (CharacterCodingException e) {
-      throw new IOException(file + " is not UTF-8 text: save it as UTF-8", e);
+      return parseProperties(readText(file, "workload file", MAX_BYTES));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Reads UTF-8 text without its byte order mark; errors call the file a {@code description}. */
+  public static String readText(Path file, String description, long maxBytes) throws IOException {
+    if (Files.isDirectory(file) || Files.size(file) > maxBytes) {
+      throw new IOException(
+          file + " is not a " + description + " of at most " + maxBytes + " bytes");
+    }
+    try {
+      return Files.readString(file).replaceFirst("^\uFEFF", "");
+    } catch (CharacterCodingException e) {
+      throw new IOException(file + " is not UTF-8 text: save it as UTF-8", e);
     }
   }
 

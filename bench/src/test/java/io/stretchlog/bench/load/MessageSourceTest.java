@@ -117,7 +117,8 @@ class MessageSourceTest {
               new RunClock(workload, 0),
               plan,
               rates,
-              WeightedSampler.createZipf(100, 0.9));
+              WeightedSampler.createZipf(100, 0.9),
+              ValueGenerator.create(workload));
       Stream.generate(source::createNextMessage).takeWhile(Objects::nonNull).forEach(messages::add);
     }
     return messages;
