@@ -16,6 +16,7 @@ import io.stretchlog.storage.StorageThreads;
 import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.FileSystemDisk;
+import io.stretchlog.transport.CompressionStats;
 import io.stretchlog.transport.Transport;
 import io.stretchlog.transport.netty.NettyEventLoop;
 import io.stretchlog.transport.netty.NettyTransport;
@@ -147,6 +148,10 @@ public final class NodeRuntime implements AutoCloseable {
   public void startTransport() {
     transport.start();
     loop.execute(this::publishProgress);
+  }
+
+  public CompressionStats getCompressionStats() {
+    return transport.getCompressionStats();
   }
 
   private void publishProgress() {

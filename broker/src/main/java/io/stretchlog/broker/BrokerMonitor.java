@@ -10,6 +10,7 @@ import io.stretchlog.monitoring.MonitoringEndpoints;
 import io.stretchlog.monitoring.NodeMetrics;
 import io.stretchlog.partition.PartitionStats;
 import io.stretchlog.partition.backfill.BackfillStats;
+import io.stretchlog.transport.CompressionStats;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -91,6 +92,13 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
     PartitionStats partitions = node.getPartitionNode().getStats();
     writePartitions(writer, partitions);
     writeBackfill(writer, partitions.backfill(), node.getPartitionNode().getServedBytes());
+    CompressionStats compression = runtime.getCompressionStats();
+    writer.addCounter(
+        "wan_compression_input_bytes",
+        "Replication bytes offered for compression.",
+        compression.inputBytes());
+    writer.addCounter(
+        "wan_compression_output_bytes", "Their size as sent.", compression.outputBytes());
   }
 
   private void writeClients(MetricWriter writer, KafkaService.Stats stats) {
@@ -190,7 +198,12 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
     totals.put("producedBytes", stats.produce().acknowledgedBytes());
     totals.put("failedBatches", stats.produce().failedBatchCount());
     totals.put("fetchedBytes", stats.fetch().sentBytes());
-    totals.put("crossRegionSentBytes", runtime.getTransport().getStats().crossRegionSentBytes());
+    CompressionStats compression = runtime.getCompressionStats();
+    totals.put(
+        "crossRegionSentBytes",
+        runtime.getTransport().getStats().crossRegionSentBytes()
+            - compression.inputBytes()
+            + compression.outputBytes());
     long[] bucketCounts = produceLatency.copyCounts();
     for (int index = 0; index < bucketCounts.length; index++) {
       totals.put(formatBucketName(index), bucketCounts[index]);

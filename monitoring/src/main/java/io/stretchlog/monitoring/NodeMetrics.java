@@ -98,7 +98,9 @@ public final class NodeMetrics {
     writer.addCounter("peer_sent_bytes", sentHelp, stats.bulkSentBytes(), "channel", "bulk");
     writer.addCounter("peer_received_bytes", "Bytes received from peers.", stats.receivedBytes());
     writer.addCounter(
-        "wan_sent_bytes", "Bytes sent to peers in other regions.", stats.crossRegionSentBytes());
+        "wan_sent_bytes",
+        "Bytes for peers in other regions, before compression.",
+        stats.crossRegionSentBytes());
   }
 
   private void writeStorage(MetricWriter writer, StorageStats stats) {

@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A message that serializes itself straight into the outgoing buffer. */
 public interface Payload {
@@ -13,6 +14,14 @@ public interface Payload {
 
   /** Writes exactly {@link #getSize} bytes at the position of {@code target} and advances it. */
   void writeTo(ByteBuffer target);
+
+  /**
+   * Returns spans that cover the payload, or null if it must not be compressed. Compression needs
+   * {@link FeatureLevel#LEVEL_2}.
+   */
+  default @Nullable CompressionScopes getCompressionScopes() {
+    return null;
+  }
 
   /** Returns the payload for a protobuf message. */
   static Payload of(MessageLite message) {
@@ -37,12 +46,17 @@ public interface Payload {
 
   /** Returns the payload for a byte array. */
   static Payload of(byte[] bytes) {
-    return of(bytes, bytes.length);
+    return of(bytes, bytes.length, null);
   }
 
   /** Returns the payload for the first {@code length} bytes of an array. */
-  static Payload of(byte[] bytes, int length) {
+  static Payload of(byte[] bytes, int length, @Nullable CompressionScopes scopes) {
     return new Payload() {
+      @Override
+      public @Nullable CompressionScopes getCompressionScopes() {
+        return scopes;
+      }
+
       @Override
       public int getSize() {
         return length;

@@ -39,6 +39,18 @@ public final class Settings {
               "TCP congestion control between regions; if the kernel refuses it, the system default"
                   + " is used."));
 
+  /**
+   * With ACLs, {@code shared} compresses better, but sizes can reveal one topic's content to the
+   * writer of another. Use it if all clients trust each other; see journal/link-compression.md.
+   */
+  public static final Setting<String> TRANSPORT_COMPRESSION =
+      register(
+          Setting.ofChoice(
+              "transport.compression",
+              List.of("auto", "shared", "off"),
+              "Compression of replication between regions: auto keeps topics apart if clients"
+                  + " authenticate, and shared never does."));
+
   public static final Setting<Integer> TRANSPORT_POLL_INTERVAL_MICROS =
       register(
           Setting.ofInt(

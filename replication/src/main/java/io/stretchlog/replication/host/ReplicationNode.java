@@ -5,6 +5,7 @@ import io.stretchlog.health.NodeHealth;
 import io.stretchlog.health.ReplicaHealth;
 import io.stretchlog.health.ReplicaHealthMirror;
 import io.stretchlog.metadata.Node;
+import io.stretchlog.replication.api.CompressionPolicy;
 import io.stretchlog.replication.api.GroupLocator;
 import io.stretchlog.replication.api.LoopTable;
 import io.stretchlog.replication.api.NodeGroups;
@@ -124,6 +125,11 @@ public final class ReplicationNode implements NodeGroups {
     links.start();
     wal.flush();
     loop.scheduleAligned(TICK_MILLIS, this::runTick);
+  }
+
+  /** See {@link PeerLinks#setCompressionPolicy}. */
+  public void setCompressionPolicy(CompressionPolicy policy) {
+    links.setCompressionPolicy(policy);
   }
 
   private void startStorage(int loopIndex) {

@@ -2,6 +2,7 @@ package io.stretchlog.replication.link;
 
 import com.google.protobuf.ByteString;
 import io.stretchlog.health.NodeHealth;
+import io.stretchlog.replication.api.CompressionPolicy;
 import io.stretchlog.replication.api.LoopTable;
 import io.stretchlog.replication.api.OwnerLoops;
 import io.stretchlog.replication.api.ReplicationOptions;
@@ -13,6 +14,7 @@ import io.stretchlog.replication.proto.PeerBatch;
 import io.stretchlog.storage.api.WriteAheadLog;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.LoopBridge;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.Payload;
@@ -72,6 +74,7 @@ public final class PeerLinks implements GroupLinks, SessionListener {
 
   private long totalBytes;
   private long totalRaftBytes;
+  private @Nullable CompressionPolicy compression;
   private boolean isStopped;
 
   public PeerLinks(
@@ -418,8 +421,18 @@ public final class PeerLinks implements GroupLinks, SessionListener {
           link.peer.nodeId(),
           Channel.LIVE,
           Service.REPLICATION,
-          codec.encodeBatch(batch.build(), messages));
+          codec.encodeBatch(batch.build(), messages, mayCompress(link) ? compression : null));
     }
+  }
+
+  /** Without a policy, as on a controller, whose log holds credentials, nothing is compressed. */
+  public void setCompressionPolicy(CompressionPolicy policy) {
+    compression = policy;
+  }
+
+  private boolean mayCompress(Link link) {
+    return transport.getFeatureLevel() >= FeatureLevel.LEVEL_2
+        && !link.peer.region().equals(transport.getLocalNode().region());
   }
 
   private final class Handshakes implements DiskCheck.Owner {

@@ -35,16 +35,21 @@ final class FrameCodec extends ChannelInboundHandlerAdapter {
   /** Appends a frame to {@code output}, which must have room for it. */
   static void encode(int type, Payload payload, ByteBuf output, CRC32C checksum) {
     int start = output.writerIndex();
-    int length = payload.getSize() + 1;
-    ByteBuffer body = output.nioBuffer(start + TYPE_OFFSET, length);
-    payload.writeTo(body.put((byte) type));
+    ByteBuffer body = output.nioBuffer(start + HEADER_BYTES, payload.getSize());
+    payload.writeTo(body);
     if (body.hasRemaining()) {
       throw new IllegalStateException("payload wrote " + body.remaining() + " bytes too few");
     }
+    finishFrame(type, output.writerIndex(start + HEADER_BYTES + body.limit()), start, checksum);
+  }
+
+  /** Writes the header of the frame that extends from {@code start} to the writer index. */
+  static void finishFrame(int type, ByteBuf output, int start, CRC32C checksum) {
+    int length = output.writerIndex() - start - TYPE_OFFSET;
     checksum.reset();
-    checksum.update(body.flip());
+    checksum.update(
+        output.setByte(start + TYPE_OFFSET, type).nioBuffer(start + TYPE_OFFSET, length));
     output.setInt(start, length).setInt(start + Integer.BYTES, (int) checksum.getValue());
-    output.writerIndex(start + TYPE_OFFSET + length);
   }
 
   void allowLargeFrames() {
@@ -68,7 +73,13 @@ final class FrameCodec extends ChannelInboundHandlerAdapter {
       while (input.isReadable() && !corrupt) {
         ByteBuf frame = readFrame(context.alloc(), input);
         if (frame != null) {
-          context.fireChannelRead(verifyChecksum(frame));
+          try {
+            verifyChecksum(frame, header.getInt(Integer.BYTES));
+            header.clear();
+            context.fireChannelRead(frame.retain());
+          } finally {
+            frame.release();
+          }
         }
       }
     } finally {
@@ -91,10 +102,7 @@ final class FrameCodec extends ChannelInboundHandlerAdapter {
     if (header.isWritable()) {
       return null;
     }
-    int length = header.getInt(0);
-    if (length < 1 || length - 1 > maxPayloadBytes) {
-      throw reject("frame length " + length + " is not between 1 and " + (maxPayloadBytes + 1));
-    }
+    int length = checkLength(header.getInt(0));
     if (partialFrame == null && input.readableBytes() >= length) {
       return input.readRetainedSlice(length);
     }
@@ -104,16 +112,27 @@ final class FrameCodec extends ChannelInboundHandlerAdapter {
     return frame.isWritable() ? null : frame;
   }
 
-  private ByteBuf verifyChecksum(ByteBuf frame) {
-    int length = frame.readableBytes();
+  /** Checks the length of a frame's content, which only an identified peer may compress. */
+  int checkCompressedLength(int length) {
+    if (maxPayloadBytes == Connection.SMALL_FRAME_BYTES) {
+      throw reject("compressed frame before the connection has joined");
+    }
+    return checkLength(length);
+  }
+
+  private int checkLength(int length) {
+    if (length < 1 || length - 1 > maxPayloadBytes) {
+      throw reject("frame length " + length + " is not between 1 and " + (maxPayloadBytes + 1));
+    }
+    return length;
+  }
+
+  void verifyChecksum(ByteBuf frame, int expectedChecksum) {
     checksum.reset();
     checksum.update(frame.nioBuffer());
-    if ((int) checksum.getValue() != header.getInt(Integer.BYTES)) {
-      frame.release();
-      throw reject("checksum mismatch in a frame of " + length + " bytes");
+    if ((int) checksum.getValue() != expectedChecksum) {
+      throw reject("checksum mismatch in a frame of " + frame.readableBytes() + " bytes");
     }
-    header.clear();
-    return frame;
   }
 
   private CorruptedFrameException reject(String reason) {

@@ -9,9 +9,14 @@ import io.stretchlog.transport.session.ConnectionKind;
  * @param control handshakes and heartbeats
  * @param bulk the sockets of bulk connections and of relayed streams
  * @param live the sockets of live connections; may be {@code core}
+ * @param compression shared by the connections of all threads
  */
 record Loops(
-    NettyEventLoop core, NettyEventLoop control, NettyEventLoop bulk, NettyEventLoop live) {
+    NettyEventLoop core,
+    NettyEventLoop control,
+    NettyEventLoop bulk,
+    NettyEventLoop live,
+    CompressionUsage compression) {
   /** Ends all threads but {@code core}. */
   void close() {
     control.close();

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.stretchlog.transport.CompressionScopes;
 import io.stretchlog.transport.Payload;
 import io.stretchlog.transport.session.Connection;
 import io.stretchlog.transport.session.ConnectionHandler;
@@ -29,10 +30,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** Frames waiting for the owner's loop at which the socket is no longer read. */
   private static final long MAX_HANDED_OFF_BYTES = 2 << 20;
 
+  /** Encoded frames; exactly one if {@code scopes} is given. */
+  private record Output(ByteBuf buffer, @Nullable CompressionScopes scopes) {}
+
   private final NettyEventLoop ownerLoop;
   private final NettyEventLoop socketLoop;
   private final SocketChannel channel;
   private final FrameCodec codec = new FrameCodec();
+  private final FrameCompressor compressor;
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong drainThresholdBytes = new AtomicLong(-1);
   private final AtomicLong handedOffBytes = new AtomicLong();
@@ -41,7 +46,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private volatile boolean isReadingPaused;
 
   // Owned by ownerLoop.
-  private final ArrayDeque<ByteBuf> unflushedBuffers = new ArrayDeque<>();
+  private final ArrayDeque<Output> unflushedBuffers = new ArrayDeque<>();
   private final CRC32C checksum = new CRC32C();
   private @Nullable ConnectionHandler handler;
   private boolean writable;
@@ -51,6 +56,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     ownerLoop = loops.getOwnerLoop(kind);
     socketLoop = loops.getSocketLoop(kind);
     this.channel = channel;
+    compressor = new FrameCompressor(loops.compression());
   }
 
   /** Appends the end-to-end TLS handler, if any, and the framing to the pipeline. */
@@ -59,7 +65,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (tls != null) {
       channel.pipeline().addLast(tls);
     }
-    channel.pipeline().addLast(codec, this);
+    channel.pipeline().addLast(codec, new FrameDecompressor(codec), compressor, this);
   }
 
   /** The first hop has answered: queued frames may be written. Thread-safe. */
@@ -97,14 +103,19 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     int frameBytes = FrameCodec.HEADER_BYTES + payload.getSize();
-    ByteBuf buffer = unflushedBuffers.peekLast();
-    if (buffer == null || buffer.writableBytes() < frameBytes) {
+    CompressionScopes scopes = payload.getCompressionScopes();
+    Output output = unflushedBuffers.peekLast();
+    if (output == null
+        || scopes != null
+        || output.scopes() != null
+        || output.buffer().writableBytes() < frameBytes) {
       // Most batches hold one frame; only a second one justifies a larger buffer.
-      int capacity = buffer == null ? frameBytes : Math.max(frameBytes, SHARED_BUFFER_BYTES);
-      buffer = channel.alloc().directBuffer(capacity);
-      unflushedBuffers.add(buffer);
+      int capacity =
+          output == null || scopes != null ? frameBytes : Math.max(frameBytes, SHARED_BUFFER_BYTES);
+      output = new Output(channel.alloc().directBuffer(capacity), scopes);
+      unflushedBuffers.add(output);
     }
-    FrameCodec.encode(type, payload, buffer, checksum);
+    FrameCodec.encode(type, payload, output.buffer(), checksum);
     queuedBytes.addAndGet(frameBytes);
   }
 
@@ -114,10 +125,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     while (!unflushedBuffers.isEmpty()) {
-      ByteBuf buffer = unflushedBuffers.remove();
-      int byteCount = buffer.readableBytes();
+      Output output = unflushedBuffers.remove();
+      int byteCount = output.buffer().readableBytes();
+      Object message =
+          output.scopes() == null
+              ? output.buffer()
+              : new FrameCompressor.CompressibleFrame(output.buffer(), output.scopes());
       ChannelFuture written =
-          unflushedBuffers.isEmpty() ? channel.writeAndFlush(buffer) : channel.write(buffer);
+          unflushedBuffers.isEmpty() ? channel.writeAndFlush(message) : channel.write(message);
       written.addListener(future -> {
         if (future.isSuccess()) {
           checkDrained(queuedBytes.addAndGet(-byteCount));
@@ -167,7 +182,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     closed = true;
-    unflushedBuffers.forEach(ByteBuf::release);
+    unflushedBuffers.forEach(output -> output.buffer().release());
     unflushedBuffers.clear();
     // Closing at the head skips the TLS close_notify, which would wait behind a stalled queue.
     ChannelHandlerContext head = channel.pipeline().firstContext();

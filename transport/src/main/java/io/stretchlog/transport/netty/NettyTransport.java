@@ -4,6 +4,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
+import io.stretchlog.transport.CompressionStats;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.PeerAddress;
 import io.stretchlog.transport.Release;
@@ -70,7 +71,8 @@ public final class NettyTransport implements AutoCloseable {
             coreLoop,
             coreLoop.startSibling("peer-control-" + nodeId),
             coreLoop.startSibling("peer-bulk-" + nodeId),
-            config.hasLiveThread() ? coreLoop.startSibling("peer-live-" + nodeId) : coreLoop);
+            config.hasLiveThread() ? coreLoop.startSibling("peer-live-" + nodeId) : coreLoop,
+            new CompressionUsage());
     try {
       return new NettyTransport(loops, tls, config);
     } catch (IOException | RuntimeException e) {
@@ -92,6 +94,12 @@ public final class NettyTransport implements AutoCloseable {
   /** Starts dialing and accepting sessions. Thread-safe. */
   public void start() {
     transport.start();
+  }
+
+  /** Thread-safe. */
+  public CompressionStats getCompressionStats() {
+    return new CompressionStats(
+        loops.compression().inputBytes.sum(), loops.compression().outputBytes.sum());
   }
 
   /** Ends all sessions and frees the port and the threads. The core loop keeps running. */
