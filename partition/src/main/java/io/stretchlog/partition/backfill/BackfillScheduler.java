@@ -36,6 +36,9 @@ final class BackfillScheduler {
   /** Each task writes its own segment, so this bounds the files that random reads create. */
   private static final int MAX_READER_TASKS_PER_REPLICA = 32;
 
+  /** A reader's task waits this long for a request before it can move to a faster source. */
+  private static final long SLOW_REQUEST_MILLIS = 1_500;
+
   private static final int MAX_TRANSFER_COUNT = 32;
   private static final int MAX_RANGES_PER_TRANSFER = 512;
   private static final long MAX_PENDING_WRITE_BYTES = 32 << 20;
@@ -54,6 +57,7 @@ final class BackfillScheduler {
   private final BooleanSupplier isDiskFull;
   private final CopyPlan plan = new CopyPlan();
   private final CopyQueue queue;
+  private final ReaderShares readerShares;
   private final Map<Integer, Integer> transferCountByNodeId = new HashMap<>();
   private final Set<Integer> backedOffNodeIds = new HashSet<>();
   private int transferCount;
@@ -77,6 +81,7 @@ final class BackfillScheduler {
     this.generations = generations;
     this.isDiskFull = isDiskFull;
     queue = new CopyQueue(transport);
+    readerShares = new ReaderShares(loop.nanoTime());
   }
 
   void scheduleGaps(BackfillReplica replica) {
@@ -180,6 +185,40 @@ final class BackfillScheduler {
         });
   }
 
+  private void watchRequest(CopyTask.Request request, List<CopyTask> tasks) {
+    loop.scheduleMillis(
+        SLOW_REQUEST_MILLIS,
+        () -> {
+          List<CopyTask> pendingTasks =
+              tasks.stream().filter(task -> request.equals(task.request)).toList();
+          if (!pendingTasks.isEmpty()) {
+            watchRequest(request, pendingTasks);
+          }
+          pendingTasks.stream()
+              .filter(task -> !task.readers.isEmpty())
+              .forEach(task -> leaveSlowSource(request, task));
+        });
+  }
+
+  /**
+   * Requests the task again from a much faster source. A request's age alone is no reason, because
+   * a large batch is slow from any source. The old request keeps its source busy, and is ignored.
+   */
+  private void leaveSlowSource(CopyTask.Request request, CopyTask task) {
+    List<Integer> nodeIds = new ArrayList<>(task.replica.getSourceNodeIds());
+    nodeIds.removeAll(task.excludedNodeIds);
+    client.compareSources(
+        request.nodeId,
+        nodeIds,
+        hasFasterSource -> {
+          if (hasFasterSource && request.equals(task.request) && !task.isCancelled) {
+            task.request = null;
+            task.slowNodeId = request.nodeId;
+            advanceTask(task);
+          }
+        });
+  }
+
   /** Completes the readers whose offset {@code task}, which is not queued, has stored. */
   private void releaseReaders(CopyTask task) {
     for (var iterator = task.readers.iterator(); iterator.hasNext(); ) {
@@ -232,7 +271,7 @@ final class BackfillScheduler {
   }
 
   private void requeueTask(CopyTask task) {
-    if (!task.isRequested) {
+    if (task.request == null) {
       queue.removeTask(task);
       advanceTask(task);
     }
@@ -249,7 +288,9 @@ final class BackfillScheduler {
 
   private void startTransfer(NodeInfo source) {
     int maxBytes = client.getTransferBytes(source.nodeId());
-    List<CopyTask> tasks = takeTasks(source.nodeId(), maxBytes);
+    int shareBytes = readerShares.computeShareBytes(queue.getReaderTaskCount(), maxBytes);
+    CopyTask.Request pending = new CopyTask.Request(source.nodeId());
+    List<CopyTask> tasks = takeTasks(pending, maxBytes, shareBytes);
     if (tasks.isEmpty()) {
       return;
     }
@@ -260,22 +301,24 @@ final class BackfillScheduler {
           .setGroupId(task.replica.getLogId())
           .setMinGeneration(generations.getGeneration(task.replica.getLogId(), source.nodeId()))
           .setStartOffset(task.nextOffset)
-          .setEndOffset(task.endOffset);
+          .setEndOffset(task.endOffset)
+          .setMaxBytes(task.readerSequence == CopyTask.NO_READER ? 0 : shareBytes);
     }
     transferCountByNodeId.merge(source.nodeId(), 1, Integer::sum);
     transferCount++;
+    watchRequest(pending, tasks);
     client.copyRanges(
         source.nodeId(),
         request.build(),
         !tasks.getFirst().readers.isEmpty(),
-        response -> finishTransfer(source, tasks, response));
+        response -> finishTransfer(pending, tasks, response));
   }
 
-  private List<CopyTask> takeTasks(int nodeId, int maxBytes) {
+  private List<CopyTask> takeTasks(CopyTask.Request request, int maxBytes, int shareBytes) {
     List<CopyTask> tasks = new ArrayList<>();
     long estimatedBytes = 0;
     while (estimatedBytes < maxBytes && tasks.size() < MAX_RANGES_PER_TRANSFER) {
-      CopyTask task = queue.pollTask(nodeId);
+      CopyTask task = queue.pollTask(request.nodeId);
       if (task == null) {
         break;
       }
@@ -288,9 +331,11 @@ final class BackfillScheduler {
       if (!queue.hasRunnableTasks() && isWorthSplitting(task, taskBytes, maxBytes)) {
         queue.addTask(plan.splitTask(task, task.nextOffset + task.getRemainingOffsetCount() / 2));
       }
-      task.isRequested = true;
+      task.request = request;
+      task.slowNodeId = null;
       tasks.add(task);
-      estimatedBytes += taskBytes;
+      estimatedBytes +=
+          task.readerSequence == CopyTask.NO_READER ? taskBytes : Math.min(taskBytes, shareBytes);
     }
     return tasks;
   }
@@ -307,8 +352,8 @@ final class BackfillScheduler {
   }
 
   private void finishTransfer(
-      NodeInfo source, List<CopyTask> tasks, @Nullable CopyResponse response) {
-    int nodeId = source.nodeId();
+      CopyTask.Request request, List<CopyTask> tasks, @Nullable CopyResponse response) {
+    int nodeId = request.nodeId;
     transferCountByNodeId.merge(nodeId, -1, Integer::sum);
     transferCount--;
     if (response == null && backedOffNodeIds.add(nodeId)) {
@@ -321,7 +366,10 @@ final class BackfillScheduler {
     }
     for (int i = 0; i < tasks.size(); i++) {
       CopyTask task = tasks.get(i);
-      task.isRequested = false;
+      if (!request.equals(task.request)) {
+        continue;
+      }
+      task.request = null;
       if (task.isCancelled) {
         continue;
       }
@@ -364,6 +412,7 @@ final class BackfillScheduler {
     task.replica
         .getLog()
         .backfill(fromOffset, toOffset, batches, () -> finishWrite(task, sizeBytes));
+    readerShares.recordBytes(sizeBytes, loop.nanoTime());
     task.pendingWriteCount++;
     pendingWriteBytes += sizeBytes;
     task.nextOffset = toOffset;

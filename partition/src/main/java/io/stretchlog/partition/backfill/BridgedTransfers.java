@@ -3,6 +3,7 @@ package io.stretchlog.partition.backfill;
 import io.stretchlog.partition.backfill.BackfillProto.CopyRequest;
 import io.stretchlog.partition.backfill.BackfillProto.CopyResponse;
 import io.stretchlog.transport.LoopBridge;
+import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,12 @@ final class BridgedTransfers implements Transfers {
   @Override
   public int getTransferBytes(int nodeId) {
     return transferBytesByNodeId.getOrDefault(nodeId, client.computeTransferBytes(0));
+  }
+
+  @Override
+  public void compareSources(int slowNodeId, List<Integer> nodeIds, Consumer<Boolean> callback) {
+    Consumer<Boolean> onResult = isFaster -> bridge.runOnOwner(() -> callback.accept(isFaster));
+    bridge.runOnCore(() -> client.compareSources(slowNodeId, nodeIds, onResult));
   }
 
   @Override

@@ -4,7 +4,9 @@ import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.SessionView;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -20,6 +22,8 @@ final class CopyQueue {
   private final SessionView transport;
   private final SortedMap<Integer, TreeSet<CopyTask>> tasksByNodeId = new TreeMap<>();
   private final TreeSet<CopyTask> stalledTasks = new TreeSet<>(CopyTask.PRIORITY);
+
+  private final Set<CopyTask> readerTasks = new HashSet<>();
 
   CopyQueue(SessionView transport) {
     this.transport = transport;
@@ -40,8 +44,14 @@ final class CopyQueue {
     task.sourceCount = sources.size();
     task.queuedOffsetCount = task.getRemainingOffsetCount();
     task.queuedNodeIds = sameRegionSources.isEmpty() ? sources : sameRegionSources;
+    if (task.slowNodeId != null && sources.size() > 1) {
+      sources.remove(task.slowNodeId);
+      task.queuedNodeIds = sources;
+    }
     if (sources.isEmpty()) {
       stalledTasks.add(task);
+    } else if (task.readerSequence != CopyTask.NO_READER) {
+      readerTasks.add(task);
     }
     for (int nodeId : task.queuedNodeIds) {
       tasksByNodeId.computeIfAbsent(nodeId, unused -> new TreeSet<>(CopyTask.PRIORITY)).add(task);
@@ -51,6 +61,7 @@ final class CopyQueue {
   /** Removes {@code task} if it is queued or stalled. */
   void removeTask(CopyTask task) {
     stalledTasks.remove(task);
+    readerTasks.remove(task);
     for (int nodeId : task.queuedNodeIds) {
       TreeSet<CopyTask> tasks = tasksByNodeId.get(nodeId);
       if (tasks != null && tasks.remove(task) && tasks.isEmpty()) {
@@ -92,6 +103,11 @@ final class CopyQueue {
   boolean hasTaskWithFewerSources(int sourceCount) {
     return tasksByNodeId.values().stream()
         .anyMatch(tasks -> tasks.first().sourceCount < sourceCount);
+  }
+
+  /** Returns the number of queued tasks that a consumer has waited for. */
+  int getReaderTaskCount() {
+    return readerTasks.size();
   }
 
   boolean hasRunnableTasks() {

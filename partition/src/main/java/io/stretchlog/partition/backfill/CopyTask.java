@@ -3,6 +3,7 @@ package io.stretchlog.partition.backfill;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A part of a gap that is copied front to back, with at most one request at a time, so that it is
@@ -11,6 +12,15 @@ import java.util.List;
 final class CopyTask {
   /** A consumer's read that waits until {@code offset} is stored. */
   record Reader(long offset, Runnable callback) {}
+
+  /** One request to a source, for one or more tasks. */
+  static final class Request {
+    final int nodeId;
+
+    Request(int nodeId) {
+      this.nodeId = nodeId;
+    }
+  }
 
   static final long NO_READER = Long.MAX_VALUE;
 
@@ -35,14 +45,19 @@ final class CopyTask {
 
   long endOffset;
   int pendingWriteCount;
-  boolean isRequested;
   boolean isCancelled;
+
+  /** The request whose response the task waits for, or null. */
+  @Nullable Request request;
 
   /** The mean size of the records received for this task; 0 before the first. */
   double bytesPerOffset;
 
   /** The sources that lacked {@code nextOffset} or sent invalid data. */
   final List<Integer> excludedNodeIds = new ArrayList<>(0);
+
+  /** The source that the next request avoids if there is another. It still counts as a copy. */
+  @Nullable Integer slowNodeId;
 
   final List<Reader> readers = new ArrayList<>(0);
 

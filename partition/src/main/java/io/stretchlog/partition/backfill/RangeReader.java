@@ -44,7 +44,8 @@ final class RangeReader {
       }
       PartitionLog log = replica.getLog();
       if (log.isCovered(range.getStartOffset())) {
-        readChunk(log, range.getEndOffset(), chunk);
+        int maxBytes = range.getMaxBytes() > 0 ? range.getMaxBytes() : remainingBytes;
+        readChunk(log, range.getEndOffset(), maxBytes, chunk);
         return;
       }
       chunk.setNextHeldOffset(findNextHeldOffset(log, range.getStartOffset()));
@@ -70,12 +71,13 @@ final class RangeReader {
     return log.isCovered(heldOffset) ? heldOffset : 0;
   }
 
-  private void readChunk(PartitionLog log, long endOffset, CopyResponse.Chunk.Builder chunk) {
+  private void readChunk(
+      PartitionLog log, long endOffset, int maxBytes, CopyResponse.Chunk.Builder chunk) {
     long offset = chunk.getEndOffset();
     log.read(
         offset,
         endOffset,
-        remainingBytes,
+        Math.min(maxBytes, remainingBytes),
         result -> {
           int readBytes = addBatches(result, chunk);
           // A read that used most of the budget is not followed by a small one.
@@ -84,9 +86,10 @@ final class RangeReader {
             remainingBytes = 0;
           }
           if (remainingBytes > 0
+              && maxBytes - readBytes > readBytes / 8
               && result.nextOffset() > offset
               && result.nextOffset() < endOffset) {
-            readChunk(log, endOffset, chunk);
+            readChunk(log, endOffset, maxBytes - readBytes, chunk);
           } else {
             readRemainingRanges();
           }

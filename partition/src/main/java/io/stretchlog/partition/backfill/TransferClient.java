@@ -12,6 +12,7 @@ import io.stretchlog.transport.Rpc;
 import io.stretchlog.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -28,6 +29,9 @@ final class TransferClient implements Transfers {
   private static final long CALL_TIMEOUT_MILLIS = 20_000;
   private static final int MIN_TRANSFER_BYTES = 64 << 10;
   private static final int MIN_UNCAPPED_TRANSFER_BYTES = 256 << 10;
+
+  /** The windows of sources on equally loaded links differ by much less. */
+  private static final int FASTER_WINDOW_RATIO = 6;
 
   /**
    * A response has at least one batch. Compaction can expand a batch to its decompressed size, by
@@ -104,6 +108,14 @@ final class TransferClient implements Transfers {
       bytes = Math.min(bytes, config.maxBytesPerSecond() / 4);
     }
     return Math.clamp(bytes, MIN_TRANSFER_BYTES, TransferServer.MAX_TRANSFER_BYTES);
+  }
+
+  @Override
+  public void compareSources(int slowNodeId, List<Integer> nodeIds, Consumer<Boolean> callback) {
+    long minBytes = (long) FASTER_WINDOW_RATIO * getFlow(slowNodeId).window.getBytes();
+    callback.accept(
+        nodeIds.stream()
+            .anyMatch(id -> transport.isUp(id) && getFlow(id).window.getBytes() > minBytes));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.stretchlog.partition.backfill;
 
 import io.stretchlog.partition.backfill.BackfillProto.CopyRequest;
 import io.stretchlog.partition.backfill.BackfillProto.CopyResponse;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 interface Transfers {
   /** Returns a transfer size that takes a few round trips at the current rate from a source. */
   int getTransferBytes(int nodeId);
+
+  /** Reports whether any of {@code nodeIds} transfers many times faster than {@code slowNodeId}. */
+  void compareSources(int slowNodeId, List<Integer> nodeIds, Consumer<Boolean> callback);
 
   /**
    * Copies ranges from a node. The callback receives null on any failure.
