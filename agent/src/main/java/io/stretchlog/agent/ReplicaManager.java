@@ -309,13 +309,15 @@ final class ReplicaManager implements LocalReplicas {
 
   private void removeFormerPeers() {
     Set<Integer> formerPeers = new TreeSet<>(peerNodeIds);
-    openReplicas
-        .values()
-        .forEach(replica ->
-            replica
-                .partition()
-                .getMembers()
-                .forEach(member -> formerPeers.remove(member.nodeId())));
+    // Most changes remove no peer, which the first few replicas show.
+    for (var replicas = openReplicas.values().iterator();
+        replicas.hasNext() && !formerPeers.isEmpty(); ) {
+      replicas
+          .next()
+          .partition()
+          .getMembers()
+          .forEach(member -> formerPeers.remove(member.nodeId()));
+    }
     for (int nodeId : formerPeers) {
       peerNodeIds.remove(nodeId);
       transport.setInterest(Service.BROKER_AGENT, nodeId, PeerInterest.NONE);

@@ -43,6 +43,7 @@ public final class MetadataImage {
   private MetadataHistory history = MetadataHistory.EMPTY;
   private List<Permit> openPermits = List.of();
   private Map<Integer, Node> nodesById = Map.of();
+  private Map<Integer, BrokerCounts> countsByNodeId = Map.of();
   private List<Node> brokers = List.of();
   private Map<String, List<Node>> brokersByRegion = Map.of();
 
@@ -69,6 +70,10 @@ public final class MetadataImage {
                 settings.get(MetadataHistory.RECOVERY_VERSION_KEY));
     permits = base.permits.minusAll(delta.removedPermitIds());
     delta.nodes().forEach(node -> nodes = nodes.plus(node.nodeId(), node));
+    countsByNodeId =
+        delta.removedTopicIds().isEmpty() && delta.partitions().isEmpty()
+            ? base.countsByNodeId
+            : new HashMap<>(base.countsByNodeId);
     delta.removedTopicIds().forEach(this::removeTopic);
     for (Topic topic : delta.topics()) {
       topicsByName = topicsByName.plus(topic.name(), topic);
@@ -112,6 +117,7 @@ public final class MetadataImage {
     Topic topic = getTopic(topicId);
     topicsById = topicsById.minus(topicId);
     topicsByName = topicsByName.minus(topic.name());
+    topic.groupIds().forEach(this::uncountPartition);
     partitions = partitions.minusAll(topic.groupIds());
     movingGroups = movingGroups.minusAll(topic.groupIds());
   }
@@ -121,12 +127,26 @@ public final class MetadataImage {
     if (groupId == Partition.CONTROLLER_GROUP_ID) {
       controllerGroup = partition;
     } else {
+      uncountPartition(groupId);
+      BrokerCounts.countPartition(countsByNodeId, partition, 1);
       partitions = partitions.plus(groupId, partition);
     }
     movingGroups =
         partition.move() == null
             ? movingGroups.minus(groupId)
             : movingGroups.plus(groupId, partition);
+  }
+
+  private void uncountPartition(long groupId) {
+    Partition partition = partitions.get(groupId);
+    if (partition != null) {
+      BrokerCounts.countPartition(countsByNodeId, partition, -1);
+    }
+  }
+
+  /** Takes constant time. */
+  public BrokerCounts getBrokerCounts(int nodeId) {
+    return countsByNodeId.getOrDefault(nodeId, BrokerCounts.NONE);
   }
 
   /** Returns the number of deltas applied since the cluster was created; 0 for {@link #EMPTY}. */

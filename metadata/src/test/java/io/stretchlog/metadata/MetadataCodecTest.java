@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.transport.PeerAddress;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -126,5 +127,13 @@ class MetadataCodecTest {
             expected.getPartitions().stream()
                 .filter(partition -> partition.move() != null)
                 .toList());
+    Map<Integer, BrokerCounts> counts = new HashMap<>();
+    expected
+        .getPartitions()
+        .forEach(partition -> BrokerCounts.countPartition(counts, partition, 1));
+    for (ReplicaId replica : REPLICAS) {
+      assertThat(actual.getBrokerCounts(replica.nodeId()))
+          .isEqualTo(counts.getOrDefault(replica.nodeId(), BrokerCounts.NONE));
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.stretchlog.controller.placement;
 
+import io.stretchlog.metadata.BrokerCounts;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
@@ -55,19 +56,20 @@ final class ReplicaPlacer {
       this.cell = cell;
     }
 
-    void countReplica(int topicIncrement) {
+    /** {@code addedCount} is 0 for a replica of the topic that the totals already include. */
+    void countReplica(int addedCount) {
       if (topicReplicaCount == 0) {
-        region.topicBrokerCount += topicIncrement;
+        region.topicBrokerCount++;
       }
-      replicaCount++;
-      topicReplicaCount += topicIncrement;
+      replicaCount += addedCount;
+      topicReplicaCount++;
     }
 
-    void countLeader(int topicIncrement) {
-      leaderCount++;
-      region.leaderCount++;
-      topicLeaderCount += topicIncrement;
-      region.topicLeaderCount += topicIncrement;
+    void countLeader(int addedCount) {
+      leaderCount += addedCount;
+      region.leaderCount += addedCount;
+      topicLeaderCount++;
+      region.topicLeaderCount++;
     }
   }
 
@@ -114,6 +116,10 @@ final class ReplicaPlacer {
         int index = region.brokers.size();
         Candidate candidate =
             new Candidate(broker, region, index < dealtCount ? index % cellCount : ANY_CELL);
+        BrokerCounts counts = image.getBrokerCounts(broker.nodeId());
+        candidate.replicaCount = counts.targetReplicaCount();
+        candidate.leaderCount = counts.leaderCount();
+        region.leaderCount += counts.leaderCount();
         region.brokers.add(candidate);
         candidates.put(broker.nodeId(), candidate);
       }
@@ -121,7 +127,7 @@ final class ReplicaPlacer {
       Collections.shuffle(region.brokers, random);
       regions.add(region);
     }
-    image.getPartitions().forEach(this::countPartition);
+    topic.groupIds().forEach(groupId -> countTopicPartition(image.getPartition(groupId)));
   }
 
   /** Returns the brokers of each new partition, in partition order, the preferred leader first. */
@@ -194,16 +200,15 @@ final class ReplicaPlacer {
         .orElseGet(() -> Collections.min(copyset, BY_LEADERS));
   }
 
-  private void countPartition(Partition partition) {
-    int topicIncrement = partition.topicId().equals(topic.id()) ? 1 : 0;
+  private void countTopicPartition(Partition partition) {
     for (ReplicaId replica : partition.getTargetVoters()) {
       Candidate broker = candidates.get(replica.nodeId());
       if (broker == null) {
         continue;
       }
-      broker.countReplica(topicIncrement);
+      broker.countReplica(0);
       if (replica.nodeId() == partition.preferredLeaderNodeId()) {
-        broker.countLeader(topicIncrement);
+        broker.countLeader(0);
       }
     }
   }

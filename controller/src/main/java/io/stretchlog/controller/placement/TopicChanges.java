@@ -248,12 +248,8 @@ public final class TopicChanges {
     Map<Integer, Integer> replicaCounts = new HashMap<>();
     placements.forEach(brokers ->
         brokers.forEach(broker -> replicaCounts.merge(broker.nodeId(), 1, Integer::sum)));
-    for (Partition partition : image.getPartitions()) {
-      partition
-          .replicas()
-          .forEach(
-              replica -> replicaCounts.computeIfPresent(replica.nodeId(), (_, count) -> count + 1));
-    }
+    replicaCounts.replaceAll(
+        (brokerId, count) -> count + image.getBrokerCounts(brokerId).replicaCount());
     replicaCounts.forEach((brokerId, replicaCount) -> {
       long heapBytes = maxHeapBytesByBroker.applyAsLong(brokerId);
       if (replicaCount > heapBytes / HEAP_BYTES_PER_REPLICA) {
