@@ -8,6 +8,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
+from sampler import CLOCK_TICKS_PER_S, read_process_usage
+
 # Linux keeps 15 characters of a name. The first pattern that matches gives the role.
 ROLE_PATTERNS = {
     "collector": re.compile(r"Z[A-Z]|G1 |GC Thread|Shenandoah|VM Thread"),
@@ -23,6 +25,8 @@ class ThreadSample:
 
     monotonic_s: float
     threads: dict[int, tuple[str, int]]
+    # Includes the threads that have ended.
+    process_ns: int
 
 
 @dataclass(frozen=True)
@@ -40,7 +44,10 @@ def get_role(thread_name: str) -> str:
 
 def sample_threads(pids: Iterable[int]) -> ThreadSample:
     threads = {}
+    process_ns = 0
     for pid in pids:
+        if usage := read_process_usage(pid):
+            process_ns += usage[0] * 10**9 // CLOCK_TICKS_PER_S
         for directory in Path(f"/proc/{pid}/task").glob("*"):
             # The thread may have ended.
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
@@ -48,14 +55,17 @@ def sample_threads(pids: Iterable[int]) -> ThreadSample:
                     get_role((directory / "comm").read_text().strip()),
                     int((directory / "schedstat").read_text().split()[0]),
                 )
-    return ThreadSample(time.monotonic(), threads)
+    return ThreadSample(time.monotonic(), threads, process_ns)
 
 
 def compute_role_usage(first: ThreadSample, last: ThreadSample) -> dict[str, RoleUsage]:
-    """Omits the threads that ended between the samples."""
+    """The threads that ended between the samples have the role "ended"."""
     elapsed_ns = (last.monotonic_s - first.monotonic_s) * 1e9
     cores_by_role = defaultdict(list)
     for thread_id, (role, total_ns) in last.threads.items():
         previous_ns = first.threads.get(thread_id, (role, 0))[1]
         cores_by_role[role].append((total_ns - previous_ns) / elapsed_ns)
-    return {role: RoleUsage(sum(cores), max(cores)) for role, cores in cores_by_role.items()}
+    usage = {role: RoleUsage(sum(cores), max(cores)) for role, cores in cores_by_role.items()}
+    total_cores = (last.process_ns - first.process_ns) / elapsed_ns
+    usage["ended"] = RoleUsage(total_cores - sum(role.cores for role in usage.values()), 0)
+    return usage
