@@ -242,7 +242,7 @@ public final class BrokerAgent {
 
   /** See {@link GroupLocator#isAbandoned}. Only the survivor predates a recovery. */
   public boolean isAbandoned(long groupId, int nodeId, int generation) {
-    Partition partition = metadata.getImage().findPartition(groupId);
+    Partition partition = metadata.getImage().findRecoveredPartition(groupId);
     return partition != null
         && generation < partition.recoveryGeneration()
         && partition.getMembers().stream()

@@ -38,6 +38,7 @@ public final class MetadataImage {
   private TreePMap<Long, Partition> partitions = TreePMap.empty();
   private @Nullable Partition controllerGroup;
   private TreePMap<Long, Partition> movingGroups = TreePMap.empty();
+  private TreePMap<Long, Partition> recoveredGroups = TreePMap.empty();
   private TreePMap<String, String> settings = TreePMap.empty();
   private TreePMap<Long, Permit> permits = TreePMap.empty();
   private MetadataHistory history = MetadataHistory.EMPTY;
@@ -61,6 +62,7 @@ public final class MetadataImage {
     partitions = base.partitions;
     controllerGroup = base.controllerGroup;
     movingGroups = base.movingGroups;
+    recoveredGroups = base.recoveredGroups;
     settings = base.settings.minusAll(delta.removedSettings()).plusAll(delta.settings());
     history =
         delta.settings().isEmpty() && delta.removedSettings().isEmpty()
@@ -120,6 +122,7 @@ public final class MetadataImage {
     topic.groupIds().forEach(this::uncountPartition);
     partitions = partitions.minusAll(topic.groupIds());
     movingGroups = movingGroups.minusAll(topic.groupIds());
+    recoveredGroups = recoveredGroups.minusAll(topic.groupIds());
   }
 
   private void putPartition(Partition partition) {
@@ -135,6 +138,10 @@ public final class MetadataImage {
         partition.move() == null
             ? movingGroups.minus(groupId)
             : movingGroups.plus(groupId, partition);
+    recoveredGroups =
+        partition.recoveryGeneration() == 0
+            ? recoveredGroups.minus(groupId)
+            : recoveredGroups.plus(groupId, partition);
   }
 
   private void uncountPartition(long groupId) {
@@ -251,6 +258,14 @@ public final class MetadataImage {
   /** Returns the placement of a group, which may be the controller group, or null. */
   public @Nullable Partition findPartition(long groupId) {
     return groupId == Partition.CONTROLLER_GROUP_ID ? controllerGroup : partitions.get(groupId);
+  }
+
+  /**
+   * As {@link #findPartition}, but null unless the group has had a single-copy recovery. Such
+   * groups are rare, so it is cheap enough for every Raft message.
+   */
+  public @Nullable Partition findRecoveredPartition(long groupId) {
+    return recoveredGroups.isEmpty() ? null : recoveredGroups.get(groupId);
   }
 
   /** Returns the placement of a group that is known to exist, such as one of a topic's. */

@@ -127,6 +127,11 @@ class MetadataCodecTest {
             expected.getPartitions().stream()
                 .filter(partition -> partition.move() != null)
                 .toList());
+    for (long groupId = 0; groupId < expected.getNextGroupId(); groupId++) {
+      Partition partition = expected.findPartition(groupId);
+      assertThat(actual.findRecoveredPartition(groupId))
+          .isEqualTo(partition != null && partition.recoveryGeneration() > 0 ? partition : null);
+    }
     Map<Integer, BrokerCounts> counts = new HashMap<>();
     expected
         .getPartitions()
