@@ -141,26 +141,26 @@ class CompatibilityTest {
 
   @Test
   @Order(2)
-  void transactionalProducersFailWithoutRetrying() throws Exception {
-    for (ClientDriver driver :
+  void everyTransactionalClientAbortsAndCommits() throws Exception {
+    String servers = cluster.getBootstrapServers("a");
+    KafkaTools tools = new KafkaTools(cluster.getBootstrapServers("b"), directory);
+    tools.createTopic("payments");
+    List<ClientDriver> drivers =
         List.of(
             ClientDriver.JAVA_3_9,
             ClientDriver.JAVA_4,
             ClientDriver.KCAT_2_13,
             ClientDriver.CONFLUENT_KAFKA,
-            ClientDriver.KAFKAJS)) {
-      List<String> command =
-          driver.buildCommand("transact", cluster.getBootstrapServers("a"), "payments");
-      try (ClientProcess producer = new ClientProcess(directory, command)) {
-        assertThat(producer.awaitExit()).as(producer::toString).isNotZero();
-        // KafkaJS discards the broker's message.
-        assertThat(producer.readErrors())
-            .contains(
-                driver == ClientDriver.KAFKAJS
-                    ? "Transactional Id"
-                    : "does not support transactions");
-      }
-    }
+            ClientDriver.KAFKAJS);
+    runConcurrently(
+        drivers,
+        driver -> {
+          try (var producer =
+              new ClientProcess(directory, driver.buildTransactionCommand(servers, "payments"))) {
+            producer.awaitSuccess();
+          }
+        });
+    tools.verifyTransactions("payments", drivers.stream().map(ClientDriver::name).toList());
   }
 
   @Test

@@ -1,0 +1,58 @@
+# The transaction coordinator
+
+## Problem
+
+Flink's exactly-once sink, Streams with `exactly_once_v2` and transactional Spring applications could not run at all. Kafka's coordinator is Scala code that needs its `ReplicaManager`, so it cannot be embedded like the group coordinator. With one replica per region it also costs five round trips between regions for a transaction that writes and commits.
+
+## Where the state lives
+
+| Option | Round trips for a command from a follower's region | Verdict |
+| --- | --- | --- |
+| A leader-only runtime, like the group coordinator | 2: forward, then replicate | Rejected |
+| A deterministic table in the offsets shards | 1: the follower proposes, and commits on its own append | Chosen |
+| A new internal topic | 1 | Needs controller changes and more Raft groups, for no gain |
+
+A proposal's result is one `long`. Status, listing, epoch and transaction number fit in 63 bits, so every command but InitProducerId is a plain proposal from any loop, with no new peer service. The first design passed commands to the region's replica by RPC so that it could read the participants for the markers. Instead each command names its region, and that region's replica sends the markers when it applies the decision. A replica that replays an old log would then send old markers, so it leaves decisions older than 5 s to the leader.
+
+A broker without a replica of the shard forwards to the leader, which costs up to two round trips. That affects only the registration of a partition whose gateway is not the shard's.
+
+## Offsets: register first
+
+The first design sent the registration and the offsets in parallel, as Produce does, with the partitions' rules, stamps and an orphan check in the shards. We register first, and send the transaction's number with the offsets.
+
+| | Parallel | Registration first |
+| --- | --- | --- |
+| Mean round trips of `sendOffsetsToTransaction`, derived; Kafka has 3.3 | 1.7 | 2.7 |
+| Offsets without a marker | Possible; needs fencing | Impossible while the shard remembers the producer |
+| Next transaction's offsets before the previous marker | Refused, with a client backoff | Stored under their own number |
+
+Pending offsets are one record each, in the shard's ordinary key-value state. A first draft had one record per producer, but superseding one offset would have rewritten whole records of other producers in one unbounded command. Separate records also get their order from the state's order of last writes.
+
+## Delayed requests of protocol version 1
+
+A binding of the connection to a transaction number, refused once if missing, protects EndTxn. Two refinements avoid needless refusals. The first transaction of an epoch needs no binding, which covers every commit that Flink resumes. A repetition without an open transaction changes nothing, so it needs none either.
+
+TxnOffsetCommit uses another connection than AddOffsetsToTxn, so a binding would have cost one backoff per transaction. The shard instead remembers the producer's last connection, and requires a retry only after a change of connection or an abort.
+
+Unprotected: a client that sends a request twice on one connection without awaiting a response, and whose second copy is still in the network when the first is answered. No client that we know does that.
+
+## Fencing at eviction
+
+A member's record names the transactional id and number of its last TxnOffsetCommit. The fence applies only if no new producer instance has been initialized since that number. The first design had a separate incarnation counter, which did not fit into the result. A Streams producer is fenced permanently; any other only loses its open transaction.
+
+Not built: aborting configured id prefixes early when their region is lost, and WriteTxnMarkers. The latter would only trigger the orphan check that runs anyway.
+
+## Model
+
+`model/transactions.pml` has one producer, a partition, an offsets shard, connections, timeouts, a second instance and the orphan check. It found no violation in the rules as built: 375,141 states for version 1 and 159,167 for version 2 with two transactions and two faults, and 4,309,712 and 3,179,880 with three transactions. Each of twelve removed rules gives a counterexample. It omits several producers, storage, eviction, and the gateway's caches.
+
+| Removed rule | Test of the coordinator |
+| --- | --- |
+| `END_WITHOUT_NUMBER` | `delayedCommitOfVersion1HasNoEffectOnTheNextTransaction` |
+| `REGISTER_IGNORES_MARKERS` | `version1WaitsForThePreviousMarkersAndVersion2DoesNot` |
+| `OFFSET_AFTER_MARKER` | `offsetThatArrivesAfterItsMarkerIsRefused` |
+| `OFFSET_OF_ANY_CONNECTION` | `delayedOffsetOfACommittedTransactionDoesNotReplaceALaterOne` |
+| `OFFSET_IGNORES_ABORT` | `delayedOffsetOfAnAbortedTransactionDoesNotJoinTheNext` |
+| `ORPHAN_WITHOUT_FENCE` | `orphanFenceSparesListedParticipantsAndLaterEpochs` |
+
+The other six are rules of partitions and of Produce.
