@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.partition.backfill.NullOnFailure;
+import io.stretchlog.replication.api.GroupClient;
+import io.stretchlog.replication.api.LoopGroupClient;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.ControllerAddresses;
 import io.stretchlog.transport.PeerInterest;
@@ -163,12 +165,47 @@ class ReplicaLoopTest extends GateFixture {
   }
 
   @Test
+  void stalledLoopLosesItsLeadershipsWhileTheCoreLoopRuns() {
+    long groupId =
+        listGroupIds("orders").stream()
+            .filter(id -> cluster.findLeader(id) == 1)
+            .findFirst()
+            .orElseThrow();
+    SimulatedLoop stalled = cluster.getProcess(1).getOwnerLoop(groupId);
+    stalled.pauseThread();
+
+    cluster.scheduler.runUntil(() -> cluster.findLeader(groupId) > 1, 1_500);
+    cluster.scheduler.runForMillis(10_000);
+    assertThat(cluster.getProcess(1).node().getTransport().getPeers()).isEmpty();
+
+    stalled.resume();
+    load.awaitWritesToAllPartitions(15_000);
+    load.verifyAllReplicas();
+  }
+
+  @Test
   void slowLoopDoesNotMultiplyTheWaitForLeadersAtTheStart() {
     List.of(1, 2, 3).forEach(cluster::kill);
     SimulatedProcess broker = cluster.start(1);
     broker.listOwnerLoops().getLast().setMaxInboxDelayNanos(200_000_000);
 
     cluster.scheduler.runUntil(broker.broker().getAgent()::isServing, 6_000);
+  }
+
+  @Test
+  void coreLoopReachesAPartitionsGroupThroughItsClient() {
+    SimulatedProcess broker = cluster.getProcess(1);
+    GroupClient client = new LoopGroupClient(broker.getLoop(), broker.getReplication());
+    List<Boolean> results = new ArrayList<>();
+    broker.execute(() ->
+        listGroupIds("orders")
+            .forEach(groupId ->
+                client.confirmRead(
+                    groupId,
+                    isConfirmed -> results.add(isConfirmed && broker.getLoop().inEventLoop()))));
+
+    cluster.scheduler.runForMillis(200);
+    assertThat(results).hasSize(6).containsOnly(true);
   }
 
   private List<Long> listGroupIds(String topic) {

@@ -91,7 +91,7 @@ public final class SimulatedCluster {
   public boolean hasKafkaLayer;
 
   /** Gives each broker that starts its number of replica loops. */
-  public IntSupplier replicaLoopCounts = () -> 0;
+  public IntSupplier replicaLoopCounts = () -> Integer.getInteger("stretchlog.replicaLoops", 0);
 
   /** Gives each starting broker with the Kafka layer its {@code broker.client_loops}. */
   public IntSupplier clientLoopCounts = () -> Integer.getInteger("stretchlog.clientLoops", 0);

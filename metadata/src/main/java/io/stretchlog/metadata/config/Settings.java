@@ -72,7 +72,7 @@ public final class Settings {
               "broker.replica_loops",
               0,
               0,
-              0,
+              16,
               "Event loops for the replication and the logs of partitions; 0 runs them on the core"
                   + " event loop."));
 

@@ -157,6 +157,7 @@ public final class ReplicationNode implements NodeGroups {
     WriteAheadLog wal = loopStorage.getWal();
     int loopCount = loops.getPartitionLoopCount();
     if (!bridge.isDirect()) {
+      health.watchReplicaLoop(loop);
       healthMirrors.add(new ReplicaHealthMirror(health.takeSnapshot()));
     }
     return new LoopContext(

@@ -84,6 +84,27 @@ class NettyTransportTest {
         .isEqualTo(restarted.transport.getLocalNode());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void pausedLiveReadingPushesBackOnTheSenderAndLosesNothing(int receiverId) throws IOException {
+    LoopbackNode sender = startNode(1, "a", true, null);
+    LoopbackNode receiver = startNode(receiverId, "b", true, null);
+    sender.connectTo(receiver);
+    receiver.loop.execute(() -> receiver.transport.setLiveReadingPaused(true));
+    Supplier<Long> getSampleCount =
+        () -> sender.callOnLoop(() -> sender.transport.getRoundTripTime(receiverId).sampleCount());
+
+    for (int count = 0; count < 60; count++) {
+      sender.callOnLoop(() -> sender.recorder.sendNext(receiverId, Channel.LIVE, 1 << 20));
+    }
+    long sampleCount = getSampleCount.get();
+    waitUntil(() -> getSampleCount.get() > sampleCount + 5);
+    assertThat(receiver.recorder.receivedCount).hasValueLessThan(20);
+
+    receiver.loop.execute(() -> receiver.transport.setLiveReadingPaused(false));
+    waitUntil(() -> receiver.recorder.receivedCount.get() == 60);
+  }
+
   @Test
   void blockedCoreLoopPushesBackOnBulkSenderWhileHeartbeatsContinue() throws IOException {
     LoopbackNode first = startNode(1, "a", true, null);
