@@ -105,6 +105,18 @@ final class OverloadedCluster {
             cluster.getProcess(id).getReplication().getHealth().getStatus(nodeId).isImpaired());
   }
 
+  /** Returns the longest wait of the producers outside {@code region} since the last call. */
+  long pollLongestWaitMillis(String region) {
+    long waitMillis = 0;
+    for (OpenLoopProducer producer : heavyProducers) {
+      if (!producer.getRegion().equals(region)) {
+        waitMillis = Math.max(waitMillis, producer.longestWaitMillis);
+        producer.longestWaitMillis = 0;
+      }
+    }
+    return waitMillis;
+  }
+
   double getBacklogSeconds() {
     return (double) heavyProducers.stream().mapToLong(OpenLoopProducer::getBacklogBytes).sum()
         / capacityBytesPerSecond;

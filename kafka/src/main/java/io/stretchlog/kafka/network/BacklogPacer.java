@@ -8,9 +8,9 @@ import static io.stretchlog.replication.congestion.CongestionMonitor.MAX_LATENCY
  * larger than the spare capacity of a round trip. See journal/traffic-priority.md.
  */
 final class BacklogPacer {
-  // In multiples of baseBytes per second.
-  private static final double INITIAL_RATE_FACTOR = 3;
-  private static final double MIN_RATE_FACTOR = 1;
+  // In multiples of baseBytes per second. All brokers of a region start at once, on the same links.
+  private static final double INITIAL_RATE_FACTOR = 1;
+  private static final double MIN_RATE_FACTOR = 0.5;
 
   // The growth per interval. It is small after a decrease, when the capacity is near.
   private static final double MAX_GROWTH = 0.035;
@@ -21,9 +21,9 @@ final class BacklogPacer {
 
   /**
    * The rise at which the rate is halved at once. That drains a queue before the estimate of the
-   * capacity has followed. Reports are about 150 ms old, so a smaller value oscillates.
+   * capacity has followed. Reports are about 150 ms old, so a much smaller value oscillates.
    */
-  private static final double HALVING_RISE_MILLIS = 150;
+  private static final double HALVING_RISE_MILLIS = 100;
 
   /** An unused rate has not been tested, so it grows only to this multiple of the used one. */
   private static final double MAX_USED_RATE_RATIO = 2;

@@ -120,7 +120,7 @@ class BacklogPriorityTest {
     startLiveTraffic(1);
     disconnectFor(3_000);
     List<Long> resendMillis = new ArrayList<>();
-    for (int i = 0; i < 1_000; i++) {
+    for (int i = 0; i < 400; i++) {
       returning
           .congestion
           .getShaper()
@@ -129,8 +129,8 @@ class BacklogPriorityTest {
     }
     simulation.scheduler.runForMillis(1_000);
 
-    // The initial rate of a backlog is 6.3 MB/s.
-    assertThat(resendMillis.size() * BACKLOG_BATCH_BYTES).isBetween(6_000_000, 8_000_000);
+    // The initial rate of a backlog is 2.1 MB/s.
+    assertThat(resendMillis.size() * BACKLOG_BATCH_BYTES).isBetween(2_000_000, 2_670_000);
     assertThat(returning.sizer.isShaperFull()).isTrue();
   }
 

@@ -11,11 +11,14 @@ final class PacingLimit {
   /** The share of retransmitted bytes at which the limit starts. */
   private static final double START_LOSS = 0.05;
 
-  /** The limit falls above this loss, plus the term below. */
+  /** The limit falls above this loss, plus the two terms below. */
   private static final double TOLERATED_LOSS = 0.01;
 
-  /** Times the square root of the rate. Slow sockets tolerate more, so the shares converge. */
-  private static final double FAIRNESS_FACTOR = 20;
+  /** Over the square root of the rate. Slower sockets tolerate more, so the shares converge. */
+  private static final double FAIRNESS_FACTOR = 5;
+
+  /** Over the rate. A socket that BBR had starved when its limit began recovers within seconds. */
+  private static final double ADDED_BYTES_PER_SECOND = 40e3;
 
   private static final double MAX_DECREASE = 0.15;
 
@@ -45,7 +48,11 @@ final class PacingLimit {
     if (quietIntervalCount > MAX_QUIET_INTERVAL_COUNT) {
       limitBytesPerSecond = Double.POSITIVE_INFINITY;
     } else if (Double.isFinite(limitBytesPerSecond)) {
-      double change = TOLERATED_LOSS + FAIRNESS_FACTOR / Math.sqrt(limitBytesPerSecond) - loss;
+      double change =
+          TOLERATED_LOSS
+              + FAIRNESS_FACTOR / Math.sqrt(limitBytesPerSecond)
+              + ADDED_BYTES_PER_SECOND / limitBytesPerSecond
+              - loss;
       if (change < 0) {
         limitBytesPerSecond = Math.min(limitBytesPerSecond, MAX_RATE_RATIO * sentBytesPerSecond);
       }

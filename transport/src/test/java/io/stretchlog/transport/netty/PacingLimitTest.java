@@ -43,6 +43,13 @@ class PacingLimitTest {
   }
 
   @Test
+  void aSocketThatStartsStarvedRecoversWithinSeconds() {
+    rates[0] = 0.2e6;
+    runForSeconds(5, LINK_BYTES_PER_SECOND, 0);
+    assertThat(rates[0]).isGreaterThan(0.8e6);
+  }
+
+  @Test
   void aLossyPathIsNotLimited() {
     runForSeconds(10, Double.MAX_VALUE, 0.03);
     assertThat(rates).isEqualTo(unlimitedRates);
