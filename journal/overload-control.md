@@ -7,7 +7,7 @@ capacity, often below the base load. Unequal queues got a healthy broker judged 
 links, and the next broker was judged. Admission stopped counting a request after 800 ms, so the queues grew until
 followers needed snapshots and proposals failed. A backfilling broker then got no leadership back.
 
-Only the last section has figures from a dedicated machine. The others are simulated, or single runs on a busy one.
+The sections from "Real TCP" on have figures from a dedicated machine, and the last three describe the present design. The others are simulated, or single runs on a busy one.
 "Simulated" is `LinkOverloadTest`, with links of 3 MB/s.
 
 ## Telling load from a fault
@@ -85,3 +85,69 @@ The third round of 0.2.1 wrote no report, for an unknown reason. **The target of
   that check also counts those that are still behind; this was not verified.
 - The cause of the elections with 9 brokers was not traced.
 - In simulation, 6 brokers were at 0.71 to 0.77 about 25 s after a region's isolation. That was not repeated with the last rule.
+
+## Saturated BBR connections
+
+The simulator's links lose nothing, so it could not show the cause of those elections. The emulated routers queue one round trip and
+then drop. Six saturated connections per direction on 100 Mbit/s and 30 ms, from a script, for 14 to 25 s on a busy machine:
+
+| Sockets | Loss | Longest stall | Shares, MB/s |
+| --- | --- | --- | --- |
+| BBR, restarted every 9 s, as in 0.2.1 | 22% | **6.2 s** | 1.3 to 4.6 |
+| BBR without restarts | 17% | 0.6 s | 1.0 to 5.4 |
+| CUBIC | 1.7% | 0.18 s | 1.9 to 2.2 |
+| BBR, with a limit that follows the loss in proportion | 3.5 to 7% | 0.7 s | **0.2** to 5.5 |
+| The same; slower sockets tolerate more, by the square root | 4 to 5% | 0.6 s | **0.3** to 4.1 |
+| **The same, plus 40 KB/s per interval** | 5.5% | 0.23 s | 1.4 to 3.6 |
+
+CUBIC during an overload was built and measured, and not chosen: it carries 0.4 MB/s at 1% path loss, so it needs a way back, which
+would oscillate. The limit has no such cliff. One case at a time on an idle 32-core machine, one run per figure:
+
+| Case | Build | Goodput; next 10 s | Elections | Loss |
+| --- | --- | --- | --- | --- |
+| 1.5 times for 40 s, 3 brokers, Java | New verdicts and admission | 0.92; 0.92 | 0 | 5% |
+| 3 times for 50 s, 9 brokers | The same | 0.80; 0.83 | 216, and 21 failed proposals | 9% |
+| 3 times for 40 s, 9 brokers | With CUBIC | 0.90; 0.92 | 0 | 0.9% |
+| | With the square-root limit | 0.92; 0.96, and 0.87; 0.93 | 0, 0 | 4% |
+| 3 times for 120 s, 9 brokers | The same | 0.87; 0.96 | **122** | 4% |
+
+In the last run the goodput was 0.4 for 10 s, one broker was judged degraded at 7 s, and from 50 s on it was 0.97. A limit starts at the
+socket's present rate, so it had probably frozen a starved one. The added 40 KB/s answer that, and **have no run on that machine**.
+
+`not_delivered_to_group` recurred once, 16,009 times, on four saturated cores. The report said that the consumers had not reached the final
+offsets, and their delay was 80 s at a drain timeout of 2 s. The checker now reports a passed-over record as `skipped_by_group`. The runs on the idle
+machine had neither.
+
+## Verdicts during an overload
+
+Each earlier rule excused some lag on one connection. But other brokers' load delays a connection too, and a suspicion of one region was held for
+5 to 80 s, until one of the other region met it. Now heartbeats carry the overload, although that was rejected above, and a new suspicion then takes a loss of half the
+throughput: with a region's leaders gone, the links carry two thirds, so only then would another node do better. It is not held unless a verdict follows.
+A session outlasts its timeout unless another node misses the peer too. `SurgeDetector` does the same for CPU and disk.
+
+| Simulated fault during an overload, four seeds | Before, ms | Now |
+| --- | --- | --- |
+| Power loss | 423-480 | 433-452 |
+| Hung event loop | 4,322-4,805 | 645-1,012 |
+| Links fall to a tenth | 275-320 | 302-**532** |
+| CPU falls to a tenth | 1,404-1,670 | 692-878 |
+| Disk falls to a tenth | 1,699-2,940 | 1,825-**3,194**; 5,451 once with slower disks |
+
+| Change of admission, simulated | Gain |
+| --- | --- |
+| The gain is per latency and logarithmic, and an overload starts from the measured rate | A light producer beside nine brokers waited 1.3 s instead of 2.0 |
+| All gateways follow the longest reported delay | The rate falls with the cube of the delay, so delays that differed by a third left links idle: 0.85 became 0.98 |
+| A backlog gets an equal share if live writes overload the cluster alone; a rate limit for large requests | 0.87 after an isolation became 0.96 |
+
+With brokers of 6 MB/s, a light producer waits 2.1 s at the start of a threefold CPU overload: the first window and the bucket are admitted before
+any delay shows. `NodeOverloadTest` uses 8 MB/s, which is within the documented sizing.
+
+## Outages at peak
+
+In `second-outage`, the survivors waited 2.7 s when the second region returned. Its broker was judged slow while its code was cold, and the backfilling
+region took any impaired node as a reason to give up the groups that it led for that region. The third region then led two thirds. Now only a node that could have had
+leaderships counts, and the longest wait from the second failure on was 0.5 s (one run each).
+
+`outage-at-peak` has nine brokers. The survivors waited 0.6 s at the failure and **11.8 s** after the return, which caused 87 elections. The three
+returning brokers started at 6.3 MB/s each, on a link with 2.8 MB/s to spare. In `PeakOutageTest`, that costs 0.8 s; starting at 2.1 MB/s, 0.54 s; with a minimum of 1 MB/s
+too, 0.28 s. The slower start overshot in one case of `BacklogPriorityTest`, so the rate is now halved at a rise of 100 ms instead of 150. The price is 1.6 s more to reach 6.3 MB/s.
