@@ -12,9 +12,9 @@ Flink's exactly-once sink, Streams with `exactly_once_v2` and transactional Spri
 | A deterministic table in the offsets shards | 1: the follower proposes, and commits on its own append | Chosen |
 | A new internal topic | 1 | Needs controller changes and more Raft groups, for no gain |
 
-A proposal's result is one `long`. Status, listing, epoch and transaction number fit in 63 bits, so every command but InitProducerId is a plain proposal from any loop, with no new peer service. The first design passed commands to the region's replica by RPC so that it could read the participants for the markers. Instead each command names its region, and that region's replica sends the markers when it applies the decision. A replica that replays an old log would then send old markers, so it leaves decisions older than 5 s to the leader.
+A proposal's result is one `long`. Status, listing, epoch and transaction number fit in 63 bits, so every command but InitProducerId is a plain proposal. Markers need the participants, which the result cannot hold. So each command names its region, and that region's replica sends the markers when it applies the decision. A replica that replays an old log would then send old markers, so it leaves decisions older than 5 s to the leader.
 
-A broker without a replica of the shard forwards to the leader, which costs up to two round trips. That affects only the registration of a partition whose gateway is not the shard's.
+We first guessed that plain proposals would do everywhere. But a broker without a replica forwards to the leader, which costs two round trips, and with several brokers per region most partitions' gateways are such brokers. They now pass the command to their region's replica. With simulated round trips of 50 ms, a registration and a commit take 100 to 125 ms from every broker.
 
 ## Offsets: register first
 
@@ -40,7 +40,7 @@ Unprotected: a client that sends a request twice on one connection without await
 
 A member's record names the transactional id and number of its last TxnOffsetCommit. The fence applies only if no new producer instance has been initialized since that number. The first design had a separate incarnation counter, which did not fit into the result. A Streams producer is fenced permanently; any other only loses its open transaction.
 
-Not built: aborting configured id prefixes early when their region is lost, and WriteTxnMarkers. The latter would only trigger the orphan check that runs anyway.
+Not built: aborting configured id prefixes early when their region is lost.
 
 ## Model
 
@@ -56,3 +56,20 @@ Not built: aborting configured id prefixes early when their region is lost, and 
 | `ORPHAN_WITHOUT_FENCE` | `orphanFenceSparesListedParticipantsAndLaterEpochs` |
 
 The other six are rules of partitions and of Produce.
+
+## Real applications
+
+`system-tests/exactly-once/run` cut off region c for at least 20 s under each application, once each. Every region's output had each input exactly once. The times are from an overloaded machine, and are not reportable figures.
+
+| Application | Output resumed after |
+| --- | --- |
+| Java 4.4 and 3.9.1, which abort every batch once before they commit it | 2.4 s, 3.9 s |
+| Streams 4.4 with a persistent store | 2.7 s |
+| Spring Kafka 4.2 | 3.0 s |
+| Flink 2.2.1, restored in another region; includes its start | 12.8 s |
+| Connect 4.4 file source | 13.4 s |
+| librdkafka 2.0.2, whose groups are never evicted | 59 s |
+
+The first Flink scenario passed without proving much, because the last checkpoint had almost certainly been committed before the cut. An operator now blocks the task between a checkpoint and its commit.
+
+librdkafka's tests 0098, 0103 and 0129 (`a0b50d36e`) pass against a local cluster with `kafka.auto_create_topics`; 0103 needs that setting. Their runner then aborts in `munmap_chunk` while it exits, also when its only test was skipped.

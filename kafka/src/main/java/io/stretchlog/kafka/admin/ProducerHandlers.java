@@ -30,6 +30,7 @@ public final class ProducerHandlers {
 
   public void registerHandlers(ApiRegistry registry) {
     registry.register(ApiKeys.DESCRIBE_PRODUCERS, this::handleDescribeProducers);
+    registry.register(ApiKeys.WRITE_TXN_MARKERS, new MarkerHandler(view, partitions));
   }
 
   private void handleDescribeProducers(KafkaRequest request) {
