@@ -17,6 +17,7 @@
 - *Stopping a region.* After `helm uninstall`, the second broker would wait for ever for the limit of 17%. Under the region's reservation a process therefore runs only its last check.
 - *A pause during the wait.* The old rule for a process without remote sessions was one failed call after a deadline. A process that has waited for long is past every deadline, so one pause could end it. It now needs three consecutive attempts without a remote session.
 - *Schedulers restart what exits.* `stop-cluster` therefore ends with status 80, which the systemd unit honours, and creates a file in the supervisor's directory, because a supervisor cannot read the status of an adopted process. The kubelet honours neither, so Kubernetes has its own procedure. The stop is not in the log: it must work without a leader, and a stored flag would need clearing before the next start.
+- *Stale metadata.* A controller without a leader omitted a broker that had been added during its absence, and reported success. Each response now names the nodes that its sender has in its image or has a session with, and the controller stops those too, or reports them (`SignalledStopTest.controllerWithStaleMetadataStopsOrReportsANewBroker`).
 
 **Costs.** Without a controller leader, SIGTERM stops no connected node; recoveries use SIGUSR1. A node that has stopped on SIGTERM holds a confirmed permit until it returns or is decommissioned. `local down` of nine nodes took 5.1 and 5.4 s, and 4.7 s on 0.2.1 (a busy machine; not reportable figures).
 

@@ -288,6 +288,9 @@ public final class NodeAgent {
     Wire.AgentResponse.Builder response = Wire.AgentResponse.newBuilder();
     if (request.getStopsCluster()) {
       loop.scheduleMillis(CLUSTER_STOP_DELAY_MILLIS, getStopControl()::requestClusterStop);
+      metadata.getImage().getNodes().stream()
+          .filter(node -> node.state() != Node.State.DECOMMISSIONED)
+          .forEach(node -> response.addRegisteredNodeIds(node.nodeId()));
     }
     if (request.getNeedsMetadata()) {
       response.setMetadata(MetadataCodec.encodeSnapshot(metadata.getImage()));

@@ -181,6 +181,26 @@ class SignalledStopTest extends GateFixture {
     assertThat(controls).allMatch(StopControl::isClusterStopRequested);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void controllerWithStaleMetadataStopsOrReportsANewBroker(boolean isBrokerPaused) {
+    startCluster(1);
+    cluster.kill(1001);
+    cluster.start(5);
+    cluster.scheduler.runForMillis(10_000);
+    List.of(1002, 1003).forEach(cluster::kill);
+    if (isBrokerPaused) {
+      cluster.getProcess(5).node().pause();
+    }
+    cluster.start(1001);
+    cluster.scheduler.runForMillis(5_000);
+
+    ClusterStopInfo stop =
+        admin.call("POST", ClusterStopInfo.PATH, null).parse(ClusterStopInfo.class);
+
+    assertThat(isBrokerPaused ? stop.unreachableNodeIds() : stop.stoppingNodeIds()).contains(5);
+  }
+
   private void terminateRepeatedly(int nodeId, List<Integer> exitedNodeIds) {
     RandomGenerator random = cluster.scheduler.getRandom();
     Runnable restart =

@@ -8,7 +8,9 @@ import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.transport.FeatureLevel;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -17,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One request to stop every node without the gate. Any controller executes it, without a leader.
- * Nothing is stored, so it does not affect a process that starts later.
+ * Its metadata can be stale, so it also stops the nodes that the responses name. Nothing is stored,
+ * so it does not affect a process that starts later.
  */
 public final class ClusterStop {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterStop.class);
@@ -28,6 +31,7 @@ public final class ClusterStop {
   private final AdminCall call;
   private final SortedSet<Integer> stoppingNodeIds = new TreeSet<>();
   private final SortedSet<Integer> unreachableNodeIds = new TreeSet<>();
+  private final Set<Integer> calledNodeIds = new HashSet<>();
   private int outstandingCount;
 
   public ClusterStop(
@@ -52,33 +56,44 @@ public final class ClusterStop {
                 .formatted(image.getFeatureLevel()));
       }
       LOGGER.warn("An operator stops the whole cluster");
-      List<Node> others =
-          image.getNodes().stream().filter(node -> node.nodeId() != controllerId).toList();
-      outstandingCount = others.size();
-      Runnable countDown =
-          () -> {
-            if (--outstandingCount == 0) {
-              stopNode(image.getNode(controllerId), this::sendResponse);
-            }
-          };
-      others.forEach(node -> stopNode(node, countDown));
+      for (Node node : image.getNodes()) {
+        stopOtherNode(node.nodeId(), node.state() != Node.State.DECOMMISSIONED);
+      }
     });
   }
 
-  private void stopNode(Node node, Runnable onFinished) {
+  private void stopOtherNode(int nodeId, boolean mustRespond) {
+    if (nodeId == controllerId || !calledNodeIds.add(nodeId)) {
+      return;
+    }
+    outstandingCount++;
+    stopNode(
+        nodeId,
+        mustRespond,
+        response -> {
+          response.getRegisteredNodeIdsList().forEach(otherId -> stopOtherNode(otherId, true));
+          response.getConnectedNodeIdsList().forEach(otherId -> stopOtherNode(otherId, true));
+          if (--outstandingCount == 0) {
+            stopNode(controllerId, true, _ -> sendResponse());
+          }
+        });
+  }
+
+  /** {@code onFinished} gets an empty response if the node does not answer. */
+  private void stopNode(int nodeId, boolean mustRespond, Consumer<Wire.AgentResponse> onFinished) {
     rpc.call(
-        node.nodeId(),
+        nodeId,
         Wire.AgentRequest.newBuilder().setStopsCluster(true).build(),
         TIMEOUT_MILLIS,
-        _ -> {
-          stoppingNodeIds.add(node.nodeId());
-          onFinished.run();
+        response -> {
+          stoppingNodeIds.add(nodeId);
+          onFinished.accept(response);
         },
         _ -> {
-          if (node.state() != Node.State.DECOMMISSIONED) {
-            unreachableNodeIds.add(node.nodeId());
+          if (mustRespond) {
+            unreachableNodeIds.add(nodeId);
           }
-          onFinished.run();
+          onFinished.accept(Wire.AgentResponse.getDefaultInstance());
         });
   }
 
