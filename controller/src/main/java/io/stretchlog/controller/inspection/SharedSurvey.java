@@ -3,6 +3,7 @@ package io.stretchlog.controller.inspection;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,11 +12,15 @@ import org.jspecify.annotations.Nullable;
  * its duration, so that the brokers' cost does not depend on the number of requests.
  */
 final class SharedSurvey<T> {
+  /** From the start of a survey, whose duration includes any pause of this process. */
+  private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final EventLoop loop;
   private final int reuseToDurationRatio;
   private final Consumer<Consumer<T>> survey;
   private final List<Consumer<T>> callbacks = new ArrayList<>();
   private @Nullable T result;
+  private long expiryNanos;
 
   SharedSurvey(EventLoop loop, int reuseToDurationRatio, Consumer<Consumer<T>> survey) {
     this.loop = loop;
@@ -24,20 +29,21 @@ final class SharedSurvey<T> {
   }
 
   void requestResult(Consumer<T> callback) {
-    if (result != null) {
+    if (result != null && loop.nanoTime() - expiryNanos < 0) {
       callback.accept(result);
       return;
     }
     callbacks.add(callback);
     if (callbacks.size() == 1) {
       long startNanos = loop.nanoTime();
-      survey.accept(newResult -> finishSurvey(newResult, loop.nanoTime() - startNanos));
+      survey.accept(newResult -> finishSurvey(newResult, startNanos));
     }
   }
 
-  private void finishSurvey(T newResult, long durationNanos) {
+  private void finishSurvey(T newResult, long startNanos) {
+    long durationNanos = loop.nanoTime() - startNanos;
     result = newResult;
-    loop.scheduleNanos(durationNanos * reuseToDurationRatio, () -> result = null);
+    expiryNanos = startNanos + Math.min(durationNanos * (1 + reuseToDurationRatio), MAX_AGE_NANOS);
     var waiting = List.copyOf(callbacks);
     callbacks.clear();
     waiting.forEach(callback -> callback.accept(newResult));
