@@ -5,8 +5,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from events import Events, Findings, Send, list_seconds
-from operations import DISABLING_FAULTS, REQUESTED_STOPS
+from events import Events, Fault, Findings, Send, list_seconds
+from operations import DISABLING_FAULTS, PAUSES, REQUESTED_STOPS
 from outages import STATUS_AGE_MS, Broker, Exemption, Outages
 from schedule import DISK_FAULTS, DISK_LOSSES
 
@@ -15,6 +15,10 @@ CLOCK_MARGIN_MS = 100
 REQUEST_TIMEOUT_MS = 30_000
 # A broker that answers again takes its partitions back within this time.
 HANDOVER_S = 15
+# Producers without idempotence wait for a broker that is silent for this long.
+MAX_PINNED_PAUSE_MS = 9000
+# A broker counts as degraded for this long after a pause.
+VERDICT_DURATION_MS = 5000
 PLANNED_STOPS = REQUESTED_STOPS - {"kill"}
 GATEWAY_FAILURES = {*DISABLING_FAULTS, *DISK_LOSSES, *DISK_FAULTS} - {"terminate", "replace-disk"}
 
@@ -34,6 +38,16 @@ def find_status_seconds(times_ms: list[int]) -> set[int]:
     """Finds the seconds that the statuses of `times_ms`, which are polled each second, describe."""
     return set().union(
         *(list_seconds(time_ms - STATUS_AGE_MS, time_ms + 1000) for time_ms in times_ms)
+    )
+
+
+def is_short_pause(fault: Fault) -> bool:
+    return fault.name in PAUSES and fault.end_ms - fault.start_ms <= MAX_PINNED_PAUSE_MS
+
+
+def find_fault_seconds(faults: Iterable[Fault], extension_ms: int = 0) -> set[int]:
+    return set().union(
+        *(list_seconds(fault.start_ms, fault.end_ms + extension_ms) for fault in faults)
     )
 
 
@@ -67,25 +81,39 @@ class RetryChecker:
                 self._findings.add_violation(f"{name}_without_gateway_failure", ack)
 
     def _find_failure_seconds(self, region: str) -> set[int]:
-        """Finds when a broker was dead, silent or degraded, other than by a planned stop."""
+        """Finds when a broker was dead, silent or degraded, except by a drain or short pause."""
         seconds: set[int] = set()
         for broker in self._outages.list_brokers(region):
-            failed = self._outages.find_fault_seconds(broker, GATEWAY_FAILURES)
+            faults = [
+                fault
+                for fault in self._events.faults
+                if fault.name in GATEWAY_FAILURES and (fault.region, fault.node_id) == broker
+            ]
+            short_pauses = list(filter(is_short_pause, faults))
+            failed = find_fault_seconds(itertools.filterfalse(is_short_pause, faults))
+            paused = find_fault_seconds(short_pauses)
             planned = self._outages.find_fault_seconds(broker, PLANNED_STOPS)
             seconds |= failed
             for downtime in self._list_downtimes(broker):
                 # The first failed probe can follow the stop.
-                if downtime & failed or planned.isdisjoint({min(downtime) - 1, *downtime}):
+                span = {min(downtime) - 1, *downtime}
+                is_pinned = span & paused and len(downtime) <= MAX_PINNED_PAUSE_MS // 1000 + 1
+                if downtime & failed or not (is_pinned or span & planned):
                     seconds |= downtime
-            seconds |= find_status_seconds(self._events.degraded_times[broker[1]])
+            verdicts = find_fault_seconds(short_pauses, VERDICT_DURATION_MS + STATUS_AGE_MS)
+            degraded_times = self._events.degraded_times[broker[1]]
+            seconds |= find_status_seconds(
+                [time_ms for time_ms in degraded_times if time_ms // 1000 not in verdicts]
+            )
         return seconds
 
     def _find_change_seconds(self, region: str) -> set[int]:
-        """Finds when a drain, a broker's return or a move can have changed a gateway."""
+        """Finds when a drain, a handover, a return or a move can have changed a gateway."""
         causes = self._find_failure_seconds(region)
         causes.update(time_ms // 1000 for time_ms, *_, moves in self._events.statuses if moves)
         for broker in self._outages.list_brokers(region):
             causes.update(*self._list_downtimes(broker))
+            causes |= find_status_seconds(self._events.degraded_times[broker[1]])
             causes |= find_status_seconds(self._events.draining_times[broker[1]])
         return {second + elapsed_s for second in causes for elapsed_s in range(HANDOVER_S + 1)}
 

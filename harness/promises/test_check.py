@@ -114,6 +114,9 @@ class CheckTest(unittest.TestCase):
             (["fault gated-stop 4 5900 5990"], range(6, 9), violation),
             (["degraded 1 7000"], range(0), []),
             (["degraded 2 7000"], range(0), violation),
+            (["fault pause 4 5900 8900", "degraded 4 10000"], range(6, 9), violation),
+            (["fault pause 4 5900 15900"], range(6, 16), []),
+            (["fault pause 4 5900 11900", "fault pause 4 12000 18000"], range(6, 18), []),
         ]:
             log_ids = (FIRST_ID, SECOND_ID, SECOND_ID)
             violations = list_violations(
