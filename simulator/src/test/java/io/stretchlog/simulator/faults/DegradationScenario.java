@@ -19,11 +19,17 @@ import java.util.SplittableRandom;
 final class DegradationScenario implements Scenario {
   private static final long NO_BOUND = Long.MAX_VALUE;
 
-  /** A producer without idempotence waits for the lease of a silent broker, which lasts 10 s. */
+  /**
+   * A producer without idempotence waits for the lease of 10 s if its broker is silent, or so slow
+   * that stored batches stay unanswered.
+   */
   private static final long MAX_PINNED_WAIT_MILLIS = 12_000;
 
-  /** It also waits while a broker that pauses repeatedly answers its writes in flight. */
-  private static final long MAX_HANDOVER_WAIT_MILLIS = 5_000;
+  /**
+   * A broker keeps such a producer through its first pause, and another can delay the responses
+   * that end the handover.
+   */
+  private static final long MAX_HANDOVER_DELAY_MILLIS = 2 * FaultInjector.MAX_FLAP_PAUSE_MILLIS;
 
   /** {@code maxLocalWaitMillis} applies to the region of the node that has the fault. */
   record Fault(Kind kind, long maxLocalWaitMillis) {
@@ -32,8 +38,8 @@ final class DegradationScenario implements Scenario {
         return maxLocalWaitMillis;
       }
       return switch (kind) {
-        case ISOLATE_NODE, POWER_OFF -> MAX_PINNED_WAIT_MILLIS;
-        case FLAP_PROCESS -> MAX_HANDOVER_WAIT_MILLIS;
+        case SLOW_LOOP, ISOLATE_NODE, POWER_OFF -> MAX_PINNED_WAIT_MILLIS;
+        case FLAP_PROCESS -> maxLocalWaitMillis + MAX_HANDOVER_DELAY_MILLIS;
         default -> maxLocalWaitMillis;
       };
     }
@@ -128,7 +134,8 @@ final class DegradationScenario implements Scenario {
         checked.workload.addClient(
             createProducer(checked, library, library == Library.JAVA, region));
       }
-      if (region.equals(faultyNode.region)) {
+      if (region.equals(faultyNode.region)
+          && fault.getMaxLocalWriteMillis(false) != fault.maxLocalWaitMillis()) {
         checked.workload.addClient(createProducer(checked, Library.LIBRDKAFKA, true, region));
       }
       checked.workload.addClient(createConsumer(checked, region));

@@ -16,6 +16,8 @@ import java.util.stream.LongStream;
 
 /** Injects faults, and ends each after its duration. Faults may overlap. */
 final class FaultInjector {
+  static final int MAX_FLAP_PAUSE_MILLIS = 900;
+
   /**
    * The kinds of faults. Each run enables a random subset, so that rare combinations dominate some.
    */
@@ -160,7 +162,11 @@ final class FaultInjector {
               loop -> loop.setTaskDurationNanos(drawSeverity(1_000_000, 30_000_000)),
               loop -> loop.setTaskDurationNanos(0));
       case FLAP_PROCESS ->
-          repeatFault(Kind.PAUSE_PROCESS, node, drawSeverity(50, 900), drawSeverity(50, 1_000));
+          repeatFault(
+              Kind.PAUSE_PROCESS,
+              node,
+              drawSeverity(50, MAX_FLAP_PAUSE_MILLIS),
+              drawSeverity(50, 1_000));
       case SKEW_CLOCK -> changeLoop(node, this::skewClock, loop -> loop.setClockRate(1));
       case PAUSE_PROCESS -> changeLoop(node, SimulatedLoop::pause, SimulatedLoop::resume);
       case PAUSE_CORE_THREAD ->

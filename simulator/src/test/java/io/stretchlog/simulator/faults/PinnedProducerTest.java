@@ -9,8 +9,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 /** Producers with and without idempotence write through a broker that has one fault. */
 final class PinnedProducerTest {
@@ -18,29 +17,27 @@ final class PinnedProducerTest {
   private static final int MEAN_MESSAGE_INTERVAL_MILLIS = 10;
   private static final long MAX_IDEMPOTENT_WAIT_MILLIS = 3_000;
 
-  /**
-   * Apache Kafka replaces a broker that is silent for less than this, and its clients resend too.
-   */
-  private static final long LEASE_MILLIS = 10_000;
+  /** {@code mayResend} is set if the broker exits or answers no write for the whole lease. */
+  private record Case(Kind kind, long faultMillis, long maxPinnedWaitMillis, boolean mayResend) {}
 
-  private record Case(Kind kind, long faultMillis, long maxPinnedWaitMillis) {}
+  private static final List<Case> CASES =
+      List.of(
+          new Case(Kind.SLOW_LOOP, 20_000, 15_000, true),
+          new Case(Kind.PAUSE_PROCESS, 15_000, 12_000, true),
+          new Case(Kind.KILL, 5_000, 3_000, true),
+          new Case(Kind.PAUSE_PROCESS, 8_900, 10_000, false),
+          new Case(Kind.PAUSE_CORE_THREAD, 3_000, 5_000, false),
+          new Case(Kind.ISOLATE_NODE, 4_000, 9_000, false),
+          new Case(Kind.FLAP_PROCESS, 8_000, 5_000, false),
+          new Case(Kind.DROP_PACKETS, 8_000, 10_000, false));
 
-  @ParameterizedTest
-  @CsvSource({
-    "PAUSE_PROCESS, 8900, 10000",
-    "PAUSE_CORE_THREAD, 3000, 5000",
-    "ISOLATE_NODE, 4000, 9000",
-    "FLAP_PROCESS, 8000, 5000",
-    "SLOW_LOOP, 20000, 15000",
-    "DROP_PACKETS, 8000, 10000",
-    "PAUSE_PROCESS, 15000, 12000",
-    "KILL, 5000, 3000"
-  })
-  void producerWithoutIdempotenceOnlyWaits(Kind kind, long faultMillis, long maxPinnedWaitMillis) {
-    Case testCase = new Case(kind, faultMillis, maxPinnedWaitMillis);
+  /** The cases run in parallel with seed 0. A failure's number is the index of its case. */
+  @Test
+  void producerWithoutIdempotenceOnlyWaits() {
     Scenario.Factory factory =
-        (seed, isTracePrinted) -> new FaultScenario(testCase, seed, isTracePrinted);
-    assertThat(SeedRunner.runTestSeeds(factory, LongStream.of(0)).failures()).isEmpty();
+        (index, isTracePrinted) -> new FaultScenario(CASES.get((int) index), 0, isTracePrinted);
+    assertThat(SeedRunner.runTestSeeds(factory, LongStream.range(0, CASES.size())).failures())
+        .isEmpty();
   }
 
   private static final class FaultScenario implements Scenario {
@@ -80,7 +77,7 @@ final class PinnedProducerTest {
       cluster.scheduler.runForMillis(testCase.faultMillis() + 8_000);
       checked.healAndVerify();
 
-      if (testCase.kind() != Kind.KILL && pinnedWaitMillis.getMax() <= LEASE_MILLIS) {
+      if (!testCase.mayResend()) {
         assertThat(checked.registry.getBatches())
             .filteredOn(batch -> !batch.duplicateOffsets.isEmpty() || precedesPredecessor(batch))
             .as("duplicated or reordered batches")
