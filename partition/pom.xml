@@ -21,6 +21,7 @@
     <dependency><groupId>io.stretchlog</groupId><artifactId>stretchlog-storage</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
     <dependency><groupId>io.stretchlog</groupId><artifactId>stretchlog-transport</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
     <dependency><groupId>io.stretchlog</groupId><artifactId>stretchlog-replication</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+    <dependency><groupId>org.jetbrains.lincheck</groupId><artifactId>lincheck</artifactId><scope>test</scope></dependency>
   </dependencies>
 
   <build>

@@ -4,7 +4,7 @@ package io.stretchlog.kafka.api;
 @FunctionalInterface
 public interface RequestHandler {
   /**
-   * Starts to serve {@code request}, on the node's event loop and without blocking. An {@link
+   * Starts to serve {@code request}, on its registry's loop and without blocking. An {@link
    * org.apache.kafka.common.errors.ApiException} thrown before responding becomes the error
    * response; any other exception closes the client's connection.
    */

@@ -4,7 +4,7 @@ import java.util.List;
 import org.apache.kafka.common.Node;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which broker a client is told to use. Confined to the node's event loop. */
+/** Decides which broker a client is told to use. Confined to one event loop. */
 public interface RoutingView {
   /**
    * Returns the gateway of a Raft group for clients of {@code clientRegion}: that region's replica

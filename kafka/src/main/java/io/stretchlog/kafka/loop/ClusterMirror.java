@@ -62,6 +62,18 @@ public final class ClusterMirror implements ClusterState, MetadataSource {
       return;
     }
     isCatchingUp = true;
+    try {
+      applyPendingChanges();
+    } catch (RuntimeException e) {
+      // Inside a channel's pipeline it would close one connection, and leave a partial change.
+      loop.execute(() -> {
+        throw e;
+      });
+    }
+    isCatchingUp = false;
+  }
+
+  private void applyPendingChanges() {
     // The lease covers the images that were published before it was checked.
     boolean isLeaseHeld = source.holdsLease();
     for (Runnable change = pendingChanges.poll(); change != null; change = pendingChanges.poll()) {
@@ -71,7 +83,6 @@ public final class ClusterMirror implements ClusterState, MetadataSource {
       isLeaseConfirmed = isLeaseHeld;
       notifyLeaseListeners();
     }
-    isCatchingUp = false;
   }
 
   private void installImage(MetadataImage newImage, MetadataDelta delta) {

@@ -5,9 +5,8 @@ import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Bounds the time for which newly read requests run in one iteration of the node's event loop, so
- * that a burst of them delays other clients, but not replication or health probes. Confined to that
- * loop.
+ * Bounds the time for which newly read requests run in one iteration of an event loop, so that a
+ * burst of them delays other clients, but not replication or health probes. Confined to that loop.
  */
 final class RequestScheduler {
   static final long MAX_INLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalPins {
   private static final long RENEWAL_INTERVAL_MILLIS = 250;
+  private static final long STALL_POLL_MILLIS = 5;
 
   /** Apache Kafka's default {@code broker.session.timeout.ms}, plus the measurement's error. */
   static final long MAX_ABSENCE_NANOS =
@@ -71,6 +72,11 @@ public final class LocalPins {
   }
 
   private void runTick() {
+    if (health.hasStalledLoop()) {
+      // A stall of any loop counts like a pause of the process, in which no tick runs.
+      loop.scheduleMillis(STALL_POLL_MILLIS, this::runTick);
+      return;
+    }
     loop.scheduleMillis(RENEWAL_INTERVAL_MILLIS, this::runTick);
     lastLongAbsenceNanos = getLastLongAbsenceNanos();
     long nowNanos = loop.nanoTime();
@@ -80,7 +86,7 @@ public final class LocalPins {
       lastPauseNanos = nowNanos;
     }
     lastTickNanos = nowNanos;
-    if (!health.hasLostAllSessions() && !health.hasStalledLoop()) {
+    if (!health.hasLostAllSessions()) {
       lastPresenceNanos = nowNanos;
     }
     updateMode();

@@ -23,7 +23,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * Leaves a producer without idempotence at a broker that is no longer a gateway, while that broker
- * may still answer its writes. Confined to the node's event loop. See {@link LocalPins}.
+ * may still answer its writes. Confined to one event loop. See {@link LocalPins}.
  */
 public final class PinnedRouting {
   /**

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lists the brokers of other regions to Kafka's admin tools, at the address of a local broker,
  * which answers for them. An admin client that needs a broker id which Metadata omits only repeats
- * Metadata until its timeout. Confined to the node's event loop. See journal/admin-tools.md.
+ * Metadata until its timeout. Confined to one event loop. See journal/admin-tools.md.
  */
 public final class BrokerAliases {
   private static final String REASSIGNMENT_TOOL_CLIENT_ID = "reassign-partitions-tool";

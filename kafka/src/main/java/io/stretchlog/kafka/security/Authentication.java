@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The identity of one connection. It is fixed before the first request other than ApiVersions and
  * the SASL requests. A client whose credential expires may authenticate again, as the same user.
- * Changed only on the node's event loop.
+ * Changed only on the connection's loop.
  */
 public final class Authentication {
   private final Map<String, SaslMechanism> mechanisms;

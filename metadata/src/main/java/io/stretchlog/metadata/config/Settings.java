@@ -151,7 +151,11 @@ public final class Settings {
 
   // Section: kafka
 
-  /** See docs/threading.md and journal/client-loops.md. */
+  /**
+   * Three loops raised the rate with a p99 under 100 ms from 10,000 to 40,000 messages/s (medians),
+   * for about half more CPU. Off until the promise check has passed with them; set it for a broker
+   * whose core loop is saturated. See journal/client-loops.md.
+   */
   public static final Setting<Integer> BROKER_CLIENT_LOOPS =
       register(
           Setting.ofInt(

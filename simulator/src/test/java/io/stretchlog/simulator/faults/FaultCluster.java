@@ -83,6 +83,11 @@ final class FaultCluster {
     base.clientLoopCounts = () -> counts.nextInt(4);
   }
 
+  /** Gives each later start of a broker {@code loopCount} client loops. */
+  void setClientLoopCount(int loopCount) {
+    base.clientLoopCounts = () -> loopCount;
+  }
+
   /** Starts all nodes, and runs until every broker serves and knows the offsets topic. */
   void start() {
     restartStoppedNodes();
