@@ -125,7 +125,7 @@ public final class PartitionHost implements Partitions {
     int generation = assignedGenerations.getGeneration(groupId, nodeId);
     GroupStatus status = groups.getStatus(groupId);
     if (status != null) {
-      for (ReplicaId member : PartitionReplica.listMembers(status)) {
+      for (ReplicaId member : ReplicaMembers.listMembers(status)) {
         if (member.nodeId() == nodeId) {
           generation = Math.max(generation, member.generation());
         }
@@ -197,7 +197,7 @@ public final class PartitionHost implements Partitions {
     replicas.put(groupId, replica);
     logsById.put(groupId, replica);
     groups.openGroup(groupId, self, initialVoters, preferredLeaderNodeId, replica);
-    replica.discardInheritedLogIfUnsafe();
+    replica.getInheritedLog().discardIfUnsafe();
     replica.startPublishing();
   }
 

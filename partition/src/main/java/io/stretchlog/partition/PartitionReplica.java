@@ -11,8 +11,6 @@ import io.stretchlog.partition.proto.PartitionProto.LocalProgress;
 import io.stretchlog.partition.proto.PartitionProto.PartitionSnapshot;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.records.BatchHeader;
-import io.stretchlog.records.BatchRecords;
-import io.stretchlog.replication.api.GroupStatus;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.replication.api.StateMachine;
 import io.stretchlog.storage.api.OffsetRange;
@@ -26,13 +24,11 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The local replica of one partition: applies committed commands to the replicated {@link
- * PartitionState} and to the log. Its gaps are never stored: they are the committed offsets that
- * the log does not cover, which stays correct after any crash. An idle replica has no timer.
+ * PartitionState} and to the log. An idle replica has no timer.
  */
 final class PartitionReplica implements StateMachine, BackfillReplica {
   static final long NO_TERM = -1;
@@ -56,6 +52,8 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   private final AppendListeners listeners = new AppendListeners();
   private final CompactionProgress compaction = new CompactionProgress();
   private final AppendTimeline timeline = new AppendTimeline();
+  private final ReplicaGaps gaps = new ReplicaGaps(this);
+  private final InheritedLog inheritedLog = new InheritedLog(this);
   private final ReadLease readLease;
   private final PublishedReplica published;
   private PartitionLog log;
@@ -67,19 +65,6 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   private volatile PartitionSettings settings;
   private long leaderTerm = NO_TERM;
   private volatile boolean isDeleted;
-
-  private boolean isGapCheckScheduled;
-
-  /** Whether the log may hold records that no tombstone mark has waited for. */
-  private boolean hasInheritedLog = true;
-
-  /** The last tombstone mark for which {@link #discardInheritedLogIfUnsafe} has checked the log. */
-  private long checkedMarkOffset;
-
-  /** The last index applied without a gap, and the end offset at that index. */
-  private long lastGapFreeIndex;
-
-  private long lastGapFreeOffset;
 
   /** The value of {@link #getGapFreeIndex}. */
   private long gapFreeIndex = Long.MAX_VALUE;
@@ -123,7 +108,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   private PartitionLog openLog() {
     PartitionLog opened = services.segments().openLog(groupId);
     opened.setSegmentBytes(settings.getSegmentFileBytes());
-    opened.setDamageListener(this::handleNewGaps);
+    opened.setDamageListener(gaps::handleNewGaps);
     return opened;
   }
 
@@ -140,12 +125,12 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
           state.applyControlCommand(index, parseMessage(ControlCommand.parser(), command));
       if (state.getLogStartOffset() > log.getStartOffset()) {
         log.deleteBefore(state.getLogStartOffset());
-        updateGapFreeIndex();
+        gaps.updateGapFreeIndex();
       }
       if (archive != null) {
         archive.deleteExpiredBlocks();
       }
-      discardInheritedLogIfUnsafe();
+      inheritedLog.discardIfUnsafe();
       return result;
     }
     lowerLogStartToStateEnd();
@@ -172,16 +157,8 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     boolean mayBeCompacted = baseOffset < log.getUndamagedEndOffset() && mayBeCompacted();
     if (!mayBeCompacted || baseOffset < log.getStartOffset() || log.isCovered(baseOffset)) {
       log.append(baseOffset, batch);
-    } else if (!isGapCheckScheduled) {
-      // One check for all entries of a replay.
-      isGapCheckScheduled = true;
-      updateGapFreeIndex();
-      services
-          .loop()
-          .execute(() -> {
-            isGapCheckScheduled = false;
-            handleNewGaps();
-          });
+    } else {
+      gaps.scheduleCheck();
     }
   }
 
@@ -211,11 +188,8 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   @Override
   public byte[] takeSnapshot() {
     LocalProgress.Builder progress =
-        LocalProgress.newBuilder()
-            .setDiskId(self.diskId())
-            .setGeneration(self.generation())
-            .setGapFreeIndex(lastGapFreeIndex)
-            .setGapFreeOffset(lastGapFreeOffset);
+        LocalProgress.newBuilder().setDiskId(self.diskId()).setGeneration(self.generation());
+    gaps.writeProgress(progress);
     timeline.writeSamples(progress);
     return state.buildSnapshot().setLocalProgress(progress).build().toByteArray();
   }
@@ -226,8 +200,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     // The stored snapshot may be one that a leader sent.
     LocalProgress progress = parsed.getLocalProgress();
     if (progress.getDiskId() == self.diskId() && progress.getGeneration() == self.generation()) {
-      lastGapFreeIndex = progress.getGapFreeIndex();
-      lastGapFreeOffset = progress.getGapFreeOffset();
+      gaps.recordGapFreePosition(progress.getGapFreeIndex(), progress.getGapFreeOffset());
     }
     loadSnapshot(parsed);
   }
@@ -235,11 +208,10 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   @Override
   public void installSnapshot(long appliedIndex, long snapshotIndex, byte[] snapshot) {
     if (!hasGaps()) {
-      lastGapFreeIndex = appliedIndex;
-      lastGapFreeOffset = state.getEndOffset();
+      gaps.recordGapFreePosition(appliedIndex, state.getEndOffset());
     }
     loadSnapshot(parseMessage(PartitionSnapshot.parser(), snapshot));
-    discardInheritedLogIfUnsafe();
+    inheritedLog.discardIfUnsafe();
     publishView();
     listeners.notifyListeners(groupId);
   }
@@ -250,14 +222,13 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     // The state's end assigns the offsets if this copy is ever the only one, so it is the limit.
     long startOffset = parseMessage(PartitionSnapshot.parser(), snapshot).getLogStartOffset();
     log.deleteBefore(Math.min(startOffset, state.getEndOffset()));
-    updateGapFreeIndex();
+    gaps.updateGapFreeIndex();
     publishView();
     return log.syncBatches() && (archive == null || archive.getLog().syncBatches());
   }
 
   private void loadSnapshot(PartitionSnapshot snapshot) {
-    // Entries that were inherited in the WAL may have been applied since the last check.
-    hasInheritedLog = true;
+    inheritedLog.markUnchecked();
     state = new PartitionState(snapshot);
     timeline.restoreSamples(snapshot.getLocalProgress());
     log.deleteBefore(state.getLogStartOffset());
@@ -266,27 +237,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
         || services.segments().containsLog(SegmentStore.getAuxiliaryLogId(groupId))) {
       openArchive().deleteExpiredBlocks();
     }
-    handleNewGaps();
-  }
-
-  /**
-   * Discards the records that a joining replica found on its disk or has replayed, once tombstones
-   * have been marked for removal. The mark did not wait for that copy, so it may hold values whose
-   * tombstones no member has any more. A replica that has never voted holds no copy that a commit
-   * counted on.
-   */
-  void discardInheritedLogIfUnsafe() {
-    long markOffset = state.getCleanup().getTombstoneMark().getOffset();
-    boolean isReplayedMark =
-        markOffset > checkedMarkOffset && !services.groups().hasCaughtUp(groupId);
-    if (!(hasInheritedLog || isReplayedMark) || markOffset <= state.getLogStartOffset()) {
-      return;
-    }
-    checkedMarkOffset = markOffset;
-    hasInheritedLog = false;
-    if (log.getSizeBytes() > 0 && isJoining()) {
-      replaceLog(state.getLogStartOffset());
-    }
+    gaps.handleNewGaps();
   }
 
   /**
@@ -302,47 +253,19 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     }
   }
 
-  private void replaceLog(long startOffset) {
+  void replaceLog(long startOffset) {
     services.backfill().cancelGaps(groupId);
     log.delete();
     log = openLog();
     log.deleteBefore(startOffset);
-    handleNewGaps();
+    gaps.handleNewGaps();
   }
 
-  /** A replica's generation exceeds that of each voter that preceded it in its region. */
-  private boolean isJoining() {
-    GroupStatus status = services.groups().getStatus(groupId);
-    return status != null
-        && Stream.concat(status.voters().stream(), status.outgoingVoters().stream())
-            .noneMatch(voter ->
-                voter.region().equals(self.region()) && voter.generation() >= self.generation());
+  boolean isJoining() {
+    return ReplicaMembers.isJoining(services.groups().getStatus(groupId), self);
   }
 
-  void handleNewGaps() {
-    if (isDeleted) {
-      return;
-    }
-    List<OffsetRange> gaps = getLogGaps();
-    if (!gaps.isEmpty()) {
-      compaction.recordGap(gaps.getFirst().fromOffset());
-      services.backfill().scheduleGaps(this);
-    }
-    if (archive != null) {
-      services.backfill().scheduleGaps(archive);
-    }
-    updateGapFreeIndex();
-  }
-
-  void updateGapFreeIndex() {
-    List<OffsetRange> gaps = getLogGaps();
-    long index = Long.MAX_VALUE;
-    if (archive != null && !archive.getLogGaps().isEmpty()) {
-      index = 0;
-    } else if (!gaps.isEmpty()) {
-      // The index of an arbitrary offset is not known, so damage to older data counts as index 0.
-      index = gaps.getFirst().fromOffset() >= lastGapFreeOffset ? lastGapFreeIndex : 0;
-    }
+  void setGapFreeIndex(long index) {
     if (index != gapFreeIndex) {
       gapFreeIndex = index;
       services.groups().onGapsChanged(groupId);
@@ -439,60 +362,19 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   @Override
   public void abandonGaps(List<OffsetRange> ranges, Runnable onDurable) {
-    abandonLogGaps(
+    gaps.abandonLogGaps(
         ranges, archive == null ? onDurable : () -> openArchive().abandonGaps(ranges, onDurable));
-  }
-
-  /** Covers the gaps without records, like a compacted range. The other replicas copy that. */
-  private void abandonLogGaps(List<OffsetRange> ranges, Runnable onDurable) {
-    List<OffsetRange> lost = OffsetRange.intersectRanges(getLogGaps(), ranges);
-    if (isDeleted || lost.isEmpty()) {
-      onDurable.run();
-      return;
-    }
-    OffsetRange gap = lost.getFirst();
-    // Without a last batch, a consumer would never reach the end offset.
-    List<StoredBatch> batches =
-        gap.toOffset() == state.getEndOffset()
-            ? List.of(BatchRecords.createEmptyBatch(gap.toOffset() - 1))
-            : List.of();
-    log.backfill(
-        gap.fromOffset(),
-        gap.toOffset(),
-        batches,
-        () -> {
-          if (!isDeleted) {
-            services.backfill().cancelGaps(groupId);
-            handleNewGaps();
-          }
-          abandonLogGaps(lost.subList(1, lost.size()), onDurable);
-        });
   }
 
   @Override
   public List<Integer> getSourceNodeIds() {
-    GroupStatus status = services.groups().getStatus(groupId);
-    if (status == null) {
-      return List.of();
-    }
-    return listMembers(status).stream()
-        .map(ReplicaId::nodeId)
-        .filter(nodeId -> nodeId != self.nodeId())
-        .distinct()
-        .toList();
+    return ReplicaMembers.listOtherNodeIds(services.groups().getStatus(groupId), self);
   }
 
   @Override
   public void onBackfilled(long sizeBytes) {
     compaction.addDirtyBytes(sizeBytes);
-    updateGapFreeIndex();
-  }
-
-  static List<ReplicaId> listMembers(GroupStatus status) {
-    return Stream.of(status.voters(), status.outgoingVoters(), status.learners())
-        .flatMap(List::stream)
-        .distinct()
-        .toList();
+    gaps.updateGapFreeIndex();
   }
 
   /** Readers that wait at the end must continue on another replica. */
@@ -588,8 +470,9 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   /** Returns the end of the gap-free prefix of the committed log. */
   long getGapFreeOffset() {
-    List<OffsetRange> gaps = hasGaps() ? getLogGaps() : List.of();
-    return Math.min(getEndOffset(), gaps.isEmpty() ? Long.MAX_VALUE : gaps.getFirst().fromOffset());
+    List<OffsetRange> ranges = hasGaps() ? getLogGaps() : List.of();
+    return Math.min(
+        getEndOffset(), ranges.isEmpty() ? Long.MAX_VALUE : ranges.getFirst().fromOffset());
   }
 
   /**
@@ -632,6 +515,18 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   ReplicaId getSelf() {
     return self;
+  }
+
+  ReplicaGaps getGapTracker() {
+    return gaps;
+  }
+
+  InheritedLog getInheritedLog() {
+    return inheritedLog;
+  }
+
+  @Nullable ProducerArchive findArchive() {
+    return archive;
   }
 
   PartitionState getState() {

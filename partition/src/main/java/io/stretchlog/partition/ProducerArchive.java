@@ -45,7 +45,7 @@ final class ProducerArchive implements BackfillReplica {
     services = replica.getServices().archives();
     logId = SegmentStore.getAuxiliaryLogId(replica.getGroupId());
     log = replica.getServices().segments().openLog(logId);
-    log.setDamageListener(replica::handleNewGaps);
+    log.setDamageListener(replica.getGapTracker()::handleNewGaps);
     index = new ArchiveIndex(replica.getServices().loop(), log, services.availableFilterBytes());
   }
 
@@ -60,7 +60,7 @@ final class ProducerArchive implements BackfillReplica {
     if (startOffset > log.getStartOffset()) {
       log.deleteBefore(startOffset);
       index.releaseFiltersBelow(startOffset);
-      replica.updateGapFreeIndex();
+      replica.getGapTracker().updateGapFreeIndex();
     }
   }
 
@@ -124,7 +124,7 @@ final class ProducerArchive implements BackfillReplica {
     List<OffsetRange> lost = OffsetRange.intersectRanges(getLogGaps(), ranges);
     if (replica.isDeleted() || lost.isEmpty()) {
       replica.getServices().backfill().cancelGaps(logId);
-      replica.handleNewGaps();
+      replica.getGapTracker().handleNewGaps();
       onDurable.run();
       return;
     }
@@ -162,7 +162,7 @@ final class ProducerArchive implements BackfillReplica {
 
   @Override
   public void onBackfilled(long sizeBytes) {
-    replica.updateGapFreeIndex();
+    replica.getGapTracker().updateGapFreeIndex();
   }
 
   /** No client may read an archive, so it always needs a lease and never gets one. */

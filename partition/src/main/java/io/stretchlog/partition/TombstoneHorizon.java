@@ -56,7 +56,7 @@ final class TombstoneHorizon {
     }
     if (!state.hasPendingTombstoneMark()) {
       List<ReplicaId> otherMembers =
-          PartitionReplica.listMembers(status).stream()
+          ReplicaMembers.listMembers(status).stream()
               .filter(member -> !member.equals(replica.getSelf()))
               .toList();
       client.confirmNoReplica(
@@ -77,7 +77,7 @@ final class TombstoneHorizon {
     if (status.configurationIndex() <= INITIAL_CONFIGURATION_INDEX) {
       return List.of();
     }
-    List<ReplicaId> members = PartitionReplica.listMembers(status);
+    List<ReplicaId> members = ReplicaMembers.listMembers(status);
     return members.stream()
         .flatMap(member -> locator.getBrokerNodeIds(member.region()).stream())
         .filter(nodeId -> members.stream().noneMatch(member -> member.nodeId() == nodeId))
