@@ -21,7 +21,7 @@ not measured separately.** Client TLS handshakes also left the loop; that is unm
 
 Every run passed the checker, and every run was overloaded (p99 of 16 to 25 s). The threads buy 15% of rate for 27%
 more CPU per message, so they stay off by default. The load generators' twelve threads were saturated too, so these
-are lower bounds. Partitions sharded over several loops, and several processes per machine, are not built.
+are lower bounds.
 
 ## Separate machines saturate their network first
 
@@ -32,3 +32,50 @@ Three 8-core brokers acknowledged 57,000 and 63,000/s of 80,000 offered, with th
 - Plain TCP from each broker's machine to its two peers and its client machine carried 141, 167 and 436 MB/s. At a
   fan-out of 4 a broker sends about 2.2 MB/s per 1,000 messages/s, so the slowest allows 64,000/s. Its replication
   connections retransmitted 3 and 8% of their bytes.
+
+## Several loops in a broker, or several brokers in a JVM
+
+The second is a prototype of 37 lines: commit `2db31f2e`, removed by the next. `BROKERS_SHARE_JVM=1` makes that commit's harness use
+it. The first is described in [client loops](client-loops.md), [replica loops](replica-loops.md) and [storage](storage-loops.md).
+
+`harness/capacity.py` on `2db31f2e` with the limit of `broker.replica_loops` raised, on an otherwise idle 32-core machine: tmpfs, peer TLS,
+6 GiB and 8 cores per region, 15 s of warm-up, 3 s measured per step. **One run each**; all passed the checker, without an election.
+
+| Acknowledgement p50 / p99 in ms | 40,000/s | 70,000 | 100,000 | 133,000 | Batches/s at 133,000 | µs per message there |
+| --- | --- | --- | --- | --- | --- | --- |
+| Four brokers per JVM, each topic on one, G1 | 47 / 76 | 49 / 82 | 52 / 94 | 68 / 134 | 126,195 | 108 |
+| Three client and three replica loops, G1 | 49 / 78 | 53 / 106 | 59 / 115 | 81 / 176 | 125,031 | 107 |
+| The same with ZGC, on a contended host | 56 / 76 | 71 / 116 | 96 / 174 | 297 / 2,671 | 99,316 | 122 |
+| Kafka, G1, no fsync, no TLS | 958 / 1,221 | 1,302 / 1,556 | | | | |
+
+**The loops did not beat the prototype.** They cost the same CPU, and their p99 is 20 to 40 ms higher from 70,000/s on. They stay, because they keep one
+id, one port, one WAL and one failure domain, and because they have headroom: the busiest loop took 0.58 cores, against the
+prototype's 0.83. The design's estimate of 129 µs was too high.
+
+| Cores per broker at 133,000/s, G1 | Client loops | Replica loops | Core loop | Collector | Segment threads | WAL thread | Compiler |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Loops | 1.36 | 1.32 | 0.60 | 0.64 | 0.43 | 0.17 | 0.14 |
+| Prototype | | | 3.15 | 0.68 | 0.52 | 0.22 | 0.10 |
+
+No thread is saturated, so the tail is not queueing for CPU. Untested suspects: collector pauses, the hand-offs' poll intervals,
+and the Produce window, of which the prototype has four.
+
+**Wrong guess:** WAL writes would need pacing once three loops flush independently. The WAL thread took less than the prototype's four, so none was built.
+
+## The collector, with one loop
+
+Same commit and method, but two clusters at once on 16 cores each, with the halves swapped in the second run.
+
+| p99 in ms; µs per message | 20,000/s | 30,000 | 40,000 |
+| --- | --- | --- | --- |
+| ZGC | 84, 105; 177, 182 | 371, 274; 180, 123 | 262, 274; 113, 109 |
+| G1 | 82, 69; 186, 163 | 167, 118; 148, 122 | 248, 215; 124, 105 |
+
+G1 has the lower p99 near the loop's limit, and no clear difference in CPU. The heaps are not equal: this machine gives huge pages to G1's anonymous memory,
+and not to ZGC's shared memory. The default is unchanged, because ZGC had the lower p99 [at low load](broker-memory.md#g1-against-zgc).
+
+## Cost reductions
+
+In a profile of two replica loops on a busy machine, the search of all partitions for each Raft message's abandonment check had 32 of 587 samples.
+The metadata image now indexes the recovered groups, which are normally none (`272e5174`). Unlike a cache per loop, that needs no invalidation and
+no lock. **Its gain was not timed.** The next largest were `ProducerTable.admitBatch` (23 samples) and `EntryRing` (25); neither was changed.
