@@ -348,13 +348,15 @@ class MoveTest {
             .getImage()
             .getNode(getSibling(partition.findReplicaInRegion("b").nodeId()))
             .toReplicaId(9);
-    leader.execute(() ->
-        assertThat(
-                leader
-                    .getGroups(partition.groupId())
-                    .changeMembership(
-                        partition.groupId(), partition.replicas(), List.of(foreignReplica)))
-            .isNull());
+    leader
+        .getOwnerLoop(partition.groupId())
+        .execute(() ->
+            assertThat(
+                    leader
+                        .getGroups(partition.groupId())
+                        .changeMembership(
+                            partition.groupId(), partition.replicas(), List.of(foreignReplica)))
+                .isNull());
     cluster.waitUntil(
         "the audit reports the drift",
         () -> cluster.getProcess(1002).controller().getLocalStatus().driftCount() == 1,
