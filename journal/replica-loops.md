@@ -43,6 +43,25 @@ simulator itself:
 Two schedules of `RollbackTest` failed on a replica loop. Over 60 seeds they fail as often without it (15 and 24 times) as with it
 (18 and 21), because they depend on who wins an election and when. They run only without it.
 
+## Real processes
+
+| Run | Result |
+| --- | --- |
+| `FaultSuiteTest`, `StockClientsTest`, `MonitoringTest` and `LagAndLoadTest`, with 2 replica and 2 client loops | Pass |
+| The short promise check with 2 replica loops and assertions, on 4 of the 12 cores that it needs | Fails: 125 sends and one consumer timed out. No loss or wrong answer in 201,601 acknowledgements, and no failed assertion. There was no control run. |
+
+In that check, three brokers took their clients 90 to 100 s after their start. The likely cause: the wait for leaders counted 150 polls
+of 20 ms, and each poll had become a round trip to starved loops. It now has a deadline, and a test; the check was not repeated.
+
+## Why the default is 0
+
+The promise check has not passed with these loops. And with `-Dstretchlog.replicaLoops=2`, two simulated scenarios miss their bounds:
+
+| Scenario | Miss |
+| --- | --- |
+| `NodeOverloadTest`, with the CPU of one broker overloaded | 18 elections, where none is allowed |
+| `DegradationTest`, seed 0, with slow tasks on a core loop | A producer waits 3,012 ms, against a bound of 3,000 |
+
 ## Not measured
 
 No rate or CPU figure exists for these loops yet: they were built on a shared machine, with four cores for three brokers and their

@@ -88,7 +88,7 @@ class GateTest extends GateFixture {
     for (int step = 0; step < 100; step++) {
       cluster.scheduler.runForMillis(50);
       if (broker.getAgent().isServing()
-          && broker.getPartitionNode().getStats().backfill().partitionCount() > 0) {
+          && cluster.getProcess(1).getPartitionStats().backfill().partitionCount() > 0) {
         readyButBehindCount++;
         assertThat(getState(permitId)).isEqualTo(State.RECOVERING);
         assertThat(getState(otherId)).isEqualTo(State.WAITING);
@@ -616,8 +616,8 @@ class GateTest extends GateFixture {
     cluster.scheduler.setAfterStep(() -> {
       NodeStatus status = broker.getReplication().getHealth().getStatus(1);
       if (status.isServingClients() && withheldShareCounts.add(status.withheldShareCount())) {
-        assertThat(broker.getPartitionNode().getStats().backfill().partitionCount()).isZero();
-        assertThat(broker.getPartitionNode().getStats().backfill().copiedBytes()).isPositive();
+        assertThat(cluster.getProcess(1).getPartitionStats().backfill().partitionCount()).isZero();
+        assertThat(cluster.getProcess(1).getPartitionStats().backfill().copiedBytes()).isPositive();
         assertThat(getState(permitId)).isEqualTo(State.RECOVERING);
       }
     });
