@@ -62,7 +62,18 @@ The promise check has not passed with these loops. And with `-Dstretchlog.replic
 | `NodeOverloadTest`, with the CPU of one broker overloaded | 18 elections, where none is allowed |
 | `DegradationTest`, seed 0, with slow tasks on a core loop | A producer waits 3,012 ms, against a bound of 3,000 |
 
-## Not measured
+Both pass without replica loops. Their causes have not been examined.
 
-No rate or CPU figure exists for these loops yet: they were built on a shared machine, with four cores for three brokers and their
-clients. The estimate is 38,000 messages/s per replica loop at half a core.
+## Rate
+
+One run of `harness/capacity.py` at `2db31f2e`, with 3 client and 3 replica loops, G1, tmpfs, peer TLS and 8 cores per broker. Each step
+measured only 3 s, and that commit did not yet count a replica loop's delay toward health, so these figures are a first indication.
+
+| Messages/s | 40,000 | 70,000 | 100,000 | 133,000 |
+| --- | --- | --- | --- | --- |
+| Acknowledgement p99 | 78 ms | 106 ms | 115 ms | 176 ms |
+| The same for four brokers in one JVM | 76 ms | 82 ms | 94 ms | 134 ms |
+
+One loop had 215 to 248 ms at 40,000. At 133,000 the checker passed, without an election, at 107 µs per message. A broker's replica
+loops then took 1.32 cores, its client loops 1.36, its core loop 0.60 and the collector 0.64. No loop was saturated, so the p99 misses
+its target of 100 ms for another reason, perhaps the hand-offs or the collector. The gain of replica loops alone was not measured.
