@@ -151,3 +151,8 @@ leaderships counts, and the longest wait from the second failure on was 0.5 s (o
 `outage-at-peak` has nine brokers. The survivors waited 0.6 s at the failure and **11.8 s** after the return, which caused 87 elections. The three
 returning brokers started at 6.3 MB/s each, on a link with 2.8 MB/s to spare. In `PeakOutageTest`, that costs 0.8 s; starting at 2.1 MB/s, 0.54 s; with a minimum of 1 MB/s
 too, 0.28 s. The slower start overshot in one case of `BacklogPriorityTest`, so the rate is now halved at a rise of 100 ms instead of 150. The price is 1.6 s more to reach 6.3 MB/s.
+
+**That did not fix real TCP.** With the slower start and the last pacing limit, a smaller variant (32 KB messages, 120 partitions, four cores of a busy machine, one run) still
+waited 13 s. Its goodput was 15 to 17 MB/s for 15 s after the return, of 19.4 offered, and no election preceded the return of leaderships. So either admission or the
+sockets' limits left the survivors' link underused. The untested guess is that the survivors follow the lag to the returned region, whose links carry its catch-up.
+No earlier build ran this case, so these changes may have caused it.
