@@ -121,6 +121,7 @@ class PromiseCheck:
         command = ["env", f"LD_PRELOAD={self._arguments.librdkafka}"]
         command += create_command("clients.py", self._config_directory, machine.region)
         command += [str(machine.output_directory), f"--java-rate={self._arguments.java_rate}"]
+        command += ["--transactions"] if self._arguments.transactions else []
         return machine.start_process(command, "clients.log")
 
     def _apply_outside_faults(self, end_s: int) -> None:
@@ -180,6 +181,7 @@ def main() -> int:
     parser.add_argument("--brokers-per-region", type=int, default=2)
     parser.add_argument("--java-rate", type=float, default=100, help="messages/s in each region")
     parser.add_argument("--librdkafka", default="", help="absolute path of another librdkafka.so")
+    parser.add_argument("--transactions", action="store_true", help="add transactional copy jobs")
     arguments = parser.parse_args()
     os.environ.update(find_build())
     os.environ.setdefault("STRETCHLOG_JVM_OPTIONS", JVM_OPTIONS)

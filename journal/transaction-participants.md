@@ -55,6 +55,10 @@ aborted ranges before it reads the log, since a range is removed once every memb
 `simulator/run-seeds --transactions 1 416` passed at the first attempt. The model clients send one request at a time, so only
 `ParticipantWriterTest` and the real clients pipeline batches.
 
+The history checker's librdkafka jobs ran for 55 s against a local cluster, with a region cut and a broker kill: 199 commits, 28
+fences, no violation. The one `check_promises.py --transactions` run had four shared cores. It had 7,405 elections and no commit,
+and so shows nothing.
+
 ## Not built
 
 The limits are per partition. Nothing bounds the indexes of a whole broker, and no metric shows the number of aborted ranges.

@@ -17,9 +17,9 @@ import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 
 /**
- * Creates the user {@code application}, which may use every topic and group but not write to the
- * topic {@code idle}, and gives its certificate the same rights. Argument: its password file.
- * Standard input: a super user's properties.
+ * Creates the user {@code application}, which may use every topic, group and transactional id but
+ * not write to the topic {@code idle}, and gives its certificate the same rights. Argument: its
+ * password file. Standard input: a super user's properties.
  */
 public final class CreateUser {
   public static void main(String[] arguments) throws Exception {
@@ -34,6 +34,8 @@ public final class CreateUser {
         Stream.of(
                 createAcls(ResourceType.TOPIC, "*", AclOperation.ALL, AclPermissionType.ALLOW),
                 createAcls(ResourceType.GROUP, "*", AclOperation.ALL, AclPermissionType.ALLOW),
+                createAcls(
+                    ResourceType.TRANSACTIONAL_ID, "*", AclOperation.ALL, AclPermissionType.ALLOW),
                 createAcls(ResourceType.TOPIC, "idle", AclOperation.WRITE, AclPermissionType.DENY))
             .flatMap(Function.identity())
             .toList();

@@ -19,6 +19,7 @@ from operations import OperationsChecker
 from outages import Outages
 from retries import Anomaly, RetryChecker, may_have_timed_out
 from safety import SafetyChecker, check_sends
+from transaction_rules import check_transactions
 from waits import format_episodes
 
 
@@ -90,6 +91,7 @@ def main() -> int:
         results = pool.map_async(functools.partial(check_shard, directory), SHARDS, chunksize=1)
         events = read_events(directory, shard="")
         findings = check_cluster(events, results.get())
+    check_transactions(directory, findings)
     print("Faults:", format_counts(Counter(fault.name for fault in events.faults)))
     print("Client errors:", format_counts(events.errors))
     print("Counts:", format_counts(findings.counts))

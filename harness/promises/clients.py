@@ -9,6 +9,7 @@ import sys
 import time
 from pathlib import Path
 
+import transaction_rules
 from history import PARTITION_COUNT, RETENTION_MS, HistoryWriter, get_time_ms
 from machine import wait_until
 from record import Clients
@@ -31,6 +32,7 @@ TOPIC_OPTIONS = {
         "--set=segment.ms=1",
     ],
     "idle": ["--partitions=1000"],
+    transaction_rules.TOPIC: [f"--partitions={transaction_rules.PARTITION_COUNT}"],
 }
 
 
@@ -118,17 +120,17 @@ def create_topics_and_user(topology: Topology, region: str) -> None:
         subprocess.run(topology.create_command("topic", "create", name, *options), check=True)
 
 
-def start_group_member(
-    config: dict[str, object], directory: Path, region: str
+def start_current_librdkafka(
+    config: dict[str, object], script: str, *arguments: object
 ) -> subprocess.Popen[str]:
-    member = subprocess.Popen(
-        [sys.executable, SOURCE_DIRECTORY / "group_member.py", directory, region],
+    process = subprocess.Popen(
+        [sys.executable, SOURCE_DIRECTORY / script, *map(str, arguments)],
         stdin=subprocess.PIPE,
         env=os.environ | {"LD_PRELOAD": str(CURRENT_LIBRDKAFKA)},
         text=True,
     )
-    print(json.dumps(config, default=str), file=member.stdin, flush=True)
-    return member
+    print(json.dumps(config, default=str), file=process.stdin, flush=True)
+    return process
 
 
 def main() -> None:
@@ -140,6 +142,7 @@ def main() -> None:
     parser.add_argument(
         "--end", type=int, help="Unix time at which the faults end; default: from check_promises.py"
     )
+    parser.add_argument("--transactions", action="store_true", help="add transactional copy jobs")
     arguments = parser.parse_args()
     if not CURRENT_LIBRDKAFKA.exists():
         parser.error(f"{CURRENT_LIBRDKAFKA} is missing: run system-tests/clients/install")
@@ -164,9 +167,13 @@ def main() -> None:
     history = HistoryWriter(directory, region, "librdkafka")
     stop_file = directory / "stop"
     producers = Clients(config, history).start_producers(LIBRDKAFKA_RATE, stop_file)
-    member = start_group_member(config, directory, region)
+    member = start_current_librdkafka(config, "group_member.py", directory, region)
 
     end_s = arguments.end or topology.wait_for_schedule_times()[1]
+    copier = None
+    if arguments.transactions:
+        script = "transactional_clients.py"
+        copier = start_current_librdkafka(config, script, directory, region, end_s)
     time.sleep(max(0, end_s - time.time()))
     if not wait_until_in_sync(topology, region):
         history.write_event("unrecovered", get_time_ms())
@@ -180,6 +187,10 @@ def main() -> None:
     if member.poll() is not None:
         history.write_event("fatal", get_time_ms(), f"group_member_exit_code_{member.returncode}")
     member.terminate()
+    if copier is not None:
+        copier.communicate()
+        if copier.returncode != 0:
+            history.write_event("fatal", get_time_ms(), f"copier_exit_code_{copier.returncode}")
 
 
 if __name__ == "__main__":

@@ -53,8 +53,8 @@ def get_time_ms() -> int:
 class HistoryWriter:
     """Writes each line at once, so that killing the process loses no event."""
 
-    def __init__(self, directory: Path, region: str, source: str) -> None:
-        path = directory / f"{region}.{source}.{get_time_ms()}.history"
+    def __init__(self, directory: Path, region: str, source: str, suffix: str = "history") -> None:
+        path = directory / f"{region}.{source}.{get_time_ms()}.{suffix}"
         self._file = path.open("ab", buffering=0)
 
     def write_event(self, *fields: object) -> None:
