@@ -105,9 +105,9 @@ public final class SimulatedClient {
 
   public final Library library;
   public final String region;
+  public final int requestTimeoutMillis;
 
   private final SimulatedScheduler scheduler;
-  private final int requestTimeoutMillis;
   private final Metadata metadata = new SortedMetadata();
   private final SimulatedSelector selector;
   private final NetworkClient network;

@@ -123,7 +123,8 @@ final class ProtocolProducer extends ProtocolClient {
   }
 
   private void sendRequest(Node leader, List<PendingBatch> batches) {
-    ProduceRequestData request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+    ProduceRequestData request =
+        new ProduceRequestData().setAcks((short) -1).setTimeoutMs(getServerTimeoutMillis());
     Map<Uuid, PendingBatch> batchesByTopicId = new LinkedHashMap<>();
     for (PendingBatch pending : batches) {
       String topic = pending.queue.partition.topic();
@@ -142,6 +143,16 @@ final class ProtocolProducer extends ProtocolClient {
         ProduceRequest.builder(request),
         response -> handleResponse(batchesByTopicId, response));
     client.wakeUp();
+  }
+
+  /**
+   * Half of the Java producers send their own timeout, as the real one does, so that the gateway
+   * reports unknown outcomes in time. The other producers abandon a request that it still holds.
+   */
+  private int getServerTimeoutMillis() {
+    return client.library == SimulatedClient.Library.JAVA && client.requestTimeoutMillis % 2 == 0
+        ? client.requestTimeoutMillis
+        : 30_000;
   }
 
   private void handleResponse(Map<Uuid, PendingBatch> batchesByTopicId, ClientResponse response) {
