@@ -42,3 +42,11 @@ The longest waits of `PinnedProducerTest`'s workload in simulated seconds, over 
 ## What failed
 
 A loop that takes 14 ms per task, under 400 requests/s, answers no write at all, but its renewals still trickled out. Pinned producers waited up to 25.8 s in eight seeds. Treating a second pause as a degradation and limiting the handover to one lease gave 21.4 s, and no renewal in a handover 17.6 s. A late tick now renews nothing either, which took seed 0 from 15.7 to 11.9 s. Such a broker counts as silent, and its producers duplicate (70 batches in that seed).
+
+## Later checks
+
+Timings are from a busy machine.
+
+- **Slow tasks.** With 19 ms per task (`--degraded 0`), a broker needed 4.5 s for its first response, and two stored batches were unanswered when the pinned producer left after 9.4 s. Moving it within the scenario's 3 s would abandon more stored batches, so that fault now has the lease's bound, and an idempotent librdkafka producer keeps the 3 s.
+- **HAProxy.** Clients need up to 6 s after its close: @platformatic/kafka waited 12.6 and 15.6 s, which misses the 15 s, and Java 4.4 once 13.8 s. A close after 6.5 s kept the waits under 9.4 s, but the broker resumed within its 9 s and executed queued writes that the clients had resent, so it was reverted. The proxy now closes after 1.3 s again, and its duplicates are an open issue (`pause-behind-proxy-duplicates-records`). Connections through a `proxy_listener` are not pinned, because a pin would keep the client at the backup until the proxy cuts it off there too. For any other proxy, a resumed broker reads the socket's state, and discards the writes of a connection that is closed.
+- **Reordering in a handover.** `librdkafka-reordered-at-handover` reordered 375 of 9,576 messages, with a refresh every 200 ms. The other brokers cannot tell a periodic refresh from one that follows a refusal; a fix needs the degraded broker to report each client's handover.

@@ -2,6 +2,7 @@ package io.stretchlog.kafka;
 
 import static io.stretchlog.kafka.RawClient.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.stretchlog.health.NodeStatus.Reason;
 import io.stretchlog.kafka.pinning.BrokerPins;
@@ -145,6 +146,23 @@ class ProducerPinTest {
 
     failSecondBroker(Reason.UNRESPONSIVE, PinUpdate.Mode.SERVING, LEASE);
     Awaitility.await().until(() -> produceIdempotentBatch() == Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void resumedBrokerDiscardsTheWritesOfAPinnedProducerThatHasDisconnected() throws Exception {
+    assertThat(produceBatch()).isEqualTo(Errors.NONE);
+    // The broker's loop is busy until the connection is closed.
+    broker.runOnLoop(() -> {
+      producer.sendBatch("t", 0, createBatch(1));
+      assertThatCode(producer::close).doesNotThrowAnyException();
+      broker.health.lastAbsenceNanos = System.nanoTime();
+    });
+    broker.waitUntil(broker.pins.announcedKeys::isEmpty);
+
+    try (RawClient successor = broker.connect()) {
+      successor.identifyAs("librdkafka", "2.0.2");
+      assertThat(successor.produceBatch("t", 0, createBatch(1)).baseOffset()).isOne();
+    }
   }
 
   @Test

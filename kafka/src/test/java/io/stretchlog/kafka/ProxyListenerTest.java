@@ -2,6 +2,7 @@ package io.stretchlog.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.config.Cidr;
 import io.stretchlog.metadata.config.ProxyListenerConfig;
 import io.stretchlog.metadata.config.RegionConfig;
@@ -10,6 +11,7 @@ import io.stretchlog.metadata.config.Tuning;
 import java.net.InetSocketAddress;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import javax.net.SocketFactory;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -50,6 +52,20 @@ class ProxyListenerTest {
       client.sendBytes(createHeader(sourceHex));
       MetadataResponseData response = client.exchange(new MetadataRequestData(), 12);
       assertThat(response.brokers()).map(node -> node.nodeId()).containsExactly(expectedBrokerId);
+    }
+  }
+
+  @Test
+  void resumedBrokerDiscardsTheWritesOfAProducerBehindAProxy() throws Exception {
+    broker.createTopic(new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21)), Map.of()));
+    broker.runOnLoop(() -> broker.pins.isEnabled = true);
+    try (RawClient client = connectToProxyListener("127.0.0.0/8")) {
+      client.sendBytes(createHeader("0a010001"));
+      assertThat(client.produceBatch("t", 0, RawClient.createBatch(1)).errorCode()).isZero();
+      broker.runOnLoop(() -> broker.health.lastAbsenceNanos = System.nanoTime());
+
+      client.sendBatch("t", 0, RawClient.createBatch(1));
+      assertThat(client.isClosedByBroker()).isTrue();
     }
   }
 

@@ -96,11 +96,7 @@ public final class HaproxyConfig {
     return text.toString();
   }
 
-  /**
-   * The check is not /readyz, because a draining broker must keep its connections. 31 checks fail
-   * in 0.3 s if they are refused, and in 9.6 s if they time out. Until then, a paused broker may
-   * still answer writes that a producer without idempotence would duplicate.
-   */
+  /** The check is not /readyz, because a draining broker must keep its connections. */
   private static String formatListener(Route route, boolean followsDns) {
     return """
 
@@ -111,7 +107,7 @@ public final class HaproxyConfig {
       http-check expect status 200
       http-check connect port %d
       default-server%s on-marked-down shutdown-sessions
-      server broker %s check inter 300ms fastinter 10ms fall 31 on-marked-up shutdown-backup-sessions
+      server broker %s check inter 300ms fastinter 50ms fall 3 on-marked-up shutdown-backup-sessions
     """
         .formatted(
             formatName(route),

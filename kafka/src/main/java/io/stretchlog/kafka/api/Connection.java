@@ -33,6 +33,16 @@ public interface Connection {
     return false;
   }
 
+  /** Returns whether this connection came through the {@code proxy_listener}. */
+  default boolean isProxied() {
+    return false;
+  }
+
+  /** Returns whether the client or its proxy has disconnected. It costs a system call. */
+  default boolean isClosedByPeer() {
+    return false;
+  }
+
   /** Returns the size of the responses that the socket has not accepted yet. */
   default long getUnsentBytes() {
     return 0;

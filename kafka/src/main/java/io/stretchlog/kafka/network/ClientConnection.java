@@ -384,6 +384,16 @@ final class ClientConnection implements Connection {
   }
 
   @Override
+  public boolean isProxied() {
+    return channel.hasAttr(ProxyHeaderReader.HAS_HEADER);
+  }
+
+  @Override
+  public boolean isClosedByPeer() {
+    return NettyChannels.isClosedByPeer(channel);
+  }
+
+  @Override
   public boolean hasBacklog() {
     return isOpen && (!waitingFrames.isEmpty() || hasUnreadBytes());
   }

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.haproxy.HAProxyMessage;
 import io.netty.handler.codec.haproxy.HAProxyMessageDecoder;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -17,6 +18,8 @@ import java.util.function.Consumer;
  * leaves the pipeline. Runs on the channel's thread.
  */
 final class ProxyHeaderReader extends SimpleChannelInboundHandler<HAProxyMessage> {
+  static final AttributeKey<Boolean> HAS_HEADER = AttributeKey.valueOf("hasProxyHeader");
+
   private final Consumer<InetAddress> onClientAddress;
   private final Consumer<String> onFailure;
   private final Future<?> timeout;
@@ -52,6 +55,7 @@ final class ProxyHeaderReader extends SimpleChannelInboundHandler<HAProxyMessage
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HAProxyMessage header) {
+    context.channel().attr(HAS_HEADER).set(true);
     onClientAddress.accept(
         switch (header.proxiedProtocol()) {
           case TCP4, TCP6 -> InetAddress.ofLiteral(header.sourceAddress());

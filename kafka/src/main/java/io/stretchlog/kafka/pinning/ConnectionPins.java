@@ -26,6 +26,12 @@ public final class ConnectionPins implements PinPolicy {
   public void pinProducer(
       Connection connection, InetAddress address, String clientId, Runnable task) {
     ConnectionPin pin = ConnectionPin.of(connection);
+    // A proxy disconnects it from a silent broker anyway.
+    if (connection.isProxied()) {
+      pin.kind = Kind.UNPINNED;
+      task.run();
+      return;
+    }
     pin.kind = Kind.PINNED;
     // Without an announcement, new metadata can have made the client resend this write. The Java
     // client needs a rebootstrap for that, which no broker starts for such a producer.
@@ -44,7 +50,12 @@ public final class ConnectionPins implements PinPolicy {
     boolean isPinned =
         pin.withdrawal != null
             || (pin.kind == Kind.UNKNOWN && ClientSoftware.isJavaClient(connection));
-    return isPinned && exchange.isEnabled() ? lease.getLastLongAbsenceNanos() : brokerAbsenceNanos;
+    return isPinned
+            && exchange.isEnabled()
+            && !connection.isProxied()
+            && !connection.isClosedByPeer()
+        ? lease.getLastLongAbsenceNanos()
+        : brokerAbsenceNanos;
   }
 
   @Override

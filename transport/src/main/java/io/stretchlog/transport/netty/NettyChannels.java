@@ -14,6 +14,8 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 
 /** The matching Netty I/O classes for this platform: epoll on Linux, NIO elsewhere. */
 public final class NettyChannels {
+  private static final int TCP_ESTABLISHED = 1;
+
   private NettyChannels() {}
 
   public static IoHandlerFactory createIoHandlerFactory() {
@@ -47,6 +49,13 @@ public final class NettyChannels {
   public static long getAcceptDelayMillis(Channel channel) {
     // The kernel starts this counter at the handshake.
     return channel instanceof EpollSocketChannel socket ? socket.tcpInfo().lastDataSent() : 0;
+  }
+
+  /** Sees a close even behind unread bytes. Returns false if the platform does not tell. */
+  public static boolean isClosedByPeer(Channel channel) {
+    return channel instanceof EpollSocketChannel socket
+        && socket.isOpen()
+        && socket.tcpInfo().state() != TCP_ESTABLISHED;
   }
 
   /** Returns the message of the innermost cause, which names the problem best. */
