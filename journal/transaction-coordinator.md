@@ -34,7 +34,7 @@ A binding of the connection to a transaction number, refused once if missing, pr
 
 TxnOffsetCommit uses another connection than AddOffsetsToTxn, so a binding would have cost one backoff per transaction. The shard instead remembers the producer's last connection, and requires a retry only after a change of connection or an abort.
 
-Unprotected: a client that sends a request twice on one connection without awaiting a response, and whose second copy is still in the network when the first is answered. No client that we know does that.
+Unprotected: a client that sends a request twice on one connection without awaiting a response, and whose second copy is still in the network when the first is answered. No client that we know does that. With client loops, a second copy that has already arrived passes too, because a relayed connection reports no backlog.
 
 ## Fencing at eviction
 
@@ -55,20 +55,20 @@ Not built: aborting configured id prefixes early when their region is lost.
 | `OFFSET_IGNORES_ABORT` | `delayedOffsetOfAnAbortedTransactionDoesNotJoinTheNext` |
 | `ORPHAN_WITHOUT_FENCE` | `orphanFenceSparesListedParticipantsAndLaterEpochs` |
 
-The other six are rules of partitions and of Produce.
+Each of these tests failed with its rule removed from the code. The other six are rules of partitions and of Produce.
 
 ## Real applications
 
-`system-tests/exactly-once/run` cut off region c for at least 20 s under each application, once each. Every region's output had each input exactly once. The times are from an overloaded machine, and are not reportable figures.
+`system-tests/exactly-once/run` cut off region c for at least 20 s under each application, twice: before and after the merge with the replica loops. Every region's output had each input exactly once. The times are from an overloaded machine, and are not reportable figures.
 
 | Application | Output resumed after |
 | --- | --- |
-| Java 4.4 and 3.9.1, which abort every batch once before they commit it | 2.4 s, 3.9 s |
-| Streams 4.4 with a persistent store | 2.7 s |
-| Spring Kafka 4.2 | 3.0 s |
-| Flink 2.2.1, restored in another region; includes its start | 12.8 s |
-| Connect 4.4 file source | 13.4 s |
-| librdkafka 2.0.2, whose groups are never evicted | 59 s |
+| Java 4.4 and 3.9.1, which abort every batch once before they commit it | 2.4 and 2.3 s; 3.9 and 4.7 s |
+| Streams 4.4 with a persistent store | 2.7 and 3.2 s |
+| Spring Kafka 4.2 | 3.0 and 2.4 s |
+| Flink 2.2.1, restored in another region; includes its start | 12.8 and 10.2 s |
+| Connect 4.4 file source | 13.4 and 14.2 s |
+| librdkafka 2.0.2, whose groups are never evicted | 59 and 71 s |
 
 The first Flink scenario passed without proving much, because the last checkpoint had almost certainly been committed before the cut. An operator now blocks the task between a checkpoint and its commit.
 
