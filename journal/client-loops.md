@@ -60,6 +60,8 @@ Two mistakes were found by tests:
   and found within one flush, after a view has been published in between. The `PUBLISHED_VIEW` invariant found it in 1
   of 120 seeds.
 
+The Lincheck test of the subscriber mask passed with a planted race until the replica was stored in a static field.
+
 Whether the disk is full is polled, so that flag of a view can be 250 ms late.
 
 ## The Produce window
@@ -76,7 +78,7 @@ client loop that outlives a stuck core loop is as bad: it would name its broker 
 Both now look like a pause of the process, for which the failover and the pins were designed and tested.
 
 The first version only stopped counting a stall as presence for the pins. It kept renewing their lease, so pinned
-producers would have waited for about 19 s instead of 10 s. The tick now waits for the stall to end.
+producers waited for 19.5 s of a 20 s stall in the simulator. The tick now waits for the stall to end.
 
 ## Measurements
 
@@ -100,4 +102,5 @@ millisecond, and a saturated loop batches more.
 
 It stays 0. The promise check's short schedule needs 12 cores. With two client loops on four cores of a busy machine it
 found no broken promise about records, but failed for 172 sends and one other call that timed out. Nothing shows yet that the missing cores
-were the only cause. Once it passes, a default from the number of cores, with 0 on two, is the next step.
+were the only cause. The system tests with two loops passed, except that `GatewayChangeTest` saw one duplicate of kafka-python after a pause
+behind the load balancer. That run had no control either. Once both pass, a default from the number of cores, with 0 on two, is the next step.

@@ -159,6 +159,7 @@ class ClientLoopsTest {
   @Test
   void clientLoopsAdmitNoMoreThanTheWindowWhileTheCoreLoopIsBusy() {
     first.produceBatch("t", 0, createBatch(1));
+    second.produceBatch("t", 0, createBatch(1));
     long windowBytes = TUNING.get(Settings.KAFKA_PRODUCE_WINDOW_BYTES);
     int batchBytes = (int) (windowBytes / 4);
     CompletableFuture<Void> release = blockCoreLoop();
@@ -167,8 +168,8 @@ class ClientLoopsTest {
         client.sendBatch("t", 0, createBatch(batchBytes));
       }
     }
-    waitForRequestCount(9);
-    long startedCount = broker.service.getStats().produce().requestCount() - 1;
+    waitForRequestCount(10);
+    long startedCount = broker.service.getStats().produce().requestCount() - 2;
     release.complete(null);
 
     // Two loops can pass the check at once.

@@ -9,8 +9,11 @@ import org.junit.jupiter.api.Test;
 
 /** Lincheck explores the interleavings of a replica's owner and two client loops. */
 class SubscriberMaskTest {
-  private static final int INTERLEAVING_COUNT = 500;
-  private static final int LAST_END_OFFSET = 2;
+  private static final int INTERLEAVING_COUNT = 1_000;
+  private static final int LAST_END_OFFSET = 1;
+
+  /** Lincheck switches no thread at an object that it takes for thread-local. */
+  static volatile PublishedReplica sharedReplica;
 
   @Test
   void subscriberSeesTheLastViewOrIsNotified() {
@@ -25,6 +28,7 @@ class SubscriberMaskTest {
     private final long[] seenEndOffsets = new long[2];
 
     void runAndVerify() {
+      sharedReplica = replica;
       publishEndOffset(0);
       List<Thread> threads =
           List.of(
@@ -50,9 +54,7 @@ class SubscriberMaskTest {
     }
 
     private void runOwner() {
-      for (int endOffset = 1; endOffset <= LAST_END_OFFSET; endOffset++) {
-        publishEndOffset(endOffset);
-      }
+      publishEndOffset(LAST_END_OFFSET);
     }
 
     private void runSubscriber(int index) {
