@@ -262,6 +262,11 @@ final class FakePartitions implements Partitions {
   }
 
   @Override
+  public long getStoredBytes(long groupId) {
+    return getSizeBytes(groupId);
+  }
+
+  @Override
   public long getSizeBytes(long groupId) {
     return hasReplica(groupId)
         ? getLog(groupId).chunks.stream().mapToLong(batch -> batch.bytes().length).sum()

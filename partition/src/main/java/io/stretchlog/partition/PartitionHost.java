@@ -410,6 +410,12 @@ public final class PartitionHost implements Partitions {
   }
 
   @Override
+  public long getStoredBytes(long groupId) {
+    PartitionReplica replica = replicas.get(groupId);
+    return replica == null ? UNKNOWN : replica.getLog().getStoredBytes();
+  }
+
+  @Override
   public boolean addAppendListener(long groupId, AppendListener listener) {
     PartitionReplica replica = replicas.get(groupId);
     if (replica != null) {

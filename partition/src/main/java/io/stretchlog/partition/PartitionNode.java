@@ -93,7 +93,7 @@ public final class PartitionNode {
     this.transport = transport;
     loops = groups.getLoops();
     EventLoop coreLoop = loops.getCoreLoop();
-    transfers = new TransferService(groups, transport, storage, config);
+    transfers = new TransferService(groups, transport, storage, worker, config);
     Rpc<ReplicaRequest, ReplicaResponse> rpc =
         new Rpc<>(
             coreLoop,
@@ -168,6 +168,11 @@ public final class PartitionNode {
   /** See {@link TransferService#getServedBytes}. */
   public long getServedBytes() {
     return transfers.getServedBytes();
+  }
+
+  /** See {@link TransferService#getSavedBytes}. */
+  public long getTransferSavedBytes() {
+    return transfers.getSavedBytes();
   }
 
   private void collectStats() {

@@ -40,6 +40,9 @@ public interface Partitions extends PartitionClient {
   /** Returns the size of the local replica's records, or {@link #UNKNOWN}. */
   long getSizeBytes(long groupId);
 
+  /** As {@link #getSizeBytes}, after compression at rest. */
+  long getStoredBytes(long groupId);
+
   PartitionTransactions getTransactions();
 
   void read(long groupId, ReadRequest request, Consumer<ReadResult> callback);

@@ -13,13 +13,14 @@ import io.stretchlog.replication.api.GroupStatus.ReplicaProgress;
 import io.stretchlog.replication.api.ReplicationOptions;
 import io.stretchlog.storage.api.PartitionLog;
 import io.stretchlog.storage.api.StorageConfig;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Gaps and backfill on the simulated cluster, with real Raft, storage and sessions. */
 class CatchUpTest {
-  private static final BackfillConfig SLOW_BACKFILL = new BackfillConfig(3, 100_000, 0, 0);
+  private static final BackfillConfig SLOW_BACKFILL = new BackfillConfig(3, 100_000, 0, 0, false);
 
   @Test
   void returningReplicaCountsInTheQuorumBeforeItsGapIsFilled() {
@@ -101,6 +102,28 @@ class CatchUpTest {
 
     assertThat(fixture.scheduler.getNowMillis() - startMillis).isLessThan(2_000);
     fixture.assertReplicasEqual(1, 3);
+  }
+
+  @Test
+  void transfersAreCompressedOnlyFromTheirFormatVersion() {
+    for (int featureLevel : List.of(FeatureLevel.INITIAL, FeatureLevel.LEVEL_2)) {
+      PartitionCluster fixture = new PartitionCluster(1, 3);
+      fixture.cluster.network.setFeatureLevel(featureLevel);
+      fixture.backfillConfig = new BackfillConfig(2, 0, 0, 0, true);
+      fixture.start().cluster.kill(3);
+      fixture.appendBatches(1, 1_000);
+      fixture.cluster.start(3);
+      fixture.assertReplicasEqual(1, 2, 3);
+
+      long copiedBytes = fixture.getBackfillStats(3).copiedBytes();
+      assertThat(copiedBytes).isGreaterThan(1_000_000);
+      long savedBytes = fixture.getTransferSavedBytes(1) + fixture.getTransferSavedBytes(2);
+      if (featureLevel == FeatureLevel.INITIAL) {
+        assertThat(savedBytes).isZero();
+      } else {
+        assertThat(sumServedBytes(fixture) - savedBytes).isLessThan(copiedBytes / 4);
+      }
+    }
   }
 
   @Test
@@ -263,7 +286,7 @@ class CatchUpTest {
   @Test
   void scrubFindsDamageAndBackfillRepairsIt() {
     PartitionCluster fixture = new PartitionCluster(1, 2);
-    fixture.backfillConfig = new BackfillConfig(3, 0, 1 << 20, 5_000);
+    fixture.backfillConfig = new BackfillConfig(3, 0, 1 << 20, 5_000, true);
     fixture.start().appendBatches(1, 300);
     fixture.cluster.network.isolateRegion("c");
     for (int i = 0; i < 5; i++) {
@@ -284,7 +307,7 @@ class CatchUpTest {
   @Test
   void damageLowersTheGapFreeIndexUntilItIsRepaired() {
     PartitionCluster fixture = new PartitionCluster(1, 1);
-    fixture.backfillConfig = new BackfillConfig(3, 0, 1 << 20, 5_000);
+    fixture.backfillConfig = new BackfillConfig(3, 0, 1 << 20, 5_000, true);
     fixture.start().appendBatches(1, 300);
     fixture.scheduler.runForMillis(100);
     fixture.cluster.getDisk(3).flipRandomBit("segments/");

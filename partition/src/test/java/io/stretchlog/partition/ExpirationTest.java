@@ -167,7 +167,7 @@ class ExpirationTest {
       fixture.appendBatches(3, 20);
       fixture.scheduler.runForMillis(SETTLE_MILLIS);
     }
-    fixture.backfillConfig = new BackfillConfig(3, 200, 0, 0);
+    fixture.backfillConfig = new BackfillConfig(3, 200, 0, 0, false);
     fixture.cluster.start(1);
     fixture.cluster.getNode(1).host().setPreferredLeader(1, 3);
     fixture.awaitTail(1, 3);

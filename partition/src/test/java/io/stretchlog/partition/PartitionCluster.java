@@ -215,6 +215,10 @@ final class PartitionCluster {
     assertThat(cluster.fatalErrors).isEmpty();
   }
 
+  long getTransferSavedBytes(int nodeId) {
+    return partitionNodes.get(nodeId).getTransferSavedBytes();
+  }
+
   long getServedBytes(int nodeId) {
     return partitionNodes.get(nodeId).getServedBytes();
   }

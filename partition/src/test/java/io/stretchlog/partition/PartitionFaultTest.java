@@ -38,7 +38,7 @@ class PartitionFaultTest {
   void acknowledgedRecordsSurviveAndDeletedKeysStayDeleted(long seed) {
     random = new Random(seed);
     fixture = new PartitionCluster(seed, 2);
-    fixture.backfillConfig = new BackfillConfig(3, 30_000, 1 << 20, 5_000);
+    fixture.backfillConfig = new BackfillConfig(3, 30_000, 1 << 20, 5_000, false);
     fixture.start();
     for (int step = 0; step < 12; step++) {
       runFault(1 + random.nextInt(3));

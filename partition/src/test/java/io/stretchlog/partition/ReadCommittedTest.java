@@ -78,7 +78,7 @@ class ReadCommittedTest {
 
   @Test
   void abortInsideAGapIsFiltered() {
-    partitions.backfillConfig = new BackfillConfig(3, 100_000, 0, 0);
+    partitions.backfillConfig = new BackfillConfig(3, 100_000, 0, 0, false);
     fixture.start(UNLIMITED).openTransaction(1, "key", "aborted before the gap");
     partitions.scheduler.runForMillis(1_500);
     partitions.cluster.kill(3);

@@ -34,7 +34,7 @@ class ReplicaTrustTest {
 
   @Test
   void abandonedCopyIsNoSourceOfBackfillOrGapReads() {
-    fixture.backfillConfig = new BackfillConfig(3, 100_000, 0, 0);
+    fixture.backfillConfig = new BackfillConfig(3, 100_000, 0, 0, false);
     fixture.start().cluster.kill(1);
     fixture.cluster.awaitLeader(1);
     fixture.appendBatches(2, 1_000);

@@ -61,7 +61,7 @@ class MetadataTest {
 
     cluster.scheduler.runForMillis(20_000);
     load.stop();
-    cluster.backfillConfig = new BackfillConfig(2, 1 << 10, 0, 3_600_000);
+    cluster.backfillConfig = new BackfillConfig(2, 1 << 10, 0, 3_600_000, false);
     cluster.start(failedId);
     awaitSyncState(failedId, state -> state.isLagging(failedId, partition.groupId()));
 

@@ -15,7 +15,7 @@ class ReducedQuorumTest extends GateFixture {
   @ValueSource(booleans = {false, true})
   void onlyABackfillingVoterCountsInQuorums(boolean isDiskLost) {
     SimulatedCluster newCluster = new SimulatedCluster(7, 1);
-    newCluster.backfillConfig = new BackfillConfig(2, 1 << 10, 4 << 20, 1_000);
+    newCluster.backfillConfig = new BackfillConfig(2, 1 << 10, 4 << 20, 1_000, false);
     startCluster(newCluster, 1);
     cluster.kill(1);
     cluster.scheduler.runForMillis(20_000);

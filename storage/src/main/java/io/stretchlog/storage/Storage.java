@@ -269,6 +269,14 @@ public final class Storage implements LoopStorage {
     return shards.getFirst().getSegments();
   }
 
+  /**
+   * Shrinks closed segments of JSON events to 0.29. Only tests enable it, until the system tests
+   * have run with it; see journal/compression-at-rest.md. Reads do not depend on it. Thread-safe.
+   */
+  public void setCompressionEnabled(boolean isEnabled) {
+    segments.setCompressionEnabled(isEnabled);
+  }
+
   public SmallFileStore getSmallFiles() {
     return smallFiles;
   }
@@ -389,6 +397,9 @@ public final class Storage implements LoopStorage {
         segments.getExtentBytes(),
         segments.getTailCacheBytes(),
         segments.getDamagedRangeCount(),
+        segments.getCompressionInputBytes(),
+        segments.getCompressionOutputBytes(),
+        segments.getIncompressibleBytes(),
         io.freeSpace().getFreeBytes());
   }
 }

@@ -13,4 +13,7 @@ public record StorageStats(
     long extentBytes,
     long tailCacheBytes,
     long damagedRangeCount,
+    long compressionInputBytes,
+    long compressionOutputBytes,
+    long incompressibleBytes,
     long freeBytes) {}

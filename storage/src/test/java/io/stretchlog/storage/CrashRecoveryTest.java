@@ -56,6 +56,24 @@ class CrashRecoveryTest {
   }
 
   @Test
+  void recoversFromRepeatedCrashesDuringCompression() {
+    long compressedBytes = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      CrashWorkload workload = new CrashWorkload(seed);
+      workload.isCompressible = true;
+      try {
+        runCrashes(workload, new Random(seed), 3);
+      } catch (AssertionError | IOException | RuntimeException e) {
+        throw new AssertionError("Failed with seed " + seed, e);
+      }
+      workload.node.runMaintenance();
+      workload.verifyLogs();
+      compressedBytes += workload.node.storage.getStats().compressionInputBytes();
+    }
+    assertThat(compressedBytes).isPositive();
+  }
+
+  @Test
   void detectsPlantedMissingFsync() throws IOException {
     CrashWorkload workload = new CrashWorkload(2);
     workload.recover();

@@ -34,6 +34,7 @@ final class CrashWorkload {
   private static final int RECORDS_PER_BATCH = 2;
 
   final TestNode node;
+  boolean isCompressible;
   private final Random random;
   private final Map<Long, Group> groups = new TreeMap<>();
   private final NavigableMap<Long, Long> nodeValueHistory = new TreeMap<>();
@@ -78,6 +79,7 @@ final class CrashWorkload {
   void recover() throws IOException {
     long acknowledgedPosition = positions.getAcknowledgedPosition();
     Recovery recovery = node.open(this::capture);
+    node.storage.setCompressionEnabled(isCompressible);
     positions.reset();
     assertThat(recovery.damaged()).as("damaged").isFalse();
     assertThat(recovery.endPosition()).isGreaterThanOrEqualTo(acknowledgedPosition);
@@ -364,11 +366,14 @@ final class CrashWorkload {
     return term % 2 == 0 ? null : new ReplicaId((int) term, -term, "b", 3);
   }
 
-  private static StoredBatch createBatch(long groupId, long index) {
+  private StoredBatch createBatch(long groupId, long index) {
     int bodyBytes = index % 23 == 0 ? 20_000 : (int) ((index * 397 + groupId) % 900);
+    long seed = groupId << 32 | index;
     return new StoredBatch(
         toOffset(index),
-        TestBatches.create(RECORDS_PER_BATCH, index, bodyBytes, groupId << 32 | index));
+        isCompressible
+            ? TestBatches.createCompressible(RECORDS_PER_BATCH, index, bodyBytes, seed)
+            : TestBatches.create(RECORDS_PER_BATCH, index, bodyBytes, seed));
   }
 
   private static long toOffset(long index) {

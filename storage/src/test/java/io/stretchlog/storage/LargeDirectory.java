@@ -49,6 +49,8 @@ public final class LargeDirectory {
     long segmentsPerLog = 1 + Math.ceilDiv(totalBytes / logCount, CONFIG.segmentBytes());
     createSegments(directory, logCount, segmentsPerLog);
     try (ThreadedNode node = new ThreadedNode(directory)) {
+      // The sparse files hold no batches, so a sample would find damage.
+      node.storage.setCompressionEnabled(false);
       while (countFiles(directory.resolve("indexes")) < logCount * (segmentsPerLog - 1)) {
         for (int i = 0; i < 100; i++) {
           node.loop.execute(node.storage::runMaintenance);

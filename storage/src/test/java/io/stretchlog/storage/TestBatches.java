@@ -13,6 +13,21 @@ public final class TestBatches {
   public static byte[] create(int recordCount, long maxTimestamp, int bodyBytes, long seed) {
     byte[] bytes = new byte[StoredBatch.HEADER_BYTES + bodyBytes];
     new Random(seed).nextBytes(bytes);
+    return completeHeader(bytes, recordCount, maxTimestamp);
+  }
+
+  /** As {@link #create}, but only every sixteenth byte is random. */
+  public static byte[] createCompressible(
+      int recordCount, long maxTimestamp, int bodyBytes, long seed) {
+    byte[] bytes = new byte[StoredBatch.HEADER_BYTES + bodyBytes];
+    Random random = new Random(seed);
+    for (int i = 0; i < bytes.length; i += 16) {
+      bytes[i] = (byte) random.nextInt();
+    }
+    return completeHeader(bytes, recordCount, maxTimestamp);
+  }
+
+  private static byte[] completeHeader(byte[] bytes, int recordCount, long maxTimestamp) {
     ByteBuffer batch = ByteBuffer.wrap(bytes);
     batch.putInt(8, bytes.length - 12).put(16, (byte) 2).putInt(23, recordCount - 1);
     batch.putLong(35, maxTimestamp).putInt(57, recordCount);

@@ -69,7 +69,7 @@ public final class BrokerHandlers {
   private void fillSize(long groupId, DescribeLogDirsPartition replica, Runnable onDone) {
     partitions.<Long>queryPartition(
         groupId,
-        (owner, responder) -> responder.accept(owner.getSizeBytes(groupId)),
+        (owner, responder) -> responder.accept(owner.getStoredBytes(groupId)),
         sizeBytes -> {
           // The replica may have been deleted meanwhile.
           replica.setPartitionSize(Math.max(0, sizeBytes));

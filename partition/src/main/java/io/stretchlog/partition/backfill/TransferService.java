@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -36,16 +37,23 @@ public final class TransferService {
   private final OwnerLoops loops;
   private final NodeHealth health;
   private final Storage storage;
+  private final Executor worker;
   private final BackfillConfig config;
   private final DiskCongestionMonitor disk;
   private final TransferClient client;
   private final TransferServer server;
   private final Map<Integer, Backfill> backfillsByLoop = new HashMap<>();
   private final Set<Integer> backfillingLoopIndexes = new HashSet<>();
+  private long savedBytes;
 
   /** Registers the {@link Service#BACKFILL} handler and starts the timer. */
   public TransferService(
-      NodeGroups groups, Transport transport, Storage storage, BackfillConfig config) {
+      NodeGroups groups,
+      Transport transport,
+      Storage storage,
+      Executor worker,
+      BackfillConfig config) {
+    this.worker = worker;
     loops = groups.getLoops();
     health = groups.getHealth();
     this.storage = storage;
@@ -56,12 +64,7 @@ public final class TransferService {
     Rpc<TransferRequest, TransferResponse> rpc =
         new Rpc<>(
             loop, transport, Service.BACKFILL, TransferRequest.parser(), TransferResponse.parser());
-    server =
-        new TransferServer(
-            loop,
-            (request, maxBytes, callback) ->
-                readRanges(request, maxBytes, CopyResponse.newBuilder(), callback),
-            disk::isCongested);
+    server = new TransferServer(loop, this::createResponse, disk::isCongested);
     rpc.setHandler(server);
     client =
         new TransferClient(
@@ -92,12 +95,15 @@ public final class TransferService {
       SourceGenerations generations,
       Map<Long, ? extends BackfillReplica> replicas) {
     LoopBridge bridge = loops.getBridge(loopIndex);
+    Transfers transfers = bridge.isDirect() ? client : new BridgedTransfers(client, bridge);
     Backfill backfill =
         new Backfill(
             bridge.getOwnerLoop(),
             loops.getPartitionLoopCount(),
             sessions,
-            bridge.isDirect() ? client : new BridgedTransfers(client, bridge),
+            config.acceptsCompression()
+                ? new CompressedTransfers(transfers, bridge.getOwnerLoop(), worker, storage)
+                : transfers,
             storage.getLoopStorage(loopIndex),
             config,
             generations,
@@ -118,9 +124,17 @@ public final class TransferService {
         () -> {});
   }
 
-  /** Returns the bytes sent to other brokers, for their backfill or their consumers. */
+  /**
+   * Returns the bytes sent to other brokers, for their backfill or their consumers, before
+   * compression.
+   */
   public long getServedBytes() {
-    return server.getServedBytes();
+    return server.getServedBytes() + savedBytes;
+  }
+
+  /** Returns the part of {@link #getServedBytes} that compression has kept off the links. */
+  public long getSavedBytes() {
+    return savedBytes;
   }
 
   private void setBackfilling(int loopIndex, boolean isBackfilling) {
@@ -130,6 +144,26 @@ public final class TransferService {
       backfillingLoopIndexes.remove(loopIndex);
     }
     health.setBackfilling(!backfillingLoopIndexes.isEmpty());
+  }
+
+  private void createResponse(CopyRequest request, int maxBytes, Consumer<CopyResponse> callback) {
+    Consumer<CopyResponse> compressingCallback =
+        response ->
+            worker.execute(() -> {
+              CopyResponse compressed = ChunkCompression.compressChunks(response);
+              int byteCount = response.getSerializedSize() - compressed.getSerializedSize();
+              loops
+                  .getCoreLoop()
+                  .execute(() -> {
+                    savedBytes += Math.max(0, byteCount);
+                    callback.accept(compressed);
+                  });
+            });
+    readRanges(
+        request,
+        maxBytes,
+        CopyResponse.newBuilder(),
+        request.getAcceptsCompression() ? compressingCallback : callback);
   }
 
   /**

@@ -21,9 +21,10 @@ final class PacingComparison {
     }
     for (int percent : new int[] {50, 90, 110}) {
       long bytesPerSecond = 125_000_000L * 6 / 10 / 30 * percent / 100;
-      printRow("cap " + percent + "%", 30, 1000, 40, new BackfillConfig(0, bytesPerSecond, 0, 0));
+      printRow(
+          "cap " + percent + "%", 30, 1000, 40, new BackfillConfig(0, bytesPerSecond, 0, 0, false));
     }
-    printRow("none", 30, 1000, 40, new BackfillConfig(0, 0, 0, 0));
+    printRow("none", 30, 1000, 40, new BackfillConfig(0, 0, 0, 0, false));
   }
 
   /** Prints the worst value of each column over all seeds. */

@@ -105,7 +105,8 @@ class PacingTest {
   @Test
   void withoutPacingLiveTrafficQueuesBehindBackfill() {
     var simulation =
-        new SharedLinkSimulation(1, 10, LINK_BYTES_PER_SECOND, 40, new BackfillConfig(0, 0, 0, 0));
+        new SharedLinkSimulation(
+            1, 10, LINK_BYTES_PER_SECOND, 40, new BackfillConfig(0, 0, 0, 0, false));
     Measurement idle = simulation.measureFor(1_000);
     simulation.startBackfill(0);
 
@@ -117,7 +118,7 @@ class PacingTest {
   void operatorCapLimitsEachBroker() {
     var simulation =
         new SharedLinkSimulation(
-            1, 3, LINK_BYTES_PER_SECOND, 40, new BackfillConfig(3, 1_000_000, 0, 0));
+            1, 3, LINK_BYTES_PER_SECOND, 40, new BackfillConfig(3, 1_000_000, 0, 0, false));
     simulation.startBackfill(0);
     simulation.measureFor(1_000);
 
@@ -127,11 +128,12 @@ class PacingTest {
   @Test
   void changedSettingsApplyToRunningTransfers() {
     var simulation =
-        new SharedLinkSimulation(1, 3, LINK_BYTES_PER_SECOND, 40, new BackfillConfig(0, 1, 0, 0));
+        new SharedLinkSimulation(
+            1, 3, LINK_BYTES_PER_SECOND, 40, new BackfillConfig(0, 1, 0, 0, false));
     simulation.startBackfill(0);
     simulation.measureFor(2_000);
 
-    simulation.setConfig(new BackfillConfig(3, 1_000_000, 0, 0));
+    simulation.setConfig(new BackfillConfig(3, 1_000_000, 0, 0, false));
     simulation.measureFor(3_000);
 
     assertThat(simulation.measureFor(3_000).bytesPerSecond()).isBetween(2.7e6, 3.05e6);

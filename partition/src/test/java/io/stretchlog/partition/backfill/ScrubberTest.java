@@ -67,16 +67,17 @@ final class ScrubberTest {
     PartitionLog log = createLog(1_000_000_000);
     BackfillReplica replica = createFake(BackfillReplica.class, (proxy, method, arguments) -> log);
     Scrubber scrubber =
-        new Scrubber(loop, new BackfillConfig(2, 0, 0, 1_000), List.of(replica), () -> false, 1);
+        new Scrubber(
+            loop, new BackfillConfig(2, 0, 0, 1_000, false), List.of(replica), () -> false, 1);
     scrubber.start();
     scheduler.runForMillis(10_000);
     assertThat(verifiedBytes).isZero();
 
-    scrubber.setConfig(new BackfillConfig(2, 0, 1, 1_000));
+    scrubber.setConfig(new BackfillConfig(2, 0, 1, 1_000, false));
     scheduler.runForMillis(10_000);
     assertThat(verifiedBytes).isEqualTo(1 << 20);
 
-    scrubber.setConfig(new BackfillConfig(2, 0, 10 << 20, 1_000));
+    scrubber.setConfig(new BackfillConfig(2, 0, 10 << 20, 1_000, false));
     scheduler.runForMillis(10_000);
     assertThat(verifiedBytes >> 20).isBetween(90L, 102L);
   }

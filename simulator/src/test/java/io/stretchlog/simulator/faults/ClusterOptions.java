@@ -85,7 +85,8 @@ record ClusterOptions(
         BackfillConfig.DEFAULT.targetDelayMillis(),
         backfillBytesPerSecond,
         BackfillConfig.DEFAULT.scrubBytesPerSecond(),
-        10_000);
+        10_000,
+        BackfillConfig.DEFAULT.acceptsCompression());
   }
 
   Tuning applyTo(Tuning tuning) {

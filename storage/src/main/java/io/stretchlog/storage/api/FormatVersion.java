@@ -5,6 +5,9 @@ public final class FormatVersion {
   /** The version of a new directory, which every release reads. */
   public static final int INITIAL = 1;
 
+  /** The first version with compressed segments. */
+  public static final int COMPRESSION = 3;
+
   /** The highest version that this release reads. */
   public static final int MAX_SUPPORTED = 3;
 

@@ -83,6 +83,9 @@ public interface PartitionLog {
   /** Returns the size of the retained batches, rounded up to an index interval. */
   long getSizeBytes();
 
+  /** As {@link #getSizeBytes}, after compression. It differs between replicas. */
+  long getStoredBytes();
+
   /** Sets the size at which a segment file is closed; 0 selects {@link StorageConfig}'s. */
   void setSegmentBytes(int segmentBytes);
 

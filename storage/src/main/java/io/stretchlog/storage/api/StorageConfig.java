@@ -69,6 +69,11 @@ public record StorageConfig(
     return Math.min(512 * KIB, Math.ceilDiv(segmentBytes, 2));
   }
 
+  /** Returns the node-wide memory for decoded blocks of compressed segments. */
+  public long getBlockCacheBytes() {
+    return Math.min(tailCacheBytes / 4, 128 * MIB);
+  }
+
   private static void requirePositive(String name, long value) {
     if (value <= 0) {
       throw new IllegalArgumentException(name + " must be positive, but is " + value);

@@ -5,20 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** An open file of a {@link Disk}, used by one thread at a time. */
-public interface DiskFile extends Closeable {
-  /** Reads from {@code position} until {@code target} is full or the file ends. */
-  void read(long position, ByteBuffer target) throws IOException;
-
-  /**
-   * Returns {@code length} bytes from {@code position}, or fewer if the file ends. The buffer is
-   * valid only until this thread next transfers bytes from or to any file.
-   */
-  default ByteBuffer readWindow(long position, int length) throws IOException {
-    ByteBuffer window = ByteBuffer.allocate(length);
-    read(position, window);
-    return window.flip();
-  }
-
+public interface DiskFile extends ReadableFile, Closeable {
   /**
    * Writes all remaining bytes of {@code source}.
    *

@@ -27,8 +27,16 @@ final class BatchFormat {
 
   /** Appends {@code batch} to the heap buffer {@code target}. */
   static void encode(StoredBatch batch, ByteBuffer target) {
+    encodeHeader(batch, target);
+    int recordBytes = batch.bytes().length - StoredBatch.HEADER_BYTES;
+    target.put(batch.bytes(), StoredBatch.HEADER_BYTES, recordBytes);
+  }
+
+  /** Appends the part of {@link #encode} that precedes the records. */
+  static void encodeHeader(StoredBatch batch, ByteBuffer target) {
     int start = target.position();
-    batch.copyTo(target.putInt(0));
+    target.putInt(0).putLong(batch.baseOffset());
+    target.put(batch.bytes(), Long.BYTES, StoredBatch.HEADER_BYTES - Long.BYTES);
     target.putInt(start, computeHeaderChecksum(target.array(), start + CHECKSUM_BYTES));
   }
 
@@ -42,7 +50,7 @@ final class BatchFormat {
             == computeChecksum(batch, CRC_END, batch.length - CRC_END);
   }
 
-  private static int computeChecksum(byte[] bytes, int start, int length) {
+  static int computeChecksum(byte[] bytes, int start, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes, start, length);
     return (int) checksum.getValue();

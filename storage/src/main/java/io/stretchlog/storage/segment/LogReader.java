@@ -26,6 +26,15 @@ final class LogReader {
   }
 
   void read(long offset, long toOffset, int maxBytes, Consumer<ReadResult> callback) {
+    read(offset, toOffset, maxBytes, context.totals.blockCache, callback);
+  }
+
+  private void read(
+      long offset,
+      long toOffset,
+      int maxBytes,
+      @Nullable BlockCache cache,
+      Consumer<ReadResult> callback) {
     Segment segment = state.getMap().findCovering(offset);
     if (segment == null || offset >= toOffset) {
       context.io.scheduler().defer(() -> callback.accept(new ReadResult(List.of(), offset)));
@@ -45,7 +54,7 @@ final class LogReader {
     }
     Segment index = context.indexFiles.findIndex(segment);
     if (index == null) {
-      context.indexFiles.load(segment, () -> read(offset, toOffset, maxBytes, callback));
+      context.indexFiles.load(segment, () -> read(offset, toOffset, maxBytes, cache, callback));
       return;
     }
     long position = index.findReadPosition(offset);
@@ -54,7 +63,7 @@ final class LogReader {
     BatchCollector collector =
         new BatchCollector(
             offset, Math.min(limitOffset, index.getBlockEndOffset(lastBlock)), maxBytes);
-    SegmentReader.Source source = file.getSource();
+    SegmentReader.Source source = index.createSource(cache);
     context.extentFiles.retain(source.extents());
     context
         .io
@@ -67,7 +76,7 @@ final class LogReader {
               SegmentReader.Damage damage = outcome.damage();
               if (damage != null) {
                 removeDamage(segment, damage);
-                read(offset, toOffset, maxBytes, callback);
+                read(offset, toOffset, maxBytes, cache, callback);
                 return;
               }
               ReadResult result = collector.toResult();
@@ -117,6 +126,7 @@ final class LogReader {
         offset,
         Long.MAX_VALUE,
         maxBytes,
+        /* cache= */ null,
         result -> callback.accept(offset < 0 ? -1 : map.findNextCovered(result.nextOffset())));
   }
 

@@ -12,11 +12,15 @@ import org.jspecify.annotations.Nullable;
 final class LogState {
   private final long logId;
   private final SegmentContext context;
+  private final LogReader reader;
   private final SegmentMap map = new SegmentMap();
   private final LinkedHashSet<Segment> dirtySegments = new LinkedHashSet<>();
 
   /** What removed segments leave to do; null if there are none. */
   private @Nullable SyncPlan removals;
+
+  /** The number of running passes of {@link LogRewrite}. */
+  int rewriteCount;
 
   private int segmentBytes;
   private long lostEndOffset;
@@ -28,9 +32,14 @@ final class LogState {
   private boolean isSyncingBatches;
   private boolean isDeleted;
 
-  LogState(long logId, SegmentContext context) {
+  LogState(long logId, SegmentContext context, Runnable onDamage) {
     this.logId = logId;
     this.context = context;
+    reader = new LogReader(context, this, onDamage);
+  }
+
+  LogReader getReader() {
+    return reader;
   }
 
   void setSegmentBytes(int segmentBytes) {
@@ -82,6 +91,7 @@ final class LogState {
     map.add(segment);
     segment.getFile().segmentCount++;
     context.indexFiles.checkLog(this);
+    context.compressor.checkLog(this);
   }
 
   void add(Segment segment) {
@@ -135,8 +145,9 @@ final class LogState {
         removed.add(segment);
       } else {
         // A partly deleted file stops growing, so that it can be deleted in turn.
-        if (segment.getFromOffset() < offset) {
+        if (segment.getFromOffset() < offset && !segment.isSealed()) {
           segment.seal();
+          context.compressor.checkLog(this);
         }
         break;
       }
@@ -150,6 +161,7 @@ final class LogState {
     List<Segment> removed = List.copyOf(map.getSegments());
     removed.forEach(this::remove);
     isDeleted = true;
+    context.compressor.checkLog(this);
     isStartDirty = false;
     drainChanges(plan);
     plan.mutations.add(CheckpointKey.LOG.delete(logId));

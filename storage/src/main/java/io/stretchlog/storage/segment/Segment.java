@@ -6,6 +6,7 @@ import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.proto.Mutation;
 import io.stretchlog.storage.proto.SegmentRecord;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * A covered offset range of a log, stored contiguously in one file, and its sparse index.
  *
  * <p>The index divides the segment into blocks. A block holds every batch from its offset up to the
- * next block's; it is the unit of retention and of damage. Loop-owned once it is part of a log.
+ * next block's; it is the unit of retention and of damage. Positions and sizes are those of a raw
+ * file, also if the file is compressed. Loop-owned once it is part of a log.
  */
 final class Segment {
   static final long NO_TIMESTAMP = -1;
@@ -41,6 +43,10 @@ final class Segment {
   private boolean isSealed;
   private boolean isRemoved;
   private boolean hasIndexFile;
+  private boolean isIncompressible;
+
+  /** Where each block starts in a compressed file, and the last one ends. Null for a raw file. */
+  private long @Nullable [] filePositions;
 
   /** The last block, so that an append touches no array. Its timestamp is current only here. */
   private long lastBlockPosition;
@@ -72,6 +78,10 @@ final class Segment {
     endPosition = record.getEndPosition();
     isSealed = record.getSealed();
     hasIndexFile = record.getHasIndexFile();
+    isIncompressible = record.getIsIncompressible();
+    if (record.getFilePositionsCount() > 0) {
+      filePositions = record.getFilePositionsList().stream().mapToLong(Long::longValue).toArray();
+    }
   }
 
   private Segment(long id, SegmentFile file, long[] offsets, long[] positions, long[] timestamps) {
@@ -98,7 +108,11 @@ final class Segment {
             .setToOffset(toOffset)
             .setEndPosition(endPosition)
             .setSealed(isSealed)
-            .setHasIndexFile(hasIndexFile);
+            .setHasIndexFile(hasIndexFile)
+            .setIsIncompressible(isIncompressible);
+    if (filePositions != null) {
+      Arrays.stream(filePositions).forEach(record::addFilePositions);
+    }
     for (int block = 0; block < blockCount; block++) {
       record
           .addBlockOffsets(blockOffsets[block])
@@ -120,6 +134,9 @@ final class Segment {
     slice.toOffset = getBlockEndOffset(toBlock - 1);
     slice.endPosition = getBlockEndPosition(toBlock - 1);
     slice.isSealed = true;
+    if (filePositions != null) {
+      slice.filePositions = Arrays.copyOfRange(filePositions, fromBlock, toBlock + 1);
+    }
     return slice;
   }
 
@@ -160,6 +177,13 @@ final class Segment {
     blockOffsets = Arrays.stream(firstBlocks).mapToLong(block -> blockOffsets[block]).toArray();
     blockPositions = Arrays.stream(firstBlocks).mapToLong(block -> blockPositions[block]).toArray();
     blockMaxTimestamps = timestamps;
+    long[] fullFilePositions = filePositions;
+    if (fullFilePositions != null) {
+      filePositions =
+          IntStream.concat(Arrays.stream(firstBlocks), IntStream.of(blockCount))
+              .mapToLong(block -> fullFilePositions[block])
+              .toArray();
+    }
     blockCount = firstBlocks.length;
     lastBlockMaxTimestamp = timestamps[blockCount - 1];
     hasIndexFile = true;
@@ -169,6 +193,33 @@ final class Segment {
   /** Returns whether the blocks are a summary; see {@link IndexFiles}. */
   boolean hasIndexFile() {
     return hasIndexFile;
+  }
+
+  /** Declares that the file of this complete segment is compressed; see {@link BlockWriter}. */
+  void setFilePositions(long[] filePositions) {
+    this.filePositions = filePositions;
+  }
+
+  boolean isCompressed() {
+    return filePositions != null;
+  }
+
+  boolean isIncompressible() {
+    return isIncompressible;
+  }
+
+  void markIncompressible() {
+    isIncompressible = true;
+  }
+
+  /** As {@link SegmentFile#getSource}, for one reader. Without a cache it reads only the disk. */
+  SegmentReader.Source createSource(@Nullable BlockCache cache) {
+    if (filePositions == null) {
+      return file.getSource();
+    }
+    BlockReader blocks =
+        new BlockReader(file.id, Arrays.copyOf(blockPositions, blockCount), filePositions, cache);
+    return new SegmentReader.Source(file.getPath(), List.of(), blocks);
   }
 
   /** Indexes {@code batch}, which is stored at the end position. */
@@ -288,6 +339,13 @@ final class Segment {
     return endPosition - blockPositions[findBlockByOffset(offset)];
   }
 
+  /** As {@link #getBytesFrom}, after compression. */
+  long getStoredBytesFrom(long offset) {
+    return filePositions == null
+        ? getBytesFrom(offset)
+        : filePositions[blockCount] - filePositions[findBlockByOffset(offset)];
+  }
+
   int getBlockCount() {
     return blockCount;
   }
@@ -298,6 +356,10 @@ final class Segment {
 
   long getBlockEndOffset(int block) {
     return block + 1 < blockCount ? blockOffsets[block + 1] : toOffset;
+  }
+
+  long getBlockPosition(int block) {
+    return blockPositions[block];
   }
 
   long getBlockBytes(int block) {

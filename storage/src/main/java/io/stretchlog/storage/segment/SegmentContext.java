@@ -18,6 +18,7 @@ final class SegmentContext {
   final ExtentFiles extentFiles;
   final ExtentMerger merger;
   final IndexFiles indexFiles;
+  final SegmentCompressor compressor;
   final LogSyncer syncer;
   private final IntSupplier formatVersion;
 
@@ -38,12 +39,18 @@ final class SegmentContext {
     writeBuffer = new WriteBuffer(this);
     merger = new ExtentMerger(this);
     indexFiles = new IndexFiles(this);
+    compressor = new SegmentCompressor(this);
     syncer = new LogSyncer(this, checkpointFile);
   }
 
   /** Returns whether extent files and index files may be written. */
   boolean isFormatRaised() {
     return formatVersion.getAsInt() > FormatVersion.INITIAL;
+  }
+
+  /** Returns whether rewritten segments are compressed. */
+  boolean shouldCompress() {
+    return totals.isCompressionEnabled && formatVersion.getAsInt() >= FormatVersion.COMPRESSION;
   }
 
   /** Returns an empty segment on a file that does not exist yet. */

@@ -70,7 +70,7 @@ final class SegmentFile {
 
   /** Returns where the written bytes are now. An I/O thread must retain the extents. */
   SegmentReader.Source getSource() {
-    return new SegmentReader.Source(getPath(), List.copyOf(extents));
+    return new SegmentReader.Source(getPath(), List.copyOf(extents), null);
   }
 
   /** Returns the position of the last extent that starts at or before {@code offset}, or 0. */

@@ -123,6 +123,12 @@ final class SegmentMap {
     return byteCount;
   }
 
+  long getStoredBytes() {
+    return getSegments().stream()
+        .mapToLong(segment -> segment.getStoredBytesFrom(startOffset))
+        .sum();
+  }
+
   /** Returns the end of the leading blocks that are older than {@code minTimestamp}. */
   long findExpiredOffset(long minTimestamp) {
     long expiredOffset = startOffset;

@@ -4,6 +4,7 @@ import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.storage.disk.DamagedFileException;
 import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.DiskFile;
+import io.stretchlog.storage.disk.ReadableFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -20,7 +21,7 @@ final class SegmentReader {
 
   private static final int PREFIX_BYTES = BatchFormat.CHECKSUM_BYTES + StoredBatch.HEADER_BYTES;
 
-  private final DiskFile file;
+  private final ReadableFile file;
   private final long limitPosition;
 
   /** Converts a position in {@code file} to one in the segment file. */
@@ -42,8 +43,11 @@ final class SegmentReader {
    */
   record Range(String path, long filePosition, long position, long length) {}
 
-  /** A segment file, and the extents that hold parts of it, by position. */
-  record Source(String path, List<Extent> extents) {
+  /**
+   * A segment file, and the extents that hold parts of it, by position. A compressed file has no
+   * extents, and is read through {@code blocks}.
+   */
+  record Source(String path, List<Extent> extents, @Nullable BlockReader blocks) {
     /** Returns where the bytes from {@code position} up to {@code limitPosition} are stored. */
     List<Range> listRanges(long position, long limitPosition) {
       List<Range> ranges = new ArrayList<>();
@@ -66,7 +70,7 @@ final class SegmentReader {
     }
   }
 
-  private SegmentReader(DiskFile file, Range range) {
+  private SegmentReader(ReadableFile file, Range range) {
     this.file = file;
     position = range.filePosition();
     limitPosition = position + range.length();
@@ -81,7 +85,8 @@ final class SegmentReader {
       long endPosition = range.position() + range.length();
       // Any other failure to open, such as a lack of descriptors, says nothing about the data.
       try (DiskFile file = disk.open(range.path(), Disk.Mode.READ)) {
-        Outcome outcome = new SegmentReader(file, range).readInto(collector);
+        ReadableFile bytes = source.blocks() == null ? file : source.blocks().createView(file);
+        Outcome outcome = new SegmentReader(bytes, range).readInto(collector);
         if (outcome.position() < endPosition) {
           return outcome;
         }

@@ -35,7 +35,7 @@ public final class SegmentStores {
       IntSupplier formatVersion,
       long bootStamp) {
     this.checkpointFile = checkpointFile;
-    totals = new SegmentTotals(ioContexts.size(), bootStamp);
+    totals = new SegmentTotals(ioContexts.size(), bootStamp, config.getBlockCacheBytes());
     contexts =
         ioContexts.stream()
             .map(io -> new SegmentContext(io, config, checkpointFile, formatVersion, totals))
@@ -59,9 +59,19 @@ public final class SegmentStores {
     contexts.forEach(context -> context.merger.clearCredit());
   }
 
-  /** Sets the pressure of all storage, to which merges yield. Call it before the loops start. */
+  /**
+   * Sets the pressure of all storage, to which merges and compression yield. Call it before the
+   * loops start.
+   */
   public void setStoragePressure(DoubleSupplier storagePressure) {
-    contexts.forEach(context -> context.merger.setStoragePressure(storagePressure));
+    for (SegmentContext context : contexts) {
+      context.merger.setStoragePressure(storagePressure);
+      context.compressor.setStoragePressure(storagePressure);
+    }
+  }
+
+  public void setCompressionEnabled(boolean isEnabled) {
+    totals.isCompressionEnabled = isEnabled;
   }
 
   public Segments getStore(int loopIndex) {
@@ -95,6 +105,18 @@ public final class SegmentStores {
 
   public long getTailCacheBytes() {
     return totals.tailCacheBytes.getSum();
+  }
+
+  public long getCompressionInputBytes() {
+    return totals.compressionInputBytes.get();
+  }
+
+  public long getCompressionOutputBytes() {
+    return totals.compressionOutputBytes.get();
+  }
+
+  public long getIncompressibleBytes() {
+    return totals.incompressibleBytes.get();
   }
 
   public long getDamagedRangeCount() {

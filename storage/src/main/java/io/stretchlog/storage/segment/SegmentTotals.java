@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The ids, sizes and counters that the logs of all loops share. Thread-safe. */
 final class SegmentTotals {
   final int loopCount;
+  final BlockCache blockCache;
 
   /** The next id of a segment or its file. Recovery orders segments by id. */
   final AtomicLong nextSegmentId = new AtomicLong();
@@ -21,9 +22,14 @@ final class SegmentTotals {
   final AtomicLong writtenBytes = new AtomicLong();
   final AtomicLong readBytes = new AtomicLong();
   final AtomicLong damagedRangeCount = new AtomicLong();
+  final AtomicLong compressionInputBytes = new AtomicLong();
+  final AtomicLong compressionOutputBytes = new AtomicLong();
+  final AtomicLong incompressibleBytes = new AtomicLong();
+  volatile boolean isCompressionEnabled;
 
   /** No earlier boot may have used ids from {@code firstExtentFileId}: a record could name them. */
-  SegmentTotals(int loopCount, long firstExtentFileId) {
+  SegmentTotals(int loopCount, long firstExtentFileId, long blockCacheBytes) {
+    blockCache = new BlockCache(blockCacheBytes);
     this.loopCount = loopCount;
     nextExtentFileId = new AtomicLong(firstExtentFileId);
     tailCacheBytes = new LoopTotal(loopCount);

@@ -27,9 +27,9 @@ final class SegmentedLog implements PartitionLog {
   SegmentedLog(SegmentContext context, long logId, Runnable onDelete) {
     this.context = context;
     this.onDelete = onDelete;
-    state = new LogState(logId, context);
+    state = new LogState(logId, context, this::reportDamage);
     map = state.getMap();
-    reader = new LogReader(context, state, this::reportDamage);
+    reader = state.getReader();
   }
 
   LogState getState() {
@@ -70,6 +70,8 @@ final class SegmentedLog implements PartitionLog {
     List<OffsetRange> added =
         state.isDeleted() ? List.of() : coverRange(fromOffset, toOffset, batches);
     unsyncedBackfills.addAll(added);
+    // A segment that has reached the next one stops growing.
+    context.compressor.checkLog(state);
     context.syncer.sync(
         state,
         () -> {
@@ -216,6 +218,11 @@ final class SegmentedLog implements PartitionLog {
   }
 
   @Override
+  public long getStoredBytes() {
+    return map.getStoredBytes();
+  }
+
+  @Override
   public long findRetentionOffset(long minTimestamp, long maxBytes) {
     return Math.max(
         minTimestamp < 0 ? map.getStartOffset() : map.findExpiredOffset(minTimestamp),
@@ -247,6 +254,6 @@ final class SegmentedLog implements PartitionLog {
   public void rewrite(long toOffset, BatchFilter filter, Consumer<Boolean> onComplete) {
     // The cache must not keep serving batches that the filter drops.
     tail = null;
-    new LogRewrite(context, state, reader, filter, onComplete).start(toOffset);
+    new LogRewrite(state, filter, onComplete).start(toOffset);
   }
 }

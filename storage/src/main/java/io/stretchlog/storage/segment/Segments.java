@@ -97,13 +97,17 @@ public final class Segments implements SegmentStore {
     }
   }
 
-  /** Call about once a second: frees the space of deleted data, merges, and writes index files. */
+  /**
+   * Call about once a second: frees the space of deleted data, merges, compresses, and writes index
+   * files.
+   */
   public void runMaintenance() {
     if (context.io.background().isBlocked()) {
       context.syncer.reclaimSpace();
     }
     enforceMemoryLimits();
     context.merger.runMaintenance();
+    context.compressor.runMaintenance();
     context.indexFiles.runMaintenance();
   }
 
