@@ -17,7 +17,7 @@ class LinkOverloadTest {
   private SimulatedNetwork network;
 
   @ParameterizedTest
-  @CsvSource({"1, 1.5, 8", "3, 3, 8"})
+  @CsvSource({"1, 1.5, 8", "2, 3, 8", "3, 3, 8"})
   void anOverloadKeepsTheGoodputAndItsBacklogDrains(
       int brokersPerRegion, double loadFactor, int overloadSeconds) {
     startCluster(brokersPerRegion);
@@ -36,7 +36,7 @@ class LinkOverloadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, SLOW_REGION", "1, ISOLATION", "3, PAUSE", "3, ISOLATION"})
+  @CsvSource({"1, SLOW_REGION", "1, ISOLATION", "2, PAUSE", "3, PAUSE", "3, ISOLATION"})
   void theGoodputRecoversFromAFaultWhileTheOverloadLasts(int brokersPerRegion, Fault fault) {
     startCluster(brokersPerRegion);
     load.offerLoad(1.5);

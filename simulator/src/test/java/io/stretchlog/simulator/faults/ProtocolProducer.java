@@ -54,6 +54,7 @@ final class ProtocolProducer extends ProtocolClient {
   private final List<PartitionQueue> queues;
   private LongConsumer acknowledgementListener = scheduledMillis -> {};
   private boolean isStopped;
+  private int serverTimeoutMillis = 30_000;
 
   ProtocolProducer(
       CheckedCluster checked,
@@ -122,9 +123,18 @@ final class ProtocolProducer extends ProtocolClient {
     batchesByLeader.forEach(this::sendRequest);
   }
 
+  /**
+   * Sends the client's own timeout, so that the gateway reports an unknown outcome in time. By
+   * default the producer abandons a request that the gateway still holds.
+   */
+  ProtocolProducer sendOwnTimeout() {
+    serverTimeoutMillis = client.requestTimeoutMillis;
+    return this;
+  }
+
   private void sendRequest(Node leader, List<PendingBatch> batches) {
     ProduceRequestData request =
-        new ProduceRequestData().setAcks((short) -1).setTimeoutMs(getServerTimeoutMillis());
+        new ProduceRequestData().setAcks((short) -1).setTimeoutMs(serverTimeoutMillis);
     Map<Uuid, PendingBatch> batchesByTopicId = new LinkedHashMap<>();
     for (PendingBatch pending : batches) {
       String topic = pending.queue.partition.topic();
@@ -143,16 +153,6 @@ final class ProtocolProducer extends ProtocolClient {
         ProduceRequest.builder(request),
         response -> handleResponse(batchesByTopicId, response));
     client.wakeUp();
-  }
-
-  /**
-   * Half of the Java producers send their own timeout, as the real one does, so that the gateway
-   * reports unknown outcomes in time. The other producers abandon a request that it still holds.
-   */
-  private int getServerTimeoutMillis() {
-    return client.library == SimulatedClient.Library.JAVA && client.requestTimeoutMillis % 2 == 0
-        ? client.requestTimeoutMillis
-        : 30_000;
   }
 
   private void handleResponse(Map<Uuid, PendingBatch> batchesByTopicId, ClientResponse response) {

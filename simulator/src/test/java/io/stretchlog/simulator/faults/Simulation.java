@@ -117,6 +117,10 @@ final class Simulation implements Scenario {
       checked.workload.addClient(
           new OffsetCommitter(checked, createClient(Library.JAVA, region), committers));
     }
+    checked.workload.addClient(
+        new ProtocolProducer(
+                checked, createClient(Library.JAVA, cluster.chooseRandom(REGIONS)), true, 250)
+            .sendOwnTimeout());
   }
 
   /**
