@@ -62,6 +62,23 @@ and the Produce window, of which the prototype has four.
 
 **Wrong guess:** WAL writes would need pacing once three loops flush independently. The WAL thread took less than the prototype's four, so none was built.
 
+## The collector, with six loops
+
+The same method on `a2ed29f6`, alternating, with three steps. That commit also compresses the peer links.
+
+| Run | Seconds that the virtual CPUs waited for the host | p99 at 70,000/s | 100,000 | 133,000 | µs per message there |
+| --- | --- | --- | --- | --- | --- |
+| ZGC | 4 | Stopped after 70 s, without a result | | | |
+| G1 | 38 | 215 | 197 | 795 | 119 |
+| ZGC | 9 | 84 | 86 | 139 | 111 |
+| G1 | 18 | 101 | 211 | 217 | 109 |
+| ZGC | 15 | 79 | 91 | 150 | 113 |
+| G1 | 1 | 88 | 101 | 121 | 107 |
+
+ZGC held 100,000/s in both completed runs, as the prototype did with G1, so it stays. G1's p99 follows the host's contention, and its
+best run was the best at 133,000/s. The first runs on a fresh machine were the worst in both series, and in those with a result the segment thread took three times the
+CPU; the first touch of tmpfs pages is the likely cause. The ZGC row of the previous table is such a run.
+
 ## The collector, with one loop
 
 Same commit and method, but two clusters at once on 16 cores each, with the halves swapped in the second run.
