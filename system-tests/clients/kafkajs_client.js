@@ -44,23 +44,16 @@ async function printValueAt() {
   consumer.seek({ topic, partition: 0, offset });
 }
 
-async function runTransactions() {
-  const transactionalId = process.argv.at(-1);
-  const producer = kafka.producer({ transactionalId });
+async function startTransaction() {
+  const producer = kafka.producer({ transactionalId: topic });
   await producer.connect();
-  const aborted = await producer.transaction();
-  await aborted.send({ topic, messages: [{ value: "aborted" }] });
-  await aborted.abort();
-  const committed = await producer.transaction();
-  await committed.send({ topic, messages: [{ value: transactionalId }] });
-  await committed.commit();
-  await producer.disconnect();
+  await producer.transaction();
 }
 
 const commands = {
   produce: produceLines,
   consume: consumeValues,
   seek: printValueAt,
-  transact: runTransactions,
+  transact: startTransaction,
 };
 commands[command]();

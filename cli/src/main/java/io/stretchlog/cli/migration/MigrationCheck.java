@@ -219,10 +219,10 @@ public final class MigrationCheck {
   private void checkTransactions() throws ExecutionException, InterruptedException {
     for (var transaction : source.listTransactions().all().get()) {
       findings.addFinding(
-          DIFFERENCE,
+          BLOCKER,
           "transactional id",
           transaction.transactionalId(),
-          "transactional ids are not copied: end their transactions before the switch");
+          "transactions are not supported");
     }
   }
 
