@@ -111,6 +111,9 @@ class ConcurrentLoopsTest {
         storage.getSegments().openLog(write.groupId()).append(index - 1, write.entry().payload());
         if (index < ENTRY_COUNT) {
           appendEntry(write.groupId());
+        } else {
+          // A checkpoint may have captured the entry unapplied, and only a write causes another.
+          storage.getWal().saveCommitHint(write.groupId(), index);
         }
       }
       if (writes.isEmpty()) {
