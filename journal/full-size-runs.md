@@ -117,3 +117,12 @@ the producer from the leader's result when the local replica lags, and separate 
 writes on a peer connection.
 
 Most brokers closed their gaps within 11 s of the return. A few took 100 to 140 s.
+
+## 0.3.0: the questions
+
+The fourth run is over 400 commits old, and one 32-core machine carries a third of the rate on three brokers. It cannot show:
+
+1. Whether 90 brokers keep the promises at 400,000 messages/s when the busiest region is killed, its producers move, it returns, and every node restarts (`full-outage`). The leases, the gate and the elections of 93 nodes, and the slowest of 30 cells, exist only at that size.
+2. How few brokers carry that rate on such machines, and what limits them.
+
+The smallest cluster for the first has 90 brokers on 4 cores (3 were too few), three controllers on 2, and 24 client machines on 8. Java clients alone would need 160 cores before the outage and half as much again per survivor in it, so three quarters of the clients are light.

@@ -36,18 +36,18 @@ class BenchClientsTest {
   @TempDir private Path directory;
 
   @Test
-  void lightClientsPassTheChecker() throws Exception {
-    assertRunPasses("light");
+  void lightAndJavaClientsPassTheChecker() throws Exception {
+    assertRunPasses(Map.of("client.library", "light", "light.java.percent", "30"));
   }
 
   @Test
   @EnabledIfSystemProperty(named = "compatibility", matches = "true")
   void librdkafkaPassesTheChecker() throws Exception {
-    assertRunPasses("librdkafka");
+    assertRunPasses(Map.of("client.library", "librdkafka"));
   }
 
-  private void assertRunPasses(String library) throws Exception {
-    Workload workload = WORKLOAD.withValues(Map.of("client.library", library));
+  private void assertRunPasses(Map<String, String> values) throws Exception {
+    Workload workload = WORKLOAD.withValues(values);
     try (LocalCluster cluster =
         LocalCluster.start(directory, LocalTarget.createOptions(workload))) {
       Report report = new Benchmark(workload, new LocalTarget(cluster)).runWorkload();

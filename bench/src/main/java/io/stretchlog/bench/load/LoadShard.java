@@ -195,13 +195,21 @@ public final class LoadShard implements AutoCloseable {
     for (ProducerPlan plan : ProducerPlan.listPlans(workload)) {
       if (context.id().ownsIndex(plan.id())) {
         double[] topicRates = ratesByRegion[Topology.getProducerRegion(plan.role())];
-        addProducer(new MessageSource(workload, clock, plan, topicRates, keySampler, values));
+        addProducer(
+            new MessageSource(workload, clock, plan, topicRates, keySampler, values),
+            isLight(plan.role(), workload.getInt(Key.PRODUCERS)));
       }
     }
   }
 
+  /** The first producers and groups are Java's; consecutive ones cover the topics evenly. */
+  private boolean isLight(int index, int count) {
+    return !lightLoops.isEmpty()
+        && index * 100L >= count * context.workload().getLong(Key.LIGHT_JAVA_PERCENT);
+  }
+
   private void addConsumer(int group, int member) {
-    if (lightLoops.isEmpty()) {
+    if (!isLight(group, context.topology().getGroupCount())) {
       consumers.add(new ConsumerTask(context, group));
       threads.add(createThread("consumer-" + group + "-" + member, consumers.getLast()));
     } else {
@@ -211,8 +219,8 @@ public final class LoadShard implements AutoCloseable {
     }
   }
 
-  private void addProducer(MessageSource source) {
-    if (lightLoops.isEmpty()) {
+  private void addProducer(MessageSource source, boolean isLight) {
+    if (!isLight) {
       producers.add(new ProducerTask(context, source, context.clients().createLoadProducer()));
       threads.add(
           createThread("producer-" + source.getProducerId(), producers.getLast()::runOnThread));

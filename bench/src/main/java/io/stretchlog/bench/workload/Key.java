@@ -16,6 +16,7 @@ public enum Key {
   PARTITIONS_PER_TOPIC(null, ValueType.ofInteger(1, 1_000_000)),
   CLIENT_LIBRARY("java", ValueType.ofChoices("java", "librdkafka", "light")),
   LIGHT_THREADS("2", ValueType.ofInteger(1, 1000)),
+  LIGHT_JAVA_PERCENT("0", ValueType.ofInteger(0, 100)),
   PRODUCERS(null, ValueType.ofInteger(1, 1_000_000)),
   TOPICS_PER_PRODUCER("1", ValueType.ofInteger(1, 1_000_000)),
   PRODUCER_REGION_WEIGHTS("1,1,1", ValueType.ofTriple(1_000_000)),
