@@ -23,6 +23,6 @@ An admin client's Metadata request equals a new producer's, so the client id has
 
 The first attempt gave aliases to every admin client from 4.4, expecting it to name the broker in ApiVersions as producers do. It does not, and the test of local log directories failed. Now only a client that polls Metadata, and so waits for an id, gets aliases. DescribeLogDirs fails on the connections that it opens afterwards: a needless error is better than another broker's sizes.
 
-`kafka-configs --describe` without `--all` checks the id against [DescribeCluster](k12-remote-broker-does-not-exist.md). Serving ListConfigResources did not help, and was removed.
+`kafka-configs --describe` without `--all` checks the id against [DescribeCluster](bugs/k12-remote-broker-does-not-exist.md). Serving ListConfigResources did not help, and was removed.
 
 The region's replica now comes first, so "not preferred" means that a substitute gateway serves the partition. That has two consequences. `--verify` compares lists in order, so the reassignment tool keeps the Raft order. A program that edits the list from Metadata would have moved every Raft leader to its own region for good, so such a list keeps the preferred region.

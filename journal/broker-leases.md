@@ -4,7 +4,7 @@ Scripts: `abandoned-copies-without-survivor`, `isolated-replica-misses-compactio
 
 ## Problem
 
-A paused or cut-off broker used its stored metadata for ever. It applied revoked ACLs, served a deleted key of a topic that had become compacted, and acknowledged writes in a copy that a recovery had abandoned. [An earlier entry](abandoned-copies-without-survivor.md) shows that only a lease separates those runs from runs in which the broker must work.
+A paused or cut-off broker used its stored metadata for ever. It applied revoked ACLs, served a deleted key of a topic that had become compacted, and acknowledged writes in a copy that a recovery had abandoned. [An earlier entry](bugs/abandoned-copies-without-survivor.md) shows that only a lease separates those runs from runs in which the broker must work.
 
 Two faults must cost no lease: one region together with another region's controller, and all controllers together with one broker's restart.
 

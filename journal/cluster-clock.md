@@ -19,8 +19,8 @@ Only the last was built.
 ## Details
 
 - The first idea stored a peer's offset from the local wall clock. A local jump would then have moved all votes until the next heartbeat. The reported value is kept as it is; its age only delays a deletion.
-- LogAppendTime never decreases, so one stamp from the future would pin a partition there. A disconnected region therefore keeps its vote for timestamps, advanced by the monotonic clock. It never votes for a deletion. [A restart](log-append-time-pinned.md) and [an isolation](slow-clock-expires-fresh-records.md) once lost that vote.
+- LogAppendTime never decreases, so one stamp from the future would pin a partition there. A disconnected region therefore keeps its vote for timestamps, advanced by the monotonic clock. It never votes for a deletion. [A restart](bugs/log-append-time-pinned.md) and [an isolation](bugs/slow-clock-expires-fresh-records.md) once lost that vote.
 - Within 5 s of the median, a broker stamps with its own clock, which has better resolution than heartbeats.
 - The coordinator library has one clock for stamping and for expiry. It gets the stamping time, and its expiry timer waits until two connected regions confirm that.
-- While only nodes of `6a85a4c` are connected, the local clock decides, as it did. Otherwise the first upgraded region's leaders would stop retention until a second region upgraded. That [lost records](clock-beside-previous-release.md), and was reversed.
+- While only nodes of `6a85a4c` are connected, the local clock decides, as it did. Otherwise the first upgraded region's leaders would stop retention until a second region upgraded. That [lost records](bugs/clock-beside-previous-release.md), and was reversed.
 - Retention now waits for a slow clock while the third region is down. That costs disk, not records.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A backup has its original's cluster id, certificates and metadata. 0.2.1 [inferred](restore-drill-joins-original.md) from
+A backup has its original's cluster id, certificates and metadata. 0.2.1 [inferred](bugs/restore-drill-joins-original.md) from
 controller addresses which nodes belong together. Two scripts defeated that: `old-release-copy-joins-original` (a hello without
 addresses) and `partial-copy-trusts-original` (a copy with the same inputs as a real cluster after two controller moves).
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Replicas compact on their own, so their sizes differ. With two uncompacted replicas and an outage of the third, `retention.bytes` [deleted live keys](outage-permits-uncompacted-deletion.md). Four earlier fixes refined which voters' sizes the leader trusts. None could work, because the only replica that knew of the pass was the one that did not answer.
+Replicas compact on their own, so their sizes differ. With two uncompacted replicas and an outage of the third, `retention.bytes` [deleted live keys](bugs/outage-permits-uncompacted-deletion.md). Four earlier fixes refined which voters' sizes the leader trusts. None could work, because the only replica that knew of the pass was the one that did not answer.
 
 ## Decision
 

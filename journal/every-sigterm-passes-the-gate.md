@@ -1,6 +1,6 @@
 # Every SIGTERM passes the gate
 
-**Problem.** A process without a permit obeyed SIGTERM after 3 s. `permit-stops-successor` shows the cost: region b is isolated, broker 1 crashes and gets its permit without the gate, and the signal reaches its successor. Writes stop. The same rule kept grants from expiring (`k20-abandoned-grant.md`).
+**Problem.** A process without a permit obeyed SIGTERM after 3 s. `permit-stops-successor` shows the cost: region b is isolated, broker 1 crashes and gets its permit without the gate, and the signal reaches its successor. Writes stop. The same rule kept grants from expiring (`bugs/k20-abandoned-grant.md`).
 
 **Decision.** From feature level 2, the process's existing `confirm_stop` call also requests a permit and renews its lease. It needs no new message, and a new controller leader continues it. The process drains only when its permit says so: it may wait for hours, and used to give up its leaders and clients at the signal.
 

@@ -53,7 +53,7 @@ One run each, on four overloaded cores; Kafka 4.4 with `--kafka`. Single runs gi
 | KafkaJS commits: decreases | 302, 326, 443 | 173, 219, 241 | Client defect |
 | librdkafka with invalid records: duplicates | 39, 53, 82 | 0, 2, 5 | Client defect |
 | Keyless KafkaJS: duplicates | 2, 2, 2 | 17, 17, 18 | |
-| The same, with new topics and producers before each kill | 4, 6, 8 | 8, 11, 12 | [Undecidable](kafkajs-retry-stored-twice.md) |
+| The same, with new topics and producers before each kill | 4, 6, 8 | 8, 11, 12 | [Undecidable](bugs/kafkajs-retry-stored-twice.md) |
 
 The first keyless workload was unequal. After one kill, one Kafka broker led every partition, so at the later kills the sends ran out of retries and failed: 3 per
 producer, and none on Stretchlog. In the second, 12 sends are expected in flight at the killed brokers of either system. Nearly all of ours have already

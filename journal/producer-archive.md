@@ -2,7 +2,7 @@
 
 ## Problem
 
-A partition forgot producers beyond its [memory limits](producer-state-bound.md), and then [stored a retry twice](k6-retry-after-eviction-stored-twice.md). The invariant from feature level 2: a state lasts while its last batch is above the log start, and at least a day.
+A partition forgot producers beyond its [memory limits](producer-state-bound.md), and then [stored a retry twice](bugs/k6-retry-after-eviction-stored-twice.md). The invariant from feature level 2: a state lasts while its last batch is above the log start, and at least a day.
 
 Memory cannot hold that. 15,000 instances of 100 partitions each, restarted daily, leave 45 million states in 30 days: 15 million, or 1.3 GB of heap, on each of nine brokers. One application that creates 20 producers per second leaves 12 million in a week.
 
@@ -44,6 +44,6 @@ A partition without an archive pays nothing but one small object per batch. With
 
 ## Two related duplicates
 
-**KafkaJS.** [The hashes of displaced batches](kafkajs-retry-stored-twice.md) are now replicated, up to 4,096 per partition, and `apply` hashes only the batches of a producer that has one. The gateway used to drop a hash at its first refusal, so a lost response still caused the duplicate. It now drops it only when the same connection sends those records again. Below level 2 the hashes stay local to the gateway.
+**KafkaJS.** [The hashes of displaced batches](bugs/kafkajs-retry-stored-twice.md) are now replicated, up to 4,096 per partition, and `apply` hashes only the batches of a producer that has one. The gateway used to drop a hash at its first refusal, so a lost response still caused the duplicate. It now drops it only when the same connection sends those records again. Below level 2 the hashes stay local to the gateway.
 
-**Java.** [A stored batch whose retry is invalid](invalid-timestamp-duplicates-idempotent-batch.md) is now acknowledged. The gateway proposes the bare header, which is ordered after its earlier attempts and finds an archived state like any batch. By reading, one race remains: a first attempt that another gateway still holds can be stored between the refusal and the client's new epoch.
+**Java.** [A stored batch whose retry is invalid](bugs/invalid-timestamp-duplicates-idempotent-batch.md) is now acknowledged. The gateway proposes the bare header, which is ordered after its earlier attempts and finds an archived state like any batch. By reading, one race remains: a first attempt that another gateway still holds can be stored between the refusal and the client's new epoch.

@@ -94,8 +94,8 @@ One 31-minute run of each kind, on eight cores of a machine whose other cores we
 
 | Report | Plain | Supervised | Cause |
 | --- | --- | --- | --- |
-| `duplicate_without_gateway_failure` | 30 | 35 | [A bug](close-drops-responses.md). The printed examples of each run lie at one close by a healthy broker. |
-| `permit_while_other_region_down` | 2 | 0 | [The checker](checker-takes-slow-peer-for-down.md) |
+| `duplicate_without_gateway_failure` | 30 | 35 | [A bug](bugs/close-drops-responses.md). The printed examples of each run lie at one close by a healthy broker. |
+| `permit_while_other_region_down` | 2 | 0 | [The checker](bugs/checker-takes-slow-peer-for-down.md) |
 | `ack_while_isolated` | 0 | 121 | The checker. Region c was down, and region b's configured brokers were being restored, but by its log a broker that had been added to b kept its sessions with a. The checker now probes added brokers. |
 | `unexpected_exit` | 0 | 4 | The harness set a clock back to before its own certificate's validity, so a restarted broker refused to start, with that message. The certificates now start a day earlier. |
 | `ack_wait_over_15_s` | 0 | 1,999 | The printed examples, up to 21.7 s, are of one Java producer with `client_cidrs`. After a power loss of all machines it bootstrapped again, and tried addresses of an isolated region. That is a documented client limit, which the checker does not excuse. The others were not traced. |
@@ -103,7 +103,7 @@ One 31-minute run of each kind, on eight cores of a machine whose other cores we
 
 ## Release 0.2.1, at `77c9bb6`
 
-One supervised run of 20 minutes with seed 2, on eight cores of a saturated machine. It lost none of 1,105,429 acknowledged records, and exited with 1. Of the reports above only `ack_wait_over_15_s` remained, 3,532 times. The 30 printed examples are of region c, in two episodes: librdkafka after a machine's power loss, and Java after that of all machines. They were [traced later](rebootstrap-at-silent-region.md), in replays. The checker attributed another 5,824 waits to `k15-silent-broker-stalls-client`, and 352 to `k18-latency-starves-partitions`.
+One supervised run of 20 minutes with seed 2, on eight cores of a saturated machine. It lost none of 1,105,429 acknowledged records, and exited with 1. Of the reports above only `ack_wait_over_15_s` remained, 3,532 times. The 30 printed examples are of region c, in two episodes: librdkafka after a machine's power loss, and Java after that of all machines. They were [traced later](bugs/rebootstrap-at-silent-region.md), in replays. The checker attributed another 5,824 waits to `k15-silent-broker-stalls-client`, and 352 to `k18-latency-starves-partitions`.
 
 A short run on four cores, which is too few, also reported two reordered Java records. One coincided with a broker's closing of that connection.
 
@@ -114,7 +114,7 @@ One 31-minute run of each kind, at once. Other tests saturated the other 16 core
 | Report | Plain | Supervised | What is known |
 | --- | --- | --- | --- |
 | `duplicate_without_gateway_failure` | 27 | 0 | The three printed examples are of librdkafka, at two disconnections from a draining broker. At one, that broker had just begun to move a degraded neighbor's clients. Which side closed the connection was not traced. |
-| `permit_while_other_region_down` | 1 | 1 | In the supervised run, the peer had started 9 s earlier and had a session with the stopping broker, as in [a false report](checker-takes-slow-peer-for-down.md). In the plain run, another region was isolated. A crashed broker got the permit of a dead node while its next process was starting, and that process stopped at SIGTERM before it had served a client, although its last check had not passed. That is open, and has no script. |
+| `permit_while_other_region_down` | 1 | 1 | In the supervised run, the peer had started 9 s earlier and had a session with the stopping broker, as in [a false report](bugs/checker-takes-slow-peer-for-down.md). In the plain run, another region was isolated. A crashed broker got the permit of a dead node while its next process was starting, and that process stopped at SIGTERM before it had served a client, although its last check had not passed. That is open, and has no script. |
 | `unexpected_exit` | 0 | 1 | A controller exited 17 s into a stall of its disk, and logged no error. Not traced. |
 | `group_delay_over_15_s` | 26,099 | 0 | One episode of a librdkafka group, of up to 20 counted seconds, after a power loss of all machines, a cut and an isolation. Not traced. |
 | `ack_wait_over_15_s` | 0 | 7 | Idempotent librdkafka while another region was restored, up to 18.8 s. Ten other waits of that episode are attributed to `k18-latency-starves-partitions`. |

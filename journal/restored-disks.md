@@ -21,7 +21,7 @@ The window was wider than the documents said:
 | --- | --- |
 | The leader fsyncs a follower's position before it commits | Not built: a third fsync per write, and it misses follower-side commits. |
 | Reserve positions ahead, and treat a disk behind its reservation as restored | Not built: after a power loss everywhere, every disk would lose its vote. |
-| Compare inode numbers or birth times | Not built at first: misses volume snapshots, and copying all directories would disable a cluster. Added later, as a reason to wait: see `k1-restored-disk-votes.md`. |
+| Compare inode numbers or birth times | Not built at first: misses volume snapshots, and copying all directories would disable a cluster. Added later, as a reason to wait: see `bugs/k1-restored-disk-votes.md`. |
 | Wait for every former peer without a limit | Breaks promise 3 for any restart during an outage. |
 | Queue the position in the WAL before handling its batch | Chosen. Records become durable in order, so it is durable no later than any effect, such as a term's first entry or a promotion. It costs one record of about 40 bytes per received batch, and starts no write. |
 | Send the position to idle peers once a second | Chosen. The third region, the local controller and the local brokers become witnesses. A start does not wait for those that share no group. |

@@ -78,7 +78,7 @@ has the next two changes, but not the one for jitter.
 **Held WAL.** A snapshot record waits for its group's segments. These syncs were serial, and the
 newest went first, so the oldest record, which holds all others, finished last. They now run oldest
 first, 256 files per transaction on 16 threads. Checkpoints still sync serially, to leave the device
-to the WAL. The wait was [removed later](snapshot-without-sync.md).
+to the WAL. The wait was [removed later](bugs/snapshot-without-sync.md).
 
 **Class loading** was most of a start. The class data archive was trained on `check-config`; it is now
 trained on a small cluster in one JVM (`StartupTraining`). An idle broker with 500 replicas, three

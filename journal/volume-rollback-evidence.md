@@ -2,7 +2,7 @@
 
 ## Problem
 
-A volume's snapshot keeps inodes, so [`DirectoryOrigin`](k1-restored-disk-votes.md) missed it. With the only witness down, the node
+A volume's snapshot keeps inodes, so [`DirectoryOrigin`](bugs/k1-restored-disk-votes.md) missed it. With the only witness down, the node
 voted and acknowledged records were lost (`k1-volume-snapshot-votes`). The earlier proof assumed that a node sees only its volume and its peers.
 
 ## Options

@@ -269,8 +269,8 @@ final class MemberRegions {
   /**
    * Returns whether members may be removed before their session timeout. An evicted instance of
    * Kafka Streams still writes its changelogs, over those of its successor, unless it can be
-   * fenced: see journal/streams-counts-regress.md. An evicted Connect worker keeps running its
-   * tasks: see journal/isolated-connect-worker-keeps-task.md.
+   * fenced: see journal/bugs/streams-counts-regress.md. An evicted Connect worker keeps running its
+   * tasks: see journal/bugs/isolated-connect-worker-keeps-task.md.
    */
   private boolean isEvictionSafe(String groupId) {
     return (!storedMembers.isStreamsGroup(groupId) || commitsOnlyInTransactions(groupId))
@@ -284,7 +284,9 @@ final class MemberRegions {
         && present.stream().noneMatch(MemberRecord::getCommitsWithoutTransaction);
   }
 
-  /** The remaining members skip records too: see journal/batch-consume-skips-at-eviction.md. */
+  /**
+   * The remaining members skip records too: see journal/bugs/batch-consume-skips-at-eviction.md.
+   */
   private boolean maySkipRecordsInRebalance(String groupId) {
     return listPresentMembers(groupId).stream()
         .anyMatch(MemberRecord::getMaySkipRecordsInRebalance);

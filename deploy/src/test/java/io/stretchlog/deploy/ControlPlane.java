@@ -89,7 +89,7 @@ final class ControlPlane {
         "--controllers=" + CONTROLLERS,
         "--pvclaimbinder-sync-period=1s");
     // The scheduler can miss that a pod's claim was bound, and by default retries only after five
-    // minutes. See journal/kubernetes-test-hang.md.
+    // minutes. See journal/bugs/kubernetes-test-hang.md.
     startTool("kube-scheduler", options, "--pod-max-in-unschedulable-pods-duration=1s");
   }
 

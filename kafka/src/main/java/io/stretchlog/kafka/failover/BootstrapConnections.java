@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Closes the bootstrap connections of Java clients of release 4.4 or later. The client keeps them
  * open and finds them by id, so if this broker went silent, {@link ProducerRebootstrap} would lead
- * the client back to it. See journal/k13-open-bootstrap-connection.md.
+ * the client back to it. See journal/bugs/k13-open-bootstrap-connection.md.
  */
 final class BootstrapConnections {
   static final int FIRST_NODE_CHECK_VERSION = 5;

@@ -30,7 +30,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
  *
  * <p>The client acts on that error after all other responses of its poll, so a silent broker may
  * resume at any time. Its other connections stay open. See
- * journal/k14-rebootstrap-drops-batches.md.
+ * journal/bugs/k14-rebootstrap-drops-batches.md.
  */
 final class ProducerRebootstrap {
   static final long STEP_TIMEOUT_MILLIS = 10_000;

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Another client's batch counts as the oldest unless it follows a failure.
  * </ul>
  *
- * <p>See journal/librdkafka-first-batch-lost.md.
+ * <p>See journal/bugs/librdkafka-first-batch-lost.md.
  */
 final class FailedSequences implements Connection.Attachment {
   private static final int MAX_FAILURE_COUNT = 4_096;

@@ -10,7 +10,7 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
  * Tells whether an idempotent Java producer has the results of all of a batch's predecessors when
  * it reads that batch's response. After a permanent error it renumbers the partition's batches
  * without a result, and one that was stored is stored again. See
- * journal/invalid-timestamp-duplicates-idempotent-batch.md.
+ * journal/bugs/invalid-timestamp-duplicates-idempotent-batch.md.
  */
 final class OldestBatches implements Connection.Attachment {
   private record BatchId(long producerId, short epoch, int firstSequence) {

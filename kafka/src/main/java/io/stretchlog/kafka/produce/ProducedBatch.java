@@ -81,7 +81,7 @@ final class ProducedBatch implements AppendCallback {
 
   /**
    * After a plain success, librdkafka reports all earlier batches as delivered. It takes this code
-   * for the success of this batch alone. See journal/librdkafka-first-batch-overtaken.md.
+   * for the success of this batch alone. See journal/bugs/librdkafka-first-batch-overtaken.md.
    */
   @Override
   public void onStoredInResumedEpoch(long baseOffset) {

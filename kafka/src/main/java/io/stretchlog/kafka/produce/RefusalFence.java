@@ -18,7 +18,7 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
  *
  * <p>Responses leave in order, so a stored batch delays later refusals by a commit, and the client
  * meanwhile sends newer records, here or to a new gateway. So a refusal starts an interval in which
- * all partitions are refused. See journal/refresh-refusal-reorders.md.
+ * all partitions are refused. See journal/bugs/refresh-refusal-reorders.md.
  */
 final class RefusalFence implements Connection.Attachment {
   /** Bounds the fingerprints of all connections, at about 40 bytes each. */

@@ -15,7 +15,7 @@ import java.util.SplittableRandom;
  * Stores the batches of a producer that has given the sequence of its last stored batch to other
  * records, as KafkaJS does after a failed send. They continue under a successor id, which is
  * derived from the producer id and that last batch. So every gateway finds the same successor, and
- * the partition recognizes retries. See journal/kafkajs-stuck-after-failed-send.md.
+ * the partition recognizes retries. See journal/bugs/kafkajs-stuck-after-failed-send.md.
  */
 final class SequenceConflicts {
   /** Bounds the appends for one batch. */

@@ -16,7 +16,7 @@ import org.apache.kafka.common.Node;
 /**
  * Compares the brokers' topics and client settings through their heartbeats, because a broker that
  * reaches no controller serves its stored metadata, however old. See
- * journal/stale-broker-denies-topic.md.
+ * journal/bugs/stale-broker-denies-topic.md.
  */
 final class MetadataFreshness {
   private final MetadataSource metadata;

@@ -9,7 +9,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
  * Identifies the clients that get one gateway for all partitions. When KafkaJS retries a send, it
  * skips each broker that has already answered, and so drops the records of partitions that have
  * moved there. A send to one broker has no such answer. See
- * journal/kafkajs-batch-lost-at-restart.md.
+ * journal/bugs/kafkajs-batch-lost-at-restart.md.
  */
 final class SingleGatewayClients {
   /** The highest version that KafkaJS supports. It sends no software name. */

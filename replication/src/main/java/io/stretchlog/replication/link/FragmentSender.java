@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Splits one session's large appends and forwarded proposals into acknowledged fragments, between
  * which other groups' messages pass. Later messages of the same flow queue behind a large one, so
- * each flow keeps its order. See journal/large-batch-stalls-writes.md.
+ * each flow keeps its order. See journal/bugs/large-batch-stalls-writes.md.
  */
 final class FragmentSender {
   /** Above any append or batch with the default size limits. */

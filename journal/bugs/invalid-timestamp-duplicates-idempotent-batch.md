@@ -1,6 +1,6 @@
 # An invalid batch makes an idempotent producer store valid records twice
 
-Scripts: `invalid-timestamp-duplicates-idempotent-batch` (librdkafka; a client defect, [more frequent on Apache Kafka](holding-writes.md#conclusions)) and `invalid-batch-duplicates-java-batch` (fixed). Found by an independent model tester.
+Scripts: `invalid-timestamp-duplicates-idempotent-batch` (librdkafka; a client defect, [more frequent on Apache Kafka](../holding-writes.md#conclusions)) and `invalid-batch-duplicates-java-batch` (fixed). Found by an independent model tester.
 
 - **Showed as:** with a few invalid timestamps and isolations of about 5 s, librdkafka 2.0.2 stored 13 valid records twice, in other partitions. 16 Java producers stored 6 twice.
 - **Cause:** a batch got NOT_ENOUGH_REPLICAS_AFTER_APPEND and was stored. Before its retry succeeded, another got INVALID_TIMESTAMP. On a permanent error the client starts a new epoch, so the retry arrived as its sequence 0. Java renumbers only that partition (`TransactionManager.handleFailedBatch`), and librdkafka all of them (`rd_kafka_handle_Produce_error`).

@@ -1,6 +1,6 @@
 # A copy of two regions trusted the original's third controller
 
-Script: `partial-copy-trusts-original`. Found by an independent model tester of [the separation of copies](restore-drill-joins-original.md). **Fixed for running nodes; a start with an outdated configuration stayed open until [copies got an instance id](cluster-instance-id.md).**
+Script: `partial-copy-trusts-original`. Found by an independent model tester of [the separation of copies](restore-drill-joins-original.md). **Fixed for running nodes; a start with an outdated configuration stayed open until [copies got an instance id](../cluster-instance-id.md).**
 
 - **Showed as:** after one of the copy's two controllers had moved, its nodes opened sessions with the original's. No effect on records was seen.
 - **Cause:** the copy's metadata still names the original's third controller. Once only one registered address was a configured one, `PeerDirectory` trusted all three.

@@ -7,4 +7,4 @@ Script: `reconnected-java-reordered-after-pause`. Found by an independent model 
 - **Fix:** the rule must discard only requests that can predate the pause. Java and librdkafka send nothing before they have the response to ApiVersions. If that response follows the pause, so does every request, and the connection is served. This also covers a connection that is opened within 100 ms after the pause.
 - **Rejected by reasoning:** half-closing the connection once it has identified itself. A client that has connected in order to write sends its pipeline at that moment.
 - **Tests:** `ClientFailoverTest.connectionThatCompletesItsHandshakeAfterTheAbsenceIsServed` fails without the fix. The script reordered 33 pairs of producer and partition on 0.2.1, and none with the fix (one run each).
-- **Later:** [pins](paused-broker-duplicates-records.md) cover the batches that are in flight during the pause.
+- **Later:** [pins](../paused-broker-duplicates-records.md) cover the batches that are in flight during the pause.

@@ -6,7 +6,7 @@ Scripts: `kafkajs-keyless-retry-stored-twice`, `kafkajs-overlapping-retry-stored
 
 Script: `kafkajs-keyless-retry-stored-twice`. An isolation of 4 s duplicated 2 records of 6 producers, and none with keys.
 
-Short outages [no longer cause it](holding-writes.md); a crash of the gateway does. `sendMessages` runs the partitioner and reads the clock again for a retry.
+Short outages [no longer cause it](../holding-writes.md); a crash of the gateway does. `sendMessages` runs the partitioner and reads the clock again for a retry.
 
 **Claim:** no server can, for every KafkaJS application, store each record once without failing a valid send. Let a gateway store record r in partition P, write the response, and crash.
 
@@ -28,6 +28,6 @@ Script: `kafkajs-overlapping-retry-stored-twice`, which sends the client's reque
 
 A waiting send takes the sequence of a stored batch that has failed, and that batch's retry gets a later one. Only the gateway that stored the waiting send knows the displaced records. This case is new with the fix of the stall: before it, the waiting send failed.
 
-Refusing the waiting send is the stall, because no request shows whether the client has given the first one up. Keeping the hash in the partition's state would close the case, but changes `apply` and the snapshot. Feature level 2 [does that](producer-archive.md#two-related-duplicates).
+Refusing the waiting send is the stall, because no request shows whether the client has given the first one up. Keeping the hash in the partition's state would close the case, but changes `apply` and the snapshot. Feature level 2 [does that](../producer-archive.md#two-related-duplicates).
 
 A new gateway could also read the displaced batch from the log, before a producer's first append. That was rejected by reasoning: it costs every producer of these libraries two lookups per partition and connection, and finds the batch only while it is still the last one of its producer id.

@@ -1,6 +1,6 @@
 # An outage of the only compacted replica lets retention delete live keys
 
-Script: `outage-permits-uncompacted-deletion`. Found by an independent model tester of [the fix for uncompacted leaders](uncompacted-leader-deletes-by-size.md). Fixed from feature level 2 by the [replicated intent to compact](compaction-intent.md).
+Script: `outage-permits-uncompacted-deletion`. Found by an independent model tester of [the fix for uncompacted leaders](uncompacted-leader-deletes-by-size.md). Fixed from feature level 2 by the [replicated intent to compact](../compaction-intent.md).
 
 - **Shows as:** the leader has missed a compaction, and a follower has copied its log after a disk's replacement. Both exceed `retention.bytes`. The third region is cut off for 12 s, and all regions lose a live key.
 - **Cause:** the leader ignores a voter that does not answer, so every log that it sees exceeds the limit.

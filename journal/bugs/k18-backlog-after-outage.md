@@ -1,6 +1,6 @@
 # After an outage, librdkafka leaves some partitions' backlog unsent
 
-The same bug as the script `k18-latency-starves-partitions`. From the first episode of [the history checker's supervised run](promise-check-results.md). **Open.**
+The same bug as the script `k18-latency-starves-partitions`. From the first episode of [the history checker's supervised run](../promise-check-results.md). **Open.**
 
 **Symptom.** After its machine's power loss and overlapping faults in both other regions, a librdkafka producer of region c waited 18 s for a few partitions. Region b's waits ended in the same seconds, but counted as k18, because b lacked a broker.
 

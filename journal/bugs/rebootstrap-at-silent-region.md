@@ -1,6 +1,6 @@
 # A running Java client bootstraps again, at a silent region
 
-Script: `rebootstrap-at-silent-region`. From the second episode of [the history checker's supervised run](promise-check-results.md); the first is [another bug](k18-backlog-after-outage.md). **Open.**
+Script: `rebootstrap-at-silent-region`. From the second episode of [the history checker's supervised run](../promise-check-results.md); the first is [another bug](k18-backlog-after-outage.md). **Open.**
 
 **Symptom.** After a power loss of all machines, a Java producer of region c wrote 15.0 to 15.5 s after a healthy majority had returned. By the seed's schedule, region b was isolated for 25 s while the brokers started, and the writes came about 13 s after that had ended.
 
@@ -22,4 +22,4 @@ Script: `rebootstrap-at-silent-region`. From the second episode of [the history 
 
 **The checker** records these connects from the client's log, and deducts them from that client's waits if the address is in another region and a probe of it failed too. Unlike an exempt second, a deduction does not restart the 15 s.
 
-**A wait that remains unproven.** A reduced run of 800 s with seed 2, without client security and group consumers, shared its four cores with other clusters. After its power loss of all machines, single connects to the isolated region took up to 22 s. Its only unattributed waits were 41 of one Java producer of region a, of up to 16.4 s. They began while a's disks were slow and all of region b was paused, and ended about 1 s after b resumed. The producer had presumably reached a paused broker of b, as a bootstrap address or as a gateway; both are [client limits](../docs/guarantees.md#client-limits). A paused broker's kernel completes the TCP connect, so the record has no evidence, and the checker reports such a wait as a violation.
+**A wait that remains unproven.** A reduced run of 800 s with seed 2, without client security and group consumers, shared its four cores with other clusters. After its power loss of all machines, single connects to the isolated region took up to 22 s. Its only unattributed waits were 41 of one Java producer of region a, of up to 16.4 s. They began while a's disks were slow and all of region b was paused, and ended about 1 s after b resumed. The producer had presumably reached a paused broker of b, as a bootstrap address or as a gateway; both are [client limits](../../docs/guarantees.md#client-limits). A paused broker's kernel completes the TCP connect, so the record has no evidence, and the checker reports such a wait as a violation.

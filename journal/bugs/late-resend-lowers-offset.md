@@ -1,6 +1,6 @@
 # A commit that is resent over 5 s after a reconnection lowers its offset
 
-Id: `late-resend-lowers-offset`. It is a client defect, by [comparison with Apache Kafka](holding-writes.md#counts), and is what remains of [resent-commit-lowers-offset](resent-commit-lowers-offset.md). It needs a `retry.backoff.ms` far above the default.
+Id: `late-resend-lowers-offset`. It is a client defect, by [comparison with Apache Kafka](../holding-writes.md#counts), and is what remains of [resent-commit-lowers-offset](resent-commit-lowers-offset.md). It needs a `retry.backoff.ms` far above the default.
 
 **Why a broker cannot tell.** Take two runs of a consumer that uses `assign`, in which its gateway dies, and it reconnects and commits offset 15.
 

@@ -1,6 +1,6 @@
 # A drain beside a slow disk duplicated librdkafka's records
 
-Script: `librdkafka-duplicates-during-drain`. A [long run](promise-check-results.md) had 27 duplicates without idempotence, at disconnections from a draining broker. Its logs are gone, so these are causes that give that symptom, and not a trace of that run.
+Script: `librdkafka-duplicates-during-drain`. A [long run](../promise-check-results.md) had 27 duplicates without idempotence, at disconnections from a draining broker. Its logs are gone, so these are causes that give that symptom, and not a trace of that run.
 
 ## Trace
 

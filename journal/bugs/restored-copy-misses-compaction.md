@@ -9,4 +9,4 @@ Id: `restored-copy-misses-compaction`. Found by a model code review, and shown o
 - **Cost:** a lone backup is readable only after deleting its file `origin`, or after a single-copy recovery.
 - **Remains:** a volume snapshot is not known to be a copy (`isolated-replica-misses-compaction`).
 
-The remainder was fixed later, from feature level 2, by [leases and copies of a peer's metadata](broker-leases.md).
+The remainder was fixed later, from feature level 2, by [leases and copies of a peer's metadata](../broker-leases.md).

@@ -1,6 +1,6 @@
 # A Java producer without idempotence is reordered when it splits a batch
 
-**A client defect**, by [comparison with Apache Kafka](holding-writes.md#counts). Script: `split-batch-reordered`. Found by an independent model tester of public reports.
+**A client defect**, by [comparison with Apache Kafka](../holding-writes.md#counts). Script: `split-batch-reordered`. Found by an independent model tester of public reports.
 
 With `batch.size` above `max.message.bytes`, 2,000 records were stored out of order without any fault. Apache Kafka 4.4 does the same.
 

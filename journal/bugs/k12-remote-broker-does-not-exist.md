@@ -6,7 +6,7 @@ Id: `k12-remote-broker-does-not-exist`. Known from the documents. The last secti
 
 **Wrong guess.** DescribeCluster had stayed local because `kafka-log-dirs` was thought to send an equal request. The bytecode of 4.4 shows that this tool sets `client.id=log-dirs-tool`.
 
-**Fix.** A Java admin client with the default client id gets the serving brokers of all regions, at their own addresses. It connects only to the addresses in Metadata, so it stays in its region, and [aliases](admin-tools.md) answer for the remote ids.
+**Fix.** A Java admin client with the default client id gets the serving brokers of all regions, at their own addresses. It connects only to the addresses in Metadata, so it stays in its region, and [aliases](../admin-tools.md) answer for the remote ids.
 
 **Test.** `AdminTest#describesTheServingBrokersOfAllRegionsExceptToClientsThatCannotAddressThem`. It replaces an assertion that DescribeCluster has one region. The script for `kafka-configs` and its control each passed 1 of 1.
 

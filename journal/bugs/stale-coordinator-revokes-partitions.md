@@ -14,4 +14,4 @@ Id: `stale-coordinator-revokes-partitions`. An independent model tester found th
 
 **Left to try.** `LeaderBalancer` ranks a stale broker below the others for offsets shards. Both the old and the new leader must apply that, so the comparison of `MetadataFreshness` has to move into the replication module.
 
-This was fixed later, from feature level 2, by [leases and copies of a peer's metadata](broker-leases.md).
+This was fixed later, from feature level 2, by [leases and copies of a peer's metadata](../broker-leases.md).

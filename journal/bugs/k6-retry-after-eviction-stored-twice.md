@@ -1,6 +1,6 @@
 # A retry is stored twice after its producer's eviction
 
-Id: `k6-retry-after-eviction-stored-twice`. Fixed from feature level 2 by the [producer archive](producer-archive.md). The limits are explained in [producer-state-bound.md](producer-state-bound.md).
+Id: `k6-retry-after-eviction-stored-twice`. Fixed from feature level 2 by the [producer archive](../producer-archive.md). The limits are explained in [producer-state-bound.md](../producer-state-bound.md).
 
 A partition accepts sequence 0 from any producer without state, and that rule cannot change without a feature level. So the gateway would have to find the first copy before it proposes the batch.
 

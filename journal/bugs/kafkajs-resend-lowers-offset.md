@@ -1,6 +1,6 @@
 # Resent commits of KafkaJS lower offsets
 
-Id: `kafkajs-resend-lowers-offset`. An independent model tester of the fixes found it. It is a client defect, [more frequent on Apache Kafka](holding-writes.md#conclusions). After a broker's kill, calls of `commitOffsets` that were not awaited lowered offsets, for example from 177 to 172. Automatic commits showed no decrease.
+Id: `kafkajs-resend-lowers-offset`. An independent model tester of the fixes found it. It is a client defect, [more frequent on Apache Kafka](../holding-writes.md#conclusions). After a broker's kill, calls of `commitOffsets` that were not awaited lowered offsets, for example from 177 to 172. Automatic commits showed no decrease.
 
 **Cause.** KafkaJS repeats a failed commit behind newer ones. That request has the bytes of the commit that its `seek` sends.
 

@@ -10,4 +10,4 @@ Script: `abandoned-copies-without-survivor`. The remainder of [an independent mo
 - **Cost:** a partition stops if the controllers have no leader, one replica is down and a second one restarts, until the controllers or the first replica return.
 - **Remains, with no fix under the other promises:** two copies that were only paused or cut off. Take the same run without the recovery: the survivor and the controllers fail during the pause instead. The two have equal memory, disks, clocks and messages in both runs, and in the second they must elect, because elections need no controller. Only a lease from the controllers separates the runs, and it would stop every partition with one failed replica in an outage of the controllers. The script now shows this case, and its control is the former trigger.
 
-The remainder was fixed later, from feature level 2, by [leases and copies of a peer's metadata](broker-leases.md).
+The remainder was fixed later, from feature level 2, by [leases and copies of a peer's metadata](../broker-leases.md).

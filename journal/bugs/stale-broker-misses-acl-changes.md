@@ -8,4 +8,4 @@ Script: `stale-broker-misses-acl-changes`. Found by an independent model tester.
 - **Tests:** `StaleMetadataTest.digestCoversClientSettings`, `StaleMetadataTest.digestCoversTopicSettingsButNotTheControllersOwn`.
 - **Remains, by reading:** the stale broker still checks the logins and requests of a client that connects to it, as for a bootstrap, by its old copy (`k27-isolated-broker-keeps-acls`).
 
-The remainder was fixed later, from feature level 2, by [leases and copies of a peer's metadata](broker-leases.md).
+The remainder was fixed later, from feature level 2, by [leases and copies of a peer's metadata](../broker-leases.md).
