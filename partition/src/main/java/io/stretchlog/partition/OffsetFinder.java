@@ -141,7 +141,8 @@ final class OffsetFinder {
               } else {
                 scanBatch(batch, timestamp, consumer);
               }
-            });
+            },
+            () -> consumer.accept(UNAVAILABLE));
   }
 
   /** Continues past {@code batch} only if its matching records precede the log start. */

@@ -487,7 +487,8 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
           // The search skips the damage that it finds.
           long offset = Math.min(searchedOffset, getGapFreeOffset());
           callback.accept(batch == null ? offset : Math.min(offset, batch.baseOffset()));
-        });
+        },
+        () -> callback.accept(0));
   }
 
   /** After a restart, the log may know a committed start that the state has not applied again. */

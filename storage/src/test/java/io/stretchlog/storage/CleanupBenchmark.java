@@ -1,5 +1,6 @@
 package io.stretchlog.storage;
 
+import io.stretchlog.storage.api.LocalLog;
 import io.stretchlog.storage.api.PartitionLog;
 import io.stretchlog.storage.api.SegmentStore;
 import java.io.IOException;
@@ -22,7 +23,7 @@ public final class CleanupBenchmark {
     Path directory = Path.of(args[0]);
     try (ThreadedNode node = new ThreadedNode(directory)) {
       SegmentStore segments = node.storage.getSegments();
-      List<PartitionLog> logs =
+      List<LocalLog> logs =
           node.await(
               done -> done.accept(segments.getLogIds().stream().map(segments::openLog).toList()));
       long startNanos = System.nanoTime();

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,7 +52,8 @@ class CompressionTest {
     assertThat(log.getSizeBytes()).isEqualTo(BATCH_COUNT * BATCH_BYTES);
     assertThat(log.findRetentionOffset(-1, SEGMENT_BYTES + 8 * BATCH_BYTES))
         .isEqualTo(retentionOffset);
-    StoredBatch found = node.await(done -> log.findBatchByTimestamp(0, 1425, done));
+    StoredBatch found =
+        node.await(done -> log.findBatchByTimestamp(0, 1425, done, Assertions::fail));
     assertThat(found.baseOffset()).isEqualTo(143);
     assertEachOffsetIsCorrectOrGap();
     node.assertContent(log, batches);

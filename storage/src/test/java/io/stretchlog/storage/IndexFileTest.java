@@ -11,6 +11,7 @@ import io.stretchlog.storage.checkpoint.CheckpointKey;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -56,7 +57,8 @@ class IndexFileTest {
     restart();
 
     assertThat(node.read(log, 15, 1).nextOffset()).isEqualTo(16);
-    StoredBatch found = node.await(done -> log.findBatchByTimestamp(0, 1425, done));
+    StoredBatch found =
+        node.await(done -> log.findBatchByTimestamp(0, 1425, done, Assertions::fail));
     assertThat(found.baseOffset()).isEqualTo(143);
     assertThat(node.storage.getStats().segmentReadBytes()).isEqualTo(2 * BLOCK_BYTES);
   }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -337,7 +338,8 @@ class PartitionLogTest {
   }
 
   private long findOffsetByTimestamp(long timestamp) {
-    StoredBatch batch = node.await(done -> log.findBatchByTimestamp(0, timestamp, done));
+    StoredBatch batch =
+        node.await(done -> log.findBatchByTimestamp(0, timestamp, done, Assertions::fail));
     return batch == null ? -1 : batch.baseOffset();
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.storage.api.CheckpointSource;
 import io.stretchlog.storage.api.FormatVersion;
 import io.stretchlog.storage.api.GroupState;
+import io.stretchlog.storage.api.LocalLog;
 import io.stretchlog.storage.api.PartitionLog;
 import io.stretchlog.storage.api.ReadResult;
 import io.stretchlog.storage.api.Recovery;
@@ -125,7 +126,7 @@ final class TestNode implements WalListener {
     return storage.getLoopStorage(loopIndex).getWal();
   }
 
-  PartitionLog openLog(long logId) {
+  LocalLog openLog(long logId) {
     int loopIndex = findOwnerIndex(SegmentStore.getGroupId(logId));
     return storage.getLoopStorage(loopIndex).getSegments().openLog(logId);
   }

@@ -21,6 +21,19 @@ public record OffsetRange(long fromOffset, long toOffset) {
         .toList();
   }
 
+  /** Returns the offsets of {@code ranges} that are not in {@code excluded}. Both lists ascend. */
+  public static List<OffsetRange> subtractRanges(
+      List<OffsetRange> ranges, List<OffsetRange> excluded) {
+    List<OffsetRange> complement = new ArrayList<>();
+    long offset = Long.MIN_VALUE;
+    for (OffsetRange range : excluded) {
+      complement.add(new OffsetRange(offset, range.fromOffset));
+      offset = range.toOffset;
+    }
+    complement.add(new OffsetRange(offset, Long.MAX_VALUE));
+    return intersectRanges(ranges, complement);
+  }
+
   /** Returns the ascending, non-adjacent ranges of the offsets that are in either list. */
   public static List<OffsetRange> uniteRanges(
       List<OffsetRange> ranges, List<OffsetRange> otherRanges) {

@@ -73,9 +73,14 @@ public interface PartitionLog {
   /**
    * Finds the first retained batch from {@code fromOffset} whose maximum timestamp is at least
    * {@code timestamp}, or null. Gaps are skipped, so check {@link #getGaps} in the callback.
+   *
+   * @param onUnavailable runs instead of {@code callback} if a covered range cannot be read now
    */
   void findBatchByTimestamp(
-      long fromOffset, long timestamp, Consumer<@Nullable StoredBatch> callback);
+      long fromOffset,
+      long timestamp,
+      Consumer<@Nullable StoredBatch> callback,
+      Runnable onUnavailable);
 
   /** Returns the highest batch timestamp, or -1. It may belong to a recently deleted batch. */
   long getMaxTimestamp();

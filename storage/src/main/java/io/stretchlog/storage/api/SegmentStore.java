@@ -26,7 +26,7 @@ public interface SegmentStore {
    * Returns the log of the partition that Raft group {@code groupId} replicates; an empty one if
    * there is none. Files are created on the first write.
    */
-  PartitionLog openLog(long groupId);
+  LocalLog openLog(long groupId);
 
   /** Returns the sorted ids of all recovered or opened logs that have not been deleted. */
   List<Long> getLogIds();

@@ -11,7 +11,9 @@ public enum CheckpointKey {
   NODE_VALUE("value/"),
   LOG("log/"),
   SEGMENT("segment/"),
-  EXTENTS("extents/");
+  EXTENTS("extents/"),
+  /** Named by a log id, a slash and a page id. Format version 3. */
+  CATALOG("catalog/");
 
   private final String prefix;
 

@@ -1,11 +1,16 @@
 package io.stretchlog.storage.segment;
 
+import com.google.protobuf.ByteString;
+import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.proto.LogRecord;
 import io.stretchlog.storage.proto.Mutation;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the segments of one log, and tracks what of that is not yet durable. Loop-owned. */
@@ -16,8 +21,11 @@ final class LogState {
   private final SegmentMap map = new SegmentMap();
   private final LinkedHashSet<Segment> dirtySegments = new LinkedHashSet<>();
 
-  /** What removed segments leave to do; null if there are none. */
+  /** What removed segments and changed catalog pages leave to do; null if there are none. */
   private @Nullable SyncPlan removals;
+
+  /** By page id; null until the log has one. */
+  private @Nullable Map<Long, ByteString> catalogPages;
 
   /** The number of running passes of {@link LogRewrite}. */
   int rewriteCount;
@@ -139,8 +147,17 @@ final class LogState {
   List<Segment> deleteBefore(long offset) {
     map.setStartOffset(offset);
     isStartDirty = true;
+    return removeSegments(new OffsetRange(offset, offset));
+  }
+
+  /** Removes and returns the segments whose retained offsets are all in {@code range}. */
+  List<Segment> removeSegments(OffsetRange range) {
+    long offset = range.toOffset();
     List<Segment> removed = new ArrayList<>();
     for (Segment segment : map.getSegments()) {
+      if (Math.max(segment.getFromOffset(), map.getStartOffset()) < range.fromOffset()) {
+        continue;
+      }
       if (segment.getToOffset() <= offset) {
         removed.add(segment);
       } else {
@@ -156,10 +173,35 @@ final class LogState {
     return removed;
   }
 
+  Collection<ByteString> getCatalogPages() {
+    return catalogPages == null ? List.of() : catalogPages.values();
+  }
+
+  /** Adds a page that the checkpoint file already has. */
+  void loadCatalogPage(long pageId, ByteString page) {
+    if (catalogPages == null) {
+      catalogPages = new TreeMap<>();
+    }
+    catalogPages.put(pageId, page);
+  }
+
+  void putCatalogPage(long pageId, ByteString page) {
+    String name = logId + "/" + pageId;
+    if (!page.isEmpty()) {
+      loadCatalogPage(pageId, page);
+      getRemovals().mutations.add(CheckpointKey.CATALOG.put(name, page));
+    } else if (catalogPages != null && catalogPages.remove(pageId) != null) {
+      getRemovals().mutations.add(CheckpointKey.CATALOG.delete(name));
+    }
+  }
+
   /** Removes everything, adds that to {@code plan} and returns the removed segments. */
   List<Segment> delete(SyncPlan plan) {
     List<Segment> removed = List.copyOf(map.getSegments());
     removed.forEach(this::remove);
+    if (catalogPages != null) {
+      List.copyOf(catalogPages.keySet()).forEach(id -> putCatalogPage(id, ByteString.EMPTY));
+    }
     isDeleted = true;
     context.compressor.checkLog(this);
     isStartDirty = false;

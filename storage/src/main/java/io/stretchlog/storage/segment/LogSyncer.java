@@ -48,7 +48,11 @@ final class LogSyncer {
   }
 
   void deleteBefore(LogState log, long offset) {
-    List<Segment> removed = log.deleteBefore(offset);
+    syncRemovals(log, log.deleteBefore(offset));
+  }
+
+  /** Frees the space of the {@code removed} segments, whose batches are not needed any more. */
+  void syncRemovals(LogState log, List<Segment> removed) {
     if (!removed.isEmpty()) {
       addExpendableFiles(removed);
       sync(log, () -> {});

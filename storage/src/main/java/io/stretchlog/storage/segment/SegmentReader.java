@@ -98,6 +98,11 @@ final class SegmentReader {
     return new Outcome(Math.max(position, limitPosition), null);
   }
 
+  /** Offers the batches in the first {@code length} bytes of {@code file} to {@code collector}. */
+  static Outcome readFile(ReadableFile file, long length, BatchCollector collector) {
+    return new SegmentReader(file, new Range("", 0, 0, length)).readInto(collector);
+  }
+
   private Outcome readInto(BatchCollector collector) {
     try {
       while (position < limitPosition) {

@@ -71,6 +71,10 @@ final class SegmentRecovery {
     for (var log : checkpointFile.getValues(CheckpointKey.LOG).entrySet()) {
       logs.apply(Long.parseLong(log.getKey())).loadRecord(LogRecord.parseFrom(log.getValue()));
     }
+    for (var page : checkpointFile.getValues(CheckpointKey.CATALOG).entrySet()) {
+      String[] ids = page.getKey().split("/", 2);
+      logs.apply(Long.parseLong(ids[0])).loadCatalogPage(Long.parseLong(ids[1]), page.getValue());
+    }
     TreeMap<Long, ByteString> records = new TreeMap<>();
     checkpointFile
         .getValues(CheckpointKey.SEGMENT)

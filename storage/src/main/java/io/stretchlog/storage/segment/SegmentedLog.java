@@ -1,17 +1,20 @@
 package io.stretchlog.storage.segment;
 
+import com.google.protobuf.ByteString;
+import io.stretchlog.storage.api.BatchRange;
+import io.stretchlog.storage.api.LocalLog;
 import io.stretchlog.storage.api.OffsetRange;
-import io.stretchlog.storage.api.PartitionLog;
 import io.stretchlog.storage.api.ReadResult;
 import io.stretchlog.storage.api.StoredBatch;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link PartitionLog} on segment files. Loop-owned. */
-final class SegmentedLog implements PartitionLog {
+/** A {@link LocalLog} on segment files. Loop-owned. */
+final class SegmentedLog implements LocalLog {
   private final SegmentContext context;
   private final LogState state;
   private final SegmentMap map;
@@ -233,6 +236,47 @@ final class SegmentedLog implements PartitionLog {
   public void deleteBefore(long offset) {
     if (!state.isDeleted() && offset > map.getStartOffset()) {
       context.syncer.deleteBefore(state, offset);
+    }
+  }
+
+  @Override
+  public List<BatchRange> listBlocks() {
+    List<BatchRange> blocks = new ArrayList<>();
+    for (Segment segment : map.getSegments()) {
+      for (int i = segment.findBlockByOffset(getStartOffset()); i < segment.getBlockCount(); i++) {
+        blocks.add(
+            new BatchRange(
+                segment.getBlockOffset(i),
+                segment.getBlockEndOffset(i),
+                segment.getBlockMaxTimestamp(i),
+                segment.getBlockBytes(i)));
+      }
+    }
+    return blocks;
+  }
+
+  @Override
+  public List<OffsetRange> listSegments() {
+    return map.getSegments().stream()
+        .map(segment -> new OffsetRange(segment.getFromOffset(), segment.getToOffset()))
+        .toList();
+  }
+
+  @Override
+  public void evictSegments(OffsetRange range) {
+    context.syncer.syncRemovals(state, state.removeSegments(range));
+  }
+
+  @Override
+  public Collection<ByteString> getCatalogPages() {
+    return state.getCatalogPages();
+  }
+
+  @Override
+  public void putCatalogPage(long pageId, ByteString page) {
+    if (!state.isDeleted()) {
+      state.putCatalogPage(pageId, page);
+      context.syncer.requestSync(state);
     }
   }
 

@@ -1,6 +1,6 @@
 package io.stretchlog.storage.segment;
 
-import io.stretchlog.storage.api.PartitionLog;
+import io.stretchlog.storage.api.LocalLog;
 import io.stretchlog.storage.api.SegmentStore;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +22,7 @@ public final class Segments implements SegmentStore {
   }
 
   @Override
-  public PartitionLog openLog(long groupId) {
+  public LocalLog openLog(long groupId) {
     return getOrCreateLog(groupId);
   }
 
