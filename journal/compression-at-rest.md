@@ -49,5 +49,5 @@ because a transfer is sized to take a few round trips on the link.
   that flaw before; compression reads every segment, which exposed it. The copy now loads the index first.
 - Recording that a segment is incompressible took space from a full disk, which then made a compaction fail. The mark now stays in memory there.
 - In the cluster run, segments that backfill had extended up to their successor stayed raw, because only a new segment queued its log.
-- A raw segment accepts a misdirected sector whose batches are aligned with it, because no checksum covers a batch's position. A
-  compressed block names its position, and refuses it. The raw format is unchanged.
+- A raw segment accepts a misdirected sector whose batches are aligned with it, because no checksum covers a batch's position. See
+  [misdirected-writes.md](misdirected-writes.md).

@@ -106,7 +106,12 @@ public final class Storage implements LoopStorage {
     io = ioContexts.getFirst();
     segments =
         new SegmentStores(
-            ioContexts, config, checkpointFile, this::getFormatVersion, walRecovery.getBootStamp());
+            ioContexts,
+            config,
+            checkpointFile,
+            this::getFormatVersion,
+            walRecovery.getBootStamp(),
+            identity.diskId());
     segments.recoverLogs(
         loops.findOwnerIndex(), repairs -> walRecovery.commitAtStartup(reserve, repairs));
     wal =

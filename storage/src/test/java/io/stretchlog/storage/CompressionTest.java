@@ -270,14 +270,20 @@ class CompressionTest {
     try (DiskFile file = node.disk.open(listFiles().getFirst(), Disk.Mode.WRITE)) {
       ByteBuffer header = ByteBuffer.allocate(BLOCK_HEADER_BYTES);
       file.read(0, header);
-      CRC32C checksum = new CRC32C();
-      checksum.update(header.putInt(fieldPosition, value).array(), 4, BLOCK_HEADER_BYTES - 4);
-      file.write(0, header.putInt(0, (int) checksum.getValue()).clear());
+      int mask = header.getInt(0) ^ computeHeaderChecksum(header);
+      header.putInt(fieldPosition, value);
+      file.write(0, header.putInt(0, mask ^ computeHeaderChecksum(header)).clear());
     }
     node.scrub(log);
 
     assertThat(log.getGaps(BATCH_COUNT)).containsExactly(new OffsetRange(0, BLOCK_BATCH_COUNT));
     assertEachOffsetIsCorrectOrGap();
+  }
+
+  private static int computeHeaderChecksum(ByteBuffer header) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(header.array(), 4, BLOCK_HEADER_BYTES - 4);
+    return (int) checksum.getValue();
   }
 
   @Test

@@ -14,6 +14,8 @@ import java.util.List;
 public final class SegmentFuzzer {
   private static final int BATCH_COUNT = 100;
 
+  private static final int SECTOR_FILLING_BODY_BYTES = 447;
+
   private SegmentFuzzer() {}
 
   public static List<byte[]> createSeeds() {
@@ -49,6 +51,7 @@ public final class SegmentFuzzer {
   }
 
   private static StoredBatch createBatch(long offset) {
-    return new StoredBatch(offset, TestBatches.create(1, offset, 451, offset));
+    return new StoredBatch(
+        offset, TestBatches.create(1, offset, SECTOR_FILLING_BODY_BYTES, offset));
   }
 }

@@ -8,6 +8,9 @@ public final class FormatVersion {
   /** The first version with compressed segments. */
   public static final int COMPRESSION = 3;
 
+  /** The first version whose checksums cover the file and the position of a batch. */
+  public static final int SALTED_CHECKSUMS = 3;
+
   /** The highest version that this release reads. */
   public static final int MAX_SUPPORTED = 3;
 

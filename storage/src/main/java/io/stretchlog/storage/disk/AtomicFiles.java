@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Files of frames in the root of a {@link Disk} that are replaced as a whole. */
 public final class AtomicFiles {
-  /** The stamp of every frame file except the WAL's. */
+  /** The stamp of every frame file except the WAL's and the indexes of salted segments. */
   public static final long STAMP = 1;
 
   /** The page cache joins small frames, and no single flush occupies the device for long. */
@@ -53,8 +53,14 @@ public final class AtomicFiles {
 
   /** Returns the payload of the first intact frame of the existing file {@code path}, or null. */
   public static byte @Nullable [] readFirstIntact(Disk disk, String path) throws IOException {
+    return readFirstIntact(disk, path, STAMP);
+  }
+
+  /** As {@link #readFirstIntact(Disk, String)}, for a file that was written with {@code stamp}. */
+  public static byte @Nullable [] readFirstIntact(Disk disk, String path, long stamp)
+      throws IOException {
     List<byte[]> payloads = new ArrayList<>();
-    FrameScanner.scan(disk, path, STAMP, payloads::add);
+    FrameScanner.scan(disk, path, stamp, payloads::add);
     return payloads.isEmpty() ? null : payloads.getFirst();
   }
 }

@@ -121,7 +121,8 @@ public final class FrameScanner {
         integrity = Integrity.DAMAGED;
       } else if (!hasStamp(start, stamp)) {
         return Integrity.TORN;
-      } else if (window.getInt(start + FrameEncoder.FIRST_SECTOR_POSITION) != firstSector) {
+      } else if (window.getInt(start + FrameEncoder.FIRST_SECTOR_POSITION) != firstSector
+          || window.getInt(start + FrameEncoder.LENGTH_POSITION) != payload.length) {
         integrity = Integrity.DAMAGED;
       }
       window.get(start + HEADER_BYTES, payload, copied, count);

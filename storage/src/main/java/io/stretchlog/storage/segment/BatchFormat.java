@@ -6,7 +6,8 @@ import java.util.zip.CRC32C;
 
 /**
  * The layout of a segment file: each Kafka batch is preceded by a CRC32C of its header, because the
- * batch's own CRC leaves out the base offset and the length.
+ * batch's own CRC leaves out the base offset and the length. It is XORed with a mask from the
+ * file's {@link Salt}.
  */
 final class BatchFormat {
   static final int CHECKSUM_BYTES = 4;
@@ -26,18 +27,18 @@ final class BatchFormat {
   }
 
   /** Appends {@code batch} to the heap buffer {@code target}. */
-  static void encode(StoredBatch batch, ByteBuffer target) {
-    encodeHeader(batch, target);
+  static void encode(StoredBatch batch, int mask, ByteBuffer target) {
+    encodeHeader(batch, mask, target);
     int recordBytes = batch.bytes().length - StoredBatch.HEADER_BYTES;
     target.put(batch.bytes(), StoredBatch.HEADER_BYTES, recordBytes);
   }
 
   /** Appends the part of {@link #encode} that precedes the records. */
-  static void encodeHeader(StoredBatch batch, ByteBuffer target) {
+  static void encodeHeader(StoredBatch batch, int mask, ByteBuffer target) {
     int start = target.position();
     target.putInt(0).putLong(batch.baseOffset());
     target.put(batch.bytes(), Long.BYTES, StoredBatch.HEADER_BYTES - Long.BYTES);
-    target.putInt(start, computeHeaderChecksum(target.array(), start + CHECKSUM_BYTES));
+    target.putInt(start, mask ^ computeHeaderChecksum(target.array(), start + CHECKSUM_BYTES));
   }
 
   static int computeHeaderChecksum(byte[] bytes, int batchStart) {

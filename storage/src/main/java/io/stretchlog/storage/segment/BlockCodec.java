@@ -23,7 +23,7 @@ public final class BlockCodec {
   public static byte[] encodeBatches(List<StoredBatch> batches) {
     ByteArrayOutputStream blocks = new ByteArrayOutputStream();
     BlockWriter.Output output = (_, block) -> blocks.write(block.array(), 0, block.limit());
-    BlockWriter writer = new BlockWriter(BLOCK_BYTES);
+    BlockWriter writer = new BlockWriter(BLOCK_BYTES, Salt.NONE);
     try {
       for (StoredBatch batch : batches) {
         writer.addBatch(output, batch);
@@ -51,7 +51,8 @@ public final class BlockCodec {
     BatchCollector collector = new BatchCollector(0, Long.MAX_VALUE, Integer.MAX_VALUE);
     SegmentReader.Damage damage =
         SegmentReader.readFile(
-                new BlockReader(0, new long[] {0}, new long[] {0}, null).createView(file),
+                new BlockReader(0, Salt.NONE, new long[] {0}, new long[] {0}, null)
+                    .createView(file),
                 logicalBytes,
                 collector)
             .damage();

@@ -24,18 +24,21 @@ record BlockHeader(
   static final byte CODEC_NONE = 0;
   static final byte CODEC_ZSTD = 1;
 
-  /** Returns the header, followed by {@code payload}. */
-  ByteBuffer encodeBlock(byte[] payload) {
+  /** Returns the header, followed by {@code payload}. {@code mask} is from the {@link Salt}. */
+  ByteBuffer encodeBlock(byte[] payload, int mask) {
     ByteBuffer block = ByteBuffer.allocate(BYTES + payloadBytes);
     block.putInt(0).put(codec).putInt(payloadChecksum).putInt(payloadBytes).putInt(logicalBytes);
     block.putLong(logicalPosition).putLong(fromOffset).putLong(toOffset).putLong(maxTimestamp);
-    return block.putInt(0, computeChecksum(block.array())).put(payload, 0, payloadBytes).flip();
+    return block
+        .putInt(0, mask ^ computeChecksum(block.array()))
+        .put(payload, 0, payloadBytes)
+        .flip();
   }
 
   /** Verifies the checksum and the sizes, so that the caller can allocate them. */
-  static BlockHeader parse(byte[] bytes) throws IOException {
+  static BlockHeader parse(byte[] bytes, int mask) throws IOException {
     ByteBuffer source = ByteBuffer.wrap(bytes);
-    if (source.getInt() != computeChecksum(bytes)) {
+    if (source.getInt() != (mask ^ computeChecksum(bytes))) {
       throw new IOException("a block header fails its checksum");
     }
     BlockHeader header =

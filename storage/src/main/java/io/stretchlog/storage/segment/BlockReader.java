@@ -14,14 +14,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockReader {
   private final long fileId;
+  private final Salt salt;
   private final long[] positions;
   private final long[] filePositions;
   private final @Nullable BlockCache cache;
   private @Nullable Block current;
 
   /** The arrays give the logical and the file position of each block of an index or a summary. */
-  BlockReader(long fileId, long[] positions, long[] filePositions, @Nullable BlockCache cache) {
+  BlockReader(
+      long fileId, Salt salt, long[] positions, long[] filePositions, @Nullable BlockCache cache) {
     this.fileId = fileId;
+    this.salt = salt;
     this.positions = positions;
     this.filePositions = filePositions;
     this.cache = cache;
@@ -67,7 +70,9 @@ final class BlockReader {
       if (cached != null && position < cached.getEndPosition()) {
         return cached;
       }
-      BlockHeader header = BlockHeader.parse(readBytes(file, filePosition, BlockHeader.BYTES));
+      BlockHeader header =
+          BlockHeader.parse(
+              readBytes(file, filePosition, BlockHeader.BYTES), salt.computeMask(filePosition));
       if (header.logicalPosition() != blockPosition) {
         throw new IOException("expected logicalPosition=" + blockPosition + " in " + header);
       }

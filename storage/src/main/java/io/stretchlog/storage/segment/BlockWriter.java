@@ -19,6 +19,7 @@ final class BlockWriter {
   private static final Logger LOG = LoggerFactory.getLogger(BlockWriter.class);
   private static final int MIN_BUFFER_BYTES = 1024;
 
+  private final Salt salt;
   private final ByteBuffer buffer;
   private final LongStream.Builder indexFilePositions = LongStream.builder().add(0);
   private long logicalPosition;
@@ -32,7 +33,8 @@ final class BlockWriter {
     void write(long filePosition, ByteBuffer block) throws IOException;
   }
 
-  BlockWriter(int indexIntervalBytes) {
+  BlockWriter(int indexIntervalBytes, Salt salt) {
+    this.salt = salt;
     buffer =
         ByteBuffer.allocate(
             Math.clamp(2L * indexIntervalBytes, MIN_BUFFER_BYTES, BlockHeader.MAX_LOGICAL_BYTES));
@@ -49,7 +51,7 @@ final class BlockWriter {
     }
     toOffset = batch.getEndOffset();
     maxTimestamp = Math.max(maxTimestamp, batch.getMaxTimestamp());
-    BatchFormat.encodeHeader(batch, buffer);
+    BatchFormat.encodeHeader(batch, /* mask= */ 0, buffer);
     for (int start = StoredBatch.HEADER_BYTES; start < batch.bytes().length; ) {
       if (!buffer.hasRemaining()) {
         flushBlock(output);
@@ -97,7 +99,7 @@ final class BlockWriter {
             fromOffset,
             toOffset,
             maxTimestamp);
-    output.write(filePosition, header.encodeBlock(payload));
+    output.write(filePosition, header.encodeBlock(payload, salt.computeMask(filePosition)));
     filePosition += BlockHeader.BYTES + payloadBytes;
     logicalPosition += logicalBytes;
     buffer.clear();

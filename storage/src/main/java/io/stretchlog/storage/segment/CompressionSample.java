@@ -20,7 +20,7 @@ final class CompressionSample {
             .distinct()
             .toArray();
     long endPosition = segment.getEndPosition();
-    SegmentReader.Source source = segment.createSource(null);
+    SegmentReader.Source source = segment.createSource(segment.getFromOffset(), null);
     context.extentFiles.retain(source.extents());
     context
         .io
@@ -39,7 +39,7 @@ final class CompressionSample {
       SegmentContext context, SegmentReader.Source source, long[] positions, long endPosition)
       throws IOException {
     int blockBytes = context.config.indexIntervalBytes();
-    BlockWriter writer = new BlockWriter(blockBytes);
+    BlockWriter writer = new BlockWriter(blockBytes, Salt.NONE);
     BlockWriter.Output discardingOutput = (filePosition, block) -> {};
     for (long position : positions) {
       BatchCollector collector = new BatchCollector(0, Long.MAX_VALUE, blockBytes);

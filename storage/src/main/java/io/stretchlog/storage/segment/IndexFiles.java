@@ -50,6 +50,12 @@ final class IndexFiles {
     return DIRECTORY + "/" + segment.getFile().log.getLogId() + "-" + segment.getId() + ".index";
   }
 
+  /** With a salt, a sector of another index file fails the comparison of stamps. Thread-safe. */
+  private static long getStamp(Segment segment) {
+    Salt salt = segment.getFile().salt;
+    return salt.isPresent() ? salt.value() + segment.getId() : AtomicFiles.STAMP;
+  }
+
   /** Notes that {@code log} has a new segment, which may have ended another. */
   void checkLog(LogState log) {
     logsWithNewSegments.add(log);
@@ -93,7 +99,7 @@ final class IndexFiles {
     for (Write write : writes) {
       byte[] payload = write.index().toByteArray();
       try (DiskFile file = io.disk().open(write.path(), Disk.Mode.WRITE)) {
-        file.write(0, encoder.encode(AtomicFiles.STAMP, 0, payload, payload.length));
+        file.write(0, encoder.encode(getStamp(write.segment()), 0, payload, payload.length));
       }
     }
     io.disk().syncFiles(writes.stream().map(Write::path).toList());
@@ -125,7 +131,7 @@ final class IndexFiles {
     io.scheduler()
         .submit(
             io.readExecutor(),
-            () -> readFile(path),
+            () -> readFile(path, getStamp(segment)),
             record -> {
               boolean isMatching =
                   record.getEndPosition() == segment.getEndPosition()
@@ -138,9 +144,9 @@ final class IndexFiles {
   }
 
   /** Runs on an I/O thread. Returns an empty record if the file is unreadable. */
-  private SegmentRecord readFile(String path) {
+  private SegmentRecord readFile(String path, long stamp) {
     try {
-      byte[] payload = AtomicFiles.readFirstIntact(io.disk(), path);
+      byte[] payload = AtomicFiles.readFirstIntact(io.disk(), path, stamp);
       if (payload == null) {
         throw new IOException("the file fails its checksum");
       }

@@ -63,7 +63,7 @@ final class LogReader {
     BatchCollector collector =
         new BatchCollector(
             offset, Math.min(limitOffset, index.getBlockEndOffset(lastBlock)), maxBytes);
-    SegmentReader.Source source = index.createSource(cache);
+    SegmentReader.Source source = index.createSource(offset, cache);
     context.extentFiles.retain(source.extents());
     context
         .io

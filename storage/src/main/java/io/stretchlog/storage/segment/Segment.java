@@ -61,6 +61,9 @@ final class Segment {
 
   private long cursorPosition;
 
+  /** No batch before {@code position} ends after {@code offset}. */
+  private record ReadStart(long position, long offset) {}
+
   /** Creates an empty segment at the start of a new {@code file}. */
   Segment(SegmentFile file, long fromOffset) {
     this(file.id, file, new long[] {fromOffset}, new long[] {0}, new long[] {NO_TIMESTAMP});
@@ -105,6 +108,7 @@ final class Segment {
         SegmentRecord.newBuilder()
             .setLogId(file.log.getLogId())
             .setFileId(file.id)
+            .setSalt(file.salt.value())
             .setToOffset(toOffset)
             .setEndPosition(endPosition)
             .setSealed(isSealed)
@@ -212,14 +216,31 @@ final class Segment {
     isIncompressible = true;
   }
 
-  /** As {@link SegmentFile#getSource}, for one reader. Without a cache it reads only the disk. */
-  SegmentReader.Source createSource(@Nullable BlockCache cache) {
+  /**
+   * As {@link SegmentFile#getSource}, for one reader from {@code offset}. Without a cache it reads
+   * only the disk.
+   */
+  SegmentReader.Source createSource(long offset, @Nullable BlockCache cache) {
     if (filePositions == null) {
-      return file.getSource();
+      return file.salt.isPresent()
+          ? file.getSource()
+          : file.getSource().withOrder(createOrder(offset));
     }
     BlockReader blocks =
-        new BlockReader(file.id, Arrays.copyOf(blockPositions, blockCount), filePositions, cache);
-    return new SegmentReader.Source(file.getPath(), List.of(), blocks);
+        new BlockReader(
+            file.id, file.salt, Arrays.copyOf(blockPositions, blockCount), filePositions, cache);
+    return new SegmentReader.Source(file.getPath(), List.of(), Salt.NONE, blocks, null);
+  }
+
+  private OffsetOrder createOrder(long offset) {
+    long[] positions = Arrays.copyOf(blockPositions, blockCount + 1);
+    long[] offsets = Arrays.copyOf(blockOffsets, blockCount + 1);
+    positions[blockCount] = endPosition;
+    offsets[blockCount] = toOffset;
+    int endBlock = findBlockByPosition(file.writtenBytes - 1) + 1;
+    positions[endBlock] = Math.min(positions[endBlock], file.writtenBytes);
+    return new OffsetOrder(
+        Arrays.copyOf(positions, endBlock + 1), offsets, findReadStart(offset).offset());
   }
 
   /** Indexes {@code batch}, which is stored at the end position. */
@@ -284,9 +305,18 @@ final class Segment {
 
   /** Returns the position of a batch at or before the one that holds {@code offset}. */
   long findReadPosition(long offset) {
-    return offset == cursorOffset
-        ? cursorPosition
-        : Math.max(blockPositions[findBlockByOffset(offset)], file.findExtentPosition(offset));
+    return findReadStart(offset).position();
+  }
+
+  private ReadStart findReadStart(long offset) {
+    if (offset == cursorOffset) {
+      return new ReadStart(cursorPosition, offset);
+    }
+    int block = findBlockByOffset(offset);
+    Extent extent = file.findExtent(offset);
+    return extent != null && extent.position() > blockPositions[block]
+        ? new ReadStart(extent.position(), extent.baseOffset())
+        : new ReadStart(blockPositions[block], blockOffsets[block]);
   }
 
   /**

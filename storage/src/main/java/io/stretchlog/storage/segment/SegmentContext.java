@@ -53,8 +53,15 @@ final class SegmentContext {
     return totals.isCompressionEnabled && formatVersion.getAsInt() >= FormatVersion.COMPRESSION;
   }
 
+  /** Returns whether new batches must go to files with a {@link Salt}. */
+  boolean shouldSalt() {
+    return formatVersion.getAsInt() >= FormatVersion.SALTED_CHECKSUMS;
+  }
+
   /** Returns an empty segment on a file that does not exist yet. */
   Segment createSegment(LogState log, long fromOffset) {
-    return new Segment(new SegmentFile(log, totals.nextSegmentId.getAndIncrement()), fromOffset);
+    long fileId = totals.nextSegmentId.getAndIncrement();
+    Salt salt = shouldSalt() ? Salt.create(totals.saltSeed, fileId) : Salt.NONE;
+    return new Segment(new SegmentFile(log, fileId, salt), fromOffset);
   }
 }

@@ -56,7 +56,7 @@ final class SegmentCopy {
     this.filter = filter;
     for (Segment segment : segments) {
       long offset = Math.max(segment.getFromOffset(), state.getMap().getStartOffset());
-      SegmentReader.Source files = segment.createSource(null);
+      SegmentReader.Source files = segment.createSource(offset, null);
       context.extentFiles.retain(files.extents());
       sources.add(
           new Source(
@@ -65,7 +65,9 @@ final class SegmentCopy {
     position = sources.getFirst().position();
     target = context.createSegment(state, sources.getFirst().fromOffset());
     blockWriter =
-        context.shouldCompress() ? new BlockWriter(context.config.indexIntervalBytes()) : null;
+        context.shouldCompress()
+            ? new BlockWriter(context.config.indexIntervalBytes(), target.getFile().salt)
+            : null;
   }
 
   /** Copies about {@code maxBytes} more of the sources, and syncs the target. */
@@ -123,7 +125,9 @@ final class SegmentCopy {
       throw new DiskFullException(target.getFile().getPath());
     }
     if (blockWriter == null) {
-      rawWriter.write(file, target.getEndPosition(), batches);
+      long end = target.getEndPosition();
+      rawWriter.write(
+          file, end, List.of(new SegmentWriter.Run(target.getFile().salt, end, batches)));
     }
     for (StoredBatch batch : batches) {
       int blockCount = target.getBlockCount();

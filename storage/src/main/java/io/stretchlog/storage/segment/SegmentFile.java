@@ -6,6 +6,7 @@ import io.stretchlog.storage.proto.ExtentsRecord;
 import io.stretchlog.storage.proto.Mutation;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The write state of one append-only file of batches. It backs one {@link Segment}, or several once
@@ -17,6 +18,7 @@ final class SegmentFile {
 
   final LogState log;
   final long id;
+  final Salt salt;
 
   /** The batches after {@code writtenBytes}. The first {@code submittedCount} are being written. */
   List<StoredBatch> unwritten = new ArrayList<>();
@@ -48,9 +50,10 @@ final class SegmentFile {
 
   int segmentCount;
 
-  SegmentFile(LogState log, long id) {
+  SegmentFile(LogState log, long id, Salt salt) {
     this.log = log;
     this.id = id;
+    this.salt = salt;
   }
 
   String getPath() {
@@ -70,17 +73,17 @@ final class SegmentFile {
 
   /** Returns where the written bytes are now. An I/O thread must retain the extents. */
   SegmentReader.Source getSource() {
-    return new SegmentReader.Source(getPath(), List.copyOf(extents), null);
+    return new SegmentReader.Source(getPath(), List.copyOf(extents), salt, null, null);
   }
 
-  /** Returns the position of the last extent that starts at or before {@code offset}, or 0. */
-  long findExtentPosition(long offset) {
+  /** Returns the last extent that starts at or before {@code offset}. */
+  @Nullable Extent findExtent(long offset) {
     for (Extent extent : extents.reversed()) {
       if (extent.baseOffset() <= offset) {
-        return extent.position();
+        return extent;
       }
     }
-    return 0;
+    return null;
   }
 
   /** Returns the mutation that names the first {@code recordedExtentCount} extents. */

@@ -6,10 +6,12 @@ import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.DiskFile;
 import io.stretchlog.storage.disk.ReadableFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and verifies batches from a segment file and its extents. Blocks. */
@@ -22,6 +24,7 @@ final class SegmentReader {
   private static final int PREFIX_BYTES = BatchFormat.CHECKSUM_BYTES + StoredBatch.HEADER_BYTES;
 
   private final ReadableFile file;
+  private final Salt salt;
   private final long limitPosition;
 
   /** Converts a position in {@code file} to one in the segment file. */
@@ -45,9 +48,18 @@ final class SegmentReader {
 
   /**
    * A segment file, and the extents that hold parts of it, by position. A compressed file has no
-   * extents, and is read through {@code blocks}.
+   * extents, and is read through {@code blocks}. A raw file without a salt needs {@code order}.
    */
-  record Source(String path, List<Extent> extents, @Nullable BlockReader blocks) {
+  record Source(
+      String path,
+      List<Extent> extents,
+      Salt salt,
+      @Nullable BlockReader blocks,
+      @Nullable OffsetOrder order) {
+    Source withOrder(OffsetOrder newOrder) {
+      return new Source(path, extents, salt, blocks, newOrder);
+    }
+
     /** Returns where the bytes from {@code position} up to {@code limitPosition} are stored. */
     List<Range> listRanges(long position, long limitPosition) {
       List<Range> ranges = new ArrayList<>();
@@ -70,8 +82,21 @@ final class SegmentReader {
     }
   }
 
-  private SegmentReader(ReadableFile file, Range range) {
+  /** Decides what a read does with the batch of each verified header. */
+  private interface HeaderVisitor {
+    Action visitHeader(long position, long baseOffset, long endOffset, int batchBytes)
+        throws IOException;
+  }
+
+  private enum Action {
+    SKIP,
+    COLLECT,
+    STOP
+  }
+
+  private SegmentReader(ReadableFile file, Salt salt, Range range) {
     this.file = file;
+    this.salt = salt;
     position = range.filePosition();
     limitPosition = position + range.length();
     positionDelta = range.position() - position;
@@ -81,12 +106,59 @@ final class SegmentReader {
   static Outcome read(
       Disk disk, Source source, long position, long limitPosition, BatchCollector collector)
       throws IOException {
+    OffsetOrder order = source.order();
+    OffsetOrder.HeaderScanner scanner = (from, to) -> readEndOffsets(disk, source, from, to);
+    HeaderVisitor visitor =
+        (batchPosition, baseOffset, endOffset, batchBytes) -> {
+          if (order != null) {
+            order.verifyBatch(batchPosition, baseOffset, endOffset, scanner);
+          }
+          return selectAction(collector, baseOffset, endOffset, batchBytes);
+        };
+    try {
+      return readRanges(disk, source, position, limitPosition, collector, visitor);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Throws {@link IOException} for damage, and {@link UncheckedIOException} for other failures. */
+  private static long[] readEndOffsets(Disk disk, Source source, long position, long limitPosition)
+      throws IOException {
+    LongStream.Builder endOffsets = LongStream.builder();
+    HeaderVisitor visitor =
+        (batchPosition, baseOffset, endOffset, batchBytes) -> {
+          endOffsets.add(endOffset);
+          return Action.SKIP;
+        };
+    BatchCollector unused = new BatchCollector(0, 0, MAX_WINDOW_BYTES);
+    Damage damage;
+    try {
+      damage = readRanges(disk, source, position, limitPosition, unused, visitor).damage();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (damage != null) {
+      throw new IOException(damage.cause());
+    }
+    return endOffsets.build().toArray();
+  }
+
+  private static Outcome readRanges(
+      Disk disk,
+      Source source,
+      long position,
+      long limitPosition,
+      BatchCollector collector,
+      HeaderVisitor visitor)
+      throws IOException {
     for (Range range : source.listRanges(position, limitPosition)) {
       long endPosition = range.position() + range.length();
       // Any other failure to open, such as a lack of descriptors, says nothing about the data.
       try (DiskFile file = disk.open(range.path(), Disk.Mode.READ)) {
         ReadableFile bytes = source.blocks() == null ? file : source.blocks().createView(file);
-        Outcome outcome = new SegmentReader(bytes, range).readInto(collector);
+        Outcome outcome =
+            new SegmentReader(bytes, source.salt(), range).readInto(collector, visitor);
         if (outcome.position() < endPosition) {
           return outcome;
         }
@@ -100,13 +172,25 @@ final class SegmentReader {
 
   /** Offers the batches in the first {@code length} bytes of {@code file} to {@code collector}. */
   static Outcome readFile(ReadableFile file, long length, BatchCollector collector) {
-    return new SegmentReader(file, new Range("", 0, 0, length)).readInto(collector);
+    return new SegmentReader(file, Salt.NONE, new Range("", 0, 0, length))
+        .readInto(
+            collector,
+            (_, baseOffset, endOffset, batchBytes) ->
+                selectAction(collector, baseOffset, endOffset, batchBytes));
   }
 
-  private Outcome readInto(BatchCollector collector) {
+  private static Action selectAction(
+      BatchCollector collector, long baseOffset, long endOffset, int batchBytes) {
+    if (collector.isSkipped(endOffset)) {
+      return Action.SKIP;
+    }
+    return collector.admit(baseOffset, batchBytes) ? Action.COLLECT : Action.STOP;
+  }
+
+  private Outcome readInto(BatchCollector collector, HeaderVisitor visitor) {
     try {
       while (position < limitPosition) {
-        if (!readBatch(collector)) {
+        if (!readBatch(collector, visitor)) {
           break;
         }
       }
@@ -117,15 +201,17 @@ final class SegmentReader {
     }
   }
 
-  private boolean readBatch(BatchCollector collector) throws IOException {
+  private boolean readBatch(BatchCollector collector, HeaderVisitor visitor) throws IOException {
     int start = loadHeader(collector.getRemainingBytes());
     long baseOffset = window.getLong(start);
     int batchBytes = BatchFormat.LENGTH_END + window.getInt(start + BatchFormat.LENGTH_POSITION);
     long endOffset = baseOffset + window.getInt(start + BatchFormat.LAST_OFFSET_DELTA_POSITION) + 1;
-    if (!collector.isSkipped(endOffset)) {
-      if (!collector.admit(baseOffset, batchBytes)) {
-        return false;
-      }
+    Action action =
+        visitor.visitHeader(position + positionDelta, baseOffset, endOffset, batchBytes);
+    if (action == Action.STOP) {
+      return false;
+    }
+    if (action == Action.COLLECT) {
       byte[] bytes = new byte[batchBytes];
       int copied = Math.min(batchBytes, window.limit() - start);
       window.get(start, bytes, 0, copied);
@@ -159,7 +245,8 @@ final class SegmentReader {
     int start = (int) (position - windowPosition) + BatchFormat.CHECKSUM_BYTES;
     window.get(start, header);
     if (window.getInt(start - BatchFormat.CHECKSUM_BYTES)
-        != BatchFormat.computeHeaderChecksum(header, 0)) {
+        != (salt.computeMask(position + positionDelta)
+            ^ BatchFormat.computeHeaderChecksum(header, 0))) {
       throw new IOException("a batch header fails its checksum");
     }
     return start;

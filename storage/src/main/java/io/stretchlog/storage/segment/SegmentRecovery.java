@@ -99,7 +99,7 @@ final class SegmentRecovery {
     LogState log = logs.apply(record.getLogId());
     SegmentFile file = files.get(record.getFileId());
     if (file == null) {
-      file = new SegmentFile(log, record.getFileId());
+      file = new SegmentFile(log, record.getFileId(), new Salt(record.getSalt()));
       loadExtents(file);
       files.put(file.id, file);
     }

@@ -33,9 +33,12 @@ public final class SegmentStores {
       StorageConfig config,
       CheckpointFile checkpointFile,
       IntSupplier formatVersion,
-      long bootStamp) {
+      long bootStamp,
+      long diskId) {
     this.checkpointFile = checkpointFile;
-    totals = new SegmentTotals(ioContexts.size(), bootStamp, config.getBlockCacheBytes());
+    totals =
+        new SegmentTotals(
+            ioContexts.size(), bootStamp, bootStamp ^ diskId, config.getBlockCacheBytes());
     contexts =
         ioContexts.stream()
             .map(io -> new SegmentContext(io, config, checkpointFile, formatVersion, totals))

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The ids, sizes and counters that the logs of all loops share. Thread-safe. */
 final class SegmentTotals {
   final int loopCount;
+  final long saltSeed;
   final BlockCache blockCache;
 
   /** The next id of a segment or its file. Recovery orders segments by id. */
@@ -28,9 +29,10 @@ final class SegmentTotals {
   volatile boolean isCompressionEnabled;
 
   /** No earlier boot may have used ids from {@code firstExtentFileId}: a record could name them. */
-  SegmentTotals(int loopCount, long firstExtentFileId, long blockCacheBytes) {
+  SegmentTotals(int loopCount, long firstExtentFileId, long saltSeed, long blockCacheBytes) {
     blockCache = new BlockCache(blockCacheBytes);
     this.loopCount = loopCount;
+    this.saltSeed = saltSeed;
     nextExtentFileId = new AtomicLong(firstExtentFileId);
     tailCacheBytes = new LoopTotal(loopCount);
     tailCacheBatchCount = new LoopTotal(loopCount);

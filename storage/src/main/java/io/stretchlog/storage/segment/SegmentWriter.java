@@ -10,27 +10,35 @@ import java.util.List;
 final class SegmentWriter {
   private final ByteBuffer buffer;
 
+  /** Adjacent batches that belong at {@code position} of the segment file with {@code salt}. */
+  record Run(Salt salt, long position, List<StoredBatch> batches) {}
+
   SegmentWriter(int bufferBytes) {
     buffer = ByteBuffer.allocate(bufferBytes);
   }
 
-  /** Writes {@code batches} from {@code position} and returns the position after them. */
-  long write(DiskFile file, long position, List<StoredBatch> batches) throws IOException {
+  /** Writes {@code runs} from {@code filePosition} and returns the position after them. */
+  long write(DiskFile file, long filePosition, List<Run> runs) throws IOException {
     buffer.clear();
-    for (StoredBatch batch : batches) {
-      int storedBytes = BatchFormat.getStoredBytes(batch);
-      if (storedBytes > buffer.remaining()) {
-        position = drain(file, position, buffer);
-      }
-      if (storedBytes <= buffer.capacity()) {
-        BatchFormat.encode(batch, buffer);
-      } else {
-        ByteBuffer large = ByteBuffer.allocate(storedBytes);
-        BatchFormat.encode(batch, large);
-        position = drain(file, position, large);
+    for (Run run : runs) {
+      long position = run.position();
+      for (StoredBatch batch : run.batches()) {
+        int storedBytes = BatchFormat.getStoredBytes(batch);
+        int mask = run.salt().computeMask(position);
+        if (storedBytes > buffer.remaining()) {
+          filePosition = drain(file, filePosition, buffer);
+        }
+        if (storedBytes <= buffer.capacity()) {
+          BatchFormat.encode(batch, mask, buffer);
+        } else {
+          ByteBuffer large = ByteBuffer.allocate(storedBytes);
+          BatchFormat.encode(batch, mask, large);
+          filePosition = drain(file, filePosition, large);
+        }
+        position += storedBytes;
       }
     }
-    return drain(file, position, buffer);
+    return drain(file, filePosition, buffer);
   }
 
   /** Writes and clears {@code source}, and returns the position after its bytes. */

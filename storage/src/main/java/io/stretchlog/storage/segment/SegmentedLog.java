@@ -129,6 +129,7 @@ final class SegmentedLog implements LocalLog {
     if (segment != null
         && segment.getToOffset() == offset
         && !segment.isSealed()
+        && (segment.getFile().salt.isPresent() || !context.shouldSalt())
         && segment.getEndPosition() < state.getSegmentBytes()) {
       state.markDirty(segment);
       return segment;

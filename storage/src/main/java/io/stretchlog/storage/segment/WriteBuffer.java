@@ -43,8 +43,11 @@ final class WriteBuffer {
   private List<Write> sharedWrites = new ArrayList<>();
   private long sharedBytes;
 
-  private record Write(
-      SegmentFile file, long position, long byteCount, List<StoredBatch> batches) {}
+  private record Write(SegmentFile file, long position, long byteCount, List<StoredBatch> batches) {
+    SegmentWriter.Run toRun() {
+      return new SegmentWriter.Run(file.salt, position, batches);
+    }
+  }
 
   WriteBuffer(SegmentContext context) {
     this.context = context;
@@ -130,7 +133,7 @@ final class WriteBuffer {
                 return;
               }
               try (DiskFile target = io.disk().open(file.getPath(), Disk.Mode.WRITE)) {
-                writer.write(target, write.position(), write.batches());
+                writer.write(target, write.position(), List.of(write.toRun()));
                 if (shouldSync) {
                   target.sync();
                 }
@@ -163,18 +166,18 @@ final class WriteBuffer {
 
   /** Runs on the background queue. The page cache keeps the bytes for the merge and for readers. */
   private void writeExtents(String path, int position, List<Write> writes) throws IOException {
-    List<StoredBatch> batches = new ArrayList<>();
+    List<SegmentWriter.Run> runs = new ArrayList<>();
     try (DiskFile target = io.disk().open(path, Disk.Mode.CACHED_WRITE)) {
-      long batchesPosition = position;
+      long runsPosition = position;
       for (Write write : writes) {
         if (write.file().isReclaimed) {
-          batchesPosition = writer.write(target, batchesPosition, batches) + write.byteCount();
-          batches.clear();
+          runsPosition = writer.write(target, runsPosition, runs) + write.byteCount();
+          runs.clear();
         } else {
-          batches.addAll(write.batches());
+          runs.add(write.toRun());
         }
       }
-      writer.write(target, batchesPosition, batches);
+      writer.write(target, runsPosition, runs);
       target.sync();
     }
     if (position == 0) {

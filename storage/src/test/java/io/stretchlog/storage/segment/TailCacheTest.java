@@ -23,7 +23,7 @@ class TailCacheTest {
 
   @Test
   void servesRecentBatchesOfBusyAndQuietLogsWithinItsLimit() {
-    TailCache cache = new TailCache(MAX_BYTES, new SegmentTotals(1, 0, 0), 0);
+    TailCache cache = new TailCache(MAX_BYTES, new SegmentTotals(1, 0, 0, 0), 0);
     Random random = new Random(1);
     TailCache.Chunk[] tails = new TailCache.Chunk[LOG_COUNT];
     long[] endOffsets = new long[LOG_COUNT];
@@ -60,7 +60,7 @@ class TailCacheTest {
   /** On real threads, because Lincheck cannot model the byte array views of a batch's header. */
   @Test
   void readOnAnotherThreadSkipsNoBatchDuringAnEviction() {
-    TailCache cache = new TailCache(MAX_BYTES, new SegmentTotals(1, 0, 0), 0);
+    TailCache cache = new TailCache(MAX_BYTES, new SegmentTotals(1, 0, 0, 0), 0);
     AtomicReference<PublishedTail> published = new AtomicReference<>(new PublishedTail(null, 0));
     AtomicBoolean isStopping = new AtomicBoolean();
     Thread.ofPlatform()
@@ -92,7 +92,7 @@ class TailCacheTest {
 
   @Test
   void missesOffsetsBeforeAGap() {
-    TailCache cache = new TailCache(MAX_BYTES, new SegmentTotals(1, 0, 0), 0);
+    TailCache cache = new TailCache(MAX_BYTES, new SegmentTotals(1, 0, 0, 0), 0);
     TailCache.Chunk tail = cache.add(null, new StoredBatch(0, BATCH));
     tail = cache.add(tail, new StoredBatch(10, BATCH));
 
