@@ -37,6 +37,7 @@ final class Compactor {
   private final Executor worker;
   private final SettingsConfirmer confirmer;
   private final BooleanSupplier isDiskFull;
+  private final CompactionPermit.Client permit;
 
   /** By group id. Their settings have been confirmed. */
   private final SequencedMap<Long, Candidate> candidates = new LinkedHashMap<>();
@@ -56,12 +57,14 @@ final class Compactor {
       Groups groups,
       Executor worker,
       SettingsConfirmer confirmer,
-      BooleanSupplier isDiskFull) {
+      BooleanSupplier isDiskFull,
+      CompactionPermit.Client permit) {
     this.loop = loop;
     this.groups = groups;
     this.worker = worker;
     this.confirmer = confirmer;
     this.isDiskFull = isDiskFull;
+    this.permit = permit;
   }
 
   void compactIfNeeded(PartitionReplica replica, long confirmedTimeMillis) {
@@ -291,19 +294,29 @@ final class Compactor {
   }
 
   private void runPass(CommittedPass pass) {
+    permit.runExclusively(releaseTask ->
+        runPermittedPass(
+            pass,
+            () -> {
+              releaseTask.run();
+              loop.execute(this::startNextPass);
+            }));
+  }
+
+  private void runPermittedPass(CommittedPass pass, Runnable onEnded) {
     PartitionReplica replica = pass.replica();
     long limitOffset = Math.min(pass.limitOffset(), getCompactableOffset(replica));
     if (!replica.isOpenWith(pass.settings())
         || !canCompact(replica)
         || (limitOffset <= getDirtyOffset(replica)
             && !hasPurgeableTombstones(replica, limitOffset))) {
-      loop.execute(this::startNextPass);
+      onEnded.run();
       return;
     }
     Runnable onFinished =
         () -> {
           passCount++;
-          loop.execute(this::startNextPass);
+          onEnded.run();
         };
     new CompactionPass(loop, worker, replica, pass.settings(), limitOffset, onFinished)
         .indexNextBatches();

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Visits every local replica once per sweep, for retention, compaction, producer eviction and
@@ -16,6 +17,10 @@ import java.util.function.BooleanSupplier;
  * pauses long.
  */
 final class MaintenanceSweep {
+  /** One loop's access to the limits that all loops of the broker share. */
+  record SharedLimits(
+      CompactionPermit.Client compactionPermit, ToLongFunction<int[]> producerBudget) {}
+
   private static final long TICK_MILLIS = 250;
   private static final int TICKS_PER_SWEEP = 20;
 
@@ -45,7 +50,7 @@ final class MaintenanceSweep {
       SettingsSource settingsSource,
       BooleanSupplier isDiskFull,
       Executor worker,
-      long maxProducerCount) {
+      SharedLimits limits) {
     this.loop = loop;
     this.clock = clock;
     this.replicas = replicas;
@@ -57,9 +62,10 @@ final class MaintenanceSweep {
             new VoterSizePoll(groups, client, featureLevels::getClusterLevel),
             confirmer,
             isDiskFull);
-    compactor = new Compactor(loop, groups, worker, confirmer, isDiskFull);
+    compactor =
+        new Compactor(loop, groups, worker, confirmer, isDiskFull, limits.compactionPermit());
     horizon = new TombstoneHorizon(clock, groups, locator, client, confirmer);
-    evictor = new ProducerEvictor(groups, featureLevels, maxProducerCount);
+    evictor = new ProducerEvictor(groups, featureLevels, limits.producerBudget());
     transactionMaintenance = new TransactionMaintenance(loop, groups, transactions);
     loop.scheduleAligned(TICK_MILLIS, this::runTick);
   }

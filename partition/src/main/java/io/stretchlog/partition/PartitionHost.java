@@ -53,7 +53,7 @@ public final class PartitionHost implements Partitions {
   private final DisplacementRecorder displacements;
   private final ParticipantHost transactions;
 
-  /** See {@link PartitionNode}. {@code maxProducerCount} is this loop's share. */
+  /** See {@link PartitionNode}. {@code maxProducerCount} sizes this loop's archive filters. */
   PartitionHost(
       PartitionNode.LoopServices node,
       GroupLocator locator,
@@ -112,7 +112,7 @@ public final class PartitionHost implements Partitions {
             node.settingsSource(),
             storage.getWal()::isFull,
             worker,
-            maxProducerCount);
+            node.maintenanceLimits());
   }
 
   ReplicaServer getServer() {

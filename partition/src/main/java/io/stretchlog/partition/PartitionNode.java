@@ -59,6 +59,7 @@ public final class PartitionNode {
       BooleanSupplier isUnverifiedCopy,
       ClusterClock clock,
       SettingsSource settingsSource,
+      MaintenanceSweep.SharedLimits maintenanceLimits,
       BiFunction<SourceGenerations, Map<Long, BackfillReplica>, Backfill> backfillFactory) {}
 
   private final OwnerLoops loops;
@@ -105,6 +106,8 @@ public final class PartitionNode {
     OnDemandSessions readSessions = ReplicaClient.createSessions(coreLoop, transport);
     ClusterClock clock = new ClusterClock(coreLoop, transport);
     new ClockSkewStore(coreLoop, clock, storage).startStoring();
+    CompactionPermit compactionPermit = new CompactionPermit();
+    ProducerBudget producerBudget = new ProducerBudget(maxProducerCount, loops.getCount());
     for (int index = 0; index < loops.getCount(); index++) {
       int loopIndex = index;
       LoopBridge bridge = loops.getBridge(loopIndex);
@@ -121,6 +124,9 @@ public final class PartitionNode {
               storage::isUnverifiedCopy,
               clock,
               callback -> bridge.callOnCore(settingsSource::refreshSettings, callback),
+              new MaintenanceSweep.SharedLimits(
+                  compactionPermit.createClient(bridge),
+                  counts -> producerBudget.updateCounts(loopIndex, counts)),
               (generations, logs) ->
                   transfers.createBackfill(loopIndex, sessions, generations, logs));
       hosts.add(

@@ -8,9 +8,8 @@ import io.stretchlog.replication.api.Groups;
 import io.stretchlog.transport.FeatureLevel;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.ToLongFunction;
 import org.agrona.collections.IntArrayList;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Proposes which producers leave the memory of a partition: those that have been idle for a day
@@ -28,22 +27,18 @@ final class ProducerEvictor {
   /** Fewer idle producers cost less in each checkpoint than an archive costs in lookups. */
   private static final int MIN_IDLE_PRODUCER_COUNT = 256;
 
-  /** Of the limit, after an eviction; so the next sweep need not evict again. */
-  private static final int TARGET_PERCENT = 90;
-
-  private static final Logger LOG = LoggerFactory.getLogger(ProducerEvictor.class);
-
   private final Groups groups;
   private final FeatureLevelProposer featureLevels;
-  private final long maxProducerCount;
+  private final ToLongFunction<int[]> budget;
   private final IntArrayList sweepProducerCounts = new IntArrayList();
   private long producerCount;
-  private long maxCountPerPartition = Long.MAX_VALUE;
+  private long maxCountPerPartition = ProducerBudget.UNLIMITED;
 
-  ProducerEvictor(Groups groups, FeatureLevelProposer featureLevels, long maxProducerCount) {
+  /** {@code budget} is {@link ProducerBudget#updateCounts} for this loop. */
+  ProducerEvictor(Groups groups, FeatureLevelProposer featureLevels, ToLongFunction<int[]> budget) {
     this.groups = groups;
     this.featureLevels = featureLevels;
-    this.maxProducerCount = maxProducerCount;
+    this.budget = budget;
   }
 
   /** Returns the number of producers that the last complete sweep counted. */
@@ -55,16 +50,7 @@ final class ProducerEvictor {
     int[] counts = sweepProducerCounts.toIntArray();
     sweepProducerCounts.clear();
     producerCount = Arrays.stream(counts).asLongStream().sum();
-    maxCountPerPartition = Long.MAX_VALUE;
-    if (producerCount > maxProducerCount) {
-      maxCountPerPartition = computeFairShare(counts, maxProducerCount * TARGET_PERCENT / 100);
-      LOG.warn(
-          "{} producer states exceed this heap's limit of {}; keeping the newest {} of each"
-              + " partition",
-          producerCount,
-          maxProducerCount,
-          maxCountPerPartition);
-    }
+    maxCountPerPartition = budget.applyAsLong(counts);
   }
 
   void evictIfNeeded(PartitionReplica replica, long confirmedTimeMillis) {
@@ -124,16 +110,5 @@ final class ProducerEvictor {
         replica.getGroupId(),
         ControlCommands.encodeCommand(command),
         ProposalAdapter.IGNORE_OUTCOME);
-  }
-
-  /** Returns the limit on each of {@code counts} at which they add up to {@code totalCount}. */
-  private static long computeFairShare(int[] counts, long totalCount) {
-    Arrays.sort(counts);
-    long remainingCount = totalCount;
-    int index = 0;
-    while (counts[index] <= remainingCount / (counts.length - index)) {
-      remainingCount -= counts[index++];
-    }
-    return Math.max(1, remainingCount / (counts.length - index));
   }
 }
