@@ -3,11 +3,13 @@
 The network between a librdkafka producer and its broker fails with two batches in flight, and the
 application aborts. librdkafka then uses their sequences again. The old connection's bytes arrive
 during the next transaction, as TCP retransmits them. With --control they never arrive.
+With --renamed the broker does not recognize librdkafka.
 """
 
 import contextlib
 import socket
 import struct
+import sys
 import time
 
 from confluent_kafka import Producer
@@ -28,18 +30,21 @@ def read_frame(connection: socket.socket) -> bytes:
 
 
 class DelayingProxy:
-    """Advertises itself in place of the broker, and can delay Produce requests."""
+    """Advertises itself instead of the brokers, and can delay Produce requests."""
 
-    def __init__(self, broker_address: str) -> None:
-        host, port = broker_address.rsplit(":", 1)
-        self.target = host, int(port)
-        self.listener = socket.create_server((host, 0))
-        self.port = self.listener.getsockname()[1]
-        self.address = f"{host}:{self.port}"
+    def __init__(self, bootstrap: str) -> None:
         self.is_cut = False
         self.clients: list[socket.socket] = []
         self.delayed_requests: list[tuple[socket.socket, bytes]] = []
-        start_thread(self._accept_connections)
+        self.replacements: dict[bytes, bytes] = {}
+        for broker_address in bootstrap.split(","):
+            host, port = broker_address.rsplit(":", 1)
+            listener = socket.create_server((host, 0))
+            proxy_port = listener.getsockname()[1]
+            self.address = f"{host}:{proxy_port}"
+            old, new = (host.encode() + struct.pack(">i", each) for each in (int(port), proxy_port))
+            self.replacements[old] = new
+            start_thread(self._accept_connections, listener, (host, int(port)))
 
     def close_clients(self) -> None:
         for client in self.clients:
@@ -50,14 +55,14 @@ class DelayingProxy:
         for server, frame in self.delayed_requests:
             server.sendall(frame)
 
-    def _accept_connections(self) -> None:
+    def _accept_connections(self, listener: socket.socket, target: tuple[str, int]) -> None:
         while True:
-            client, _ = self.listener.accept()
+            client, _ = listener.accept()
             if self.is_cut:
                 client.close()
                 continue
             self.clients.append(client)
-            server = socket.create_connection(self.target)
+            server = socket.create_connection(target)
             start_thread(self._forward_requests, client, server)
             start_thread(self._forward_responses, server, client)
 
@@ -71,17 +76,21 @@ class DelayingProxy:
                     self.delayed_requests.append((server, frame))
 
     def _forward_responses(self, server: socket.socket, client: socket.socket) -> None:
-        host, port = self.target
-        old, new = (host.encode() + struct.pack(">i", each) for each in (port, self.port))
         with contextlib.suppress(OSError):
             while True:
-                client.sendall(read_frame(server).replace(old, new))
+                frame = read_frame(server)
+                for old, new in self.replacements.items():
+                    frame = frame.replace(old, new)
+                client.sendall(frame)
 
 
 def find_violation(cluster: Cluster) -> str | None:
     cluster.run_command("topic", "create", TOPIC, "--partitions", 1)
     proxy = DelayingProxy(cluster.get_region("a")["bootstrap"])
-    producer = Producer({"bootstrap.servers": proxy.address, "transactional.id": "ledger"})
+    producer = Producer(
+        {"bootstrap.servers": proxy.address, "transactional.id": "ledger"}
+        | ({"client.software.name": "ledger"} if "--renamed" in sys.argv else {})
+    )
 
     def send_value(value: str, timeout_s: float = 30) -> None:
         producer.produce(

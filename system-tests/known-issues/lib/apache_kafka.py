@@ -193,6 +193,9 @@ class KafkaCluster(Cluster):
             "default.replication.factor": len(BROKER_IDS),
             "offsets.topic.replication.factor": len(BROKER_IDS),
             "offsets.topic.num.partitions": 4,
+            "transaction.state.log.replication.factor": len(BROKER_IDS),
+            "transaction.state.log.min.isr": 1,
+            "transaction.state.log.num.partitions": 1,
             # The defaults need 128 MB of heap, and 20 MB of disk per partition.
             "log.cleaner.dedupe.buffer.size": 8 << 20,
             "log.index.size.max.bytes": 100_000,

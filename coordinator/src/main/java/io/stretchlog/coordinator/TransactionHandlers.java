@@ -3,6 +3,7 @@ package io.stretchlog.coordinator;
 import io.stretchlog.coordinator.proto.TransactionCommand;
 import io.stretchlog.coordinator.transaction.ProducerIds;
 import io.stretchlog.coordinator.transaction.TransactionClient;
+import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.partition.transaction.CoordinatorResult.Status;
@@ -119,11 +120,13 @@ record TransactionHandlers(TransactionGateway gateway, int maxTimeoutMillis) {
     short epoch = request.producerEpoch();
     TransactionCommand.Builder command =
         TransactionClient.createCommand(request.transactionalId(), producerId, epoch);
+    boolean isVersion2 =
+        client.getVersion() > EndTxnRequest.LAST_STABLE_VERSION_BEFORE_TRANSACTION_V2;
+    boolean requiresInit = !isVersion2 && !request.committed() && canReinitializeInAbort(client);
     command
         .getEndBuilder()
         .setIsCommit(request.committed())
-        .setBumpsEpoch(
-            client.getVersion() > EndTxnRequest.LAST_STABLE_VERSION_BEFORE_TRANSACTION_V2)
+        .setBumpsEpoch(isVersion2 || requiresInit)
         .setNumber(TransactionBindings.of(client).getNumber(ApiKeys.END_TXN, producerId, epoch));
     gateway
         .coordinator()
@@ -133,7 +136,9 @@ record TransactionHandlers(TransactionGateway gateway, int maxTimeoutMillis) {
               var response =
                   new EndTxnResponseData()
                       .setErrorCode(TransactionGateway.getError(client, result).code());
-              if (result.status() == Status.OK) {
+              if (result.status() == Status.OK && requiresInit) {
+                response.setErrorCode(Errors.INVALID_PRODUCER_ID_MAPPING.code());
+              } else if (result.status() == Status.OK) {
                 response
                     .setProducerId(
                         result.epoch() < epoch
@@ -145,6 +150,17 @@ record TransactionHandlers(TransactionGateway gateway, int maxTimeoutMillis) {
               }
               client.respond(response);
             });
+  }
+
+  /**
+   * An abort should end its epoch, because the client may reuse the sequences of batches that are
+   * stored or still in flight. Version 1 cannot return the next epoch. But since 2.0, librdkafka
+   * requests it after INVALID_PRODUCER_ID_MAPPING (KIP-360), and reports the abort as successful.
+   */
+  private static boolean canReinitializeInAbort(KafkaRequest client) {
+    ClientSoftware software = ClientSoftware.of(client.getConnection());
+    return software.getLibrary() == ClientSoftware.Library.LIBRDKAFKA
+        && !software.isOlderThan(2, 0);
   }
 
   private void registerParticipants(

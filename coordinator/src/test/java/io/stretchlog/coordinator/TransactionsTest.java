@@ -103,6 +103,37 @@ class TransactionsTest {
   }
 
   @Test
+  void abortOfLibrdkafkaEndsItsEpoch() {
+    TestProducer producer = TestProducer.start(cluster, Version.V1, 1, ID);
+    producer.connection.identifyAs("librdkafka", "2.0.2");
+    producer.beginWithPartitions(0);
+    producer.commit();
+    producer.beginWithPartitions(0);
+    TestProducer delayed = producer.copyTo(2);
+
+    assertThat(producer.endTransaction(false)).isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
+    assertThat(producer.endTransaction(false)).isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
+    assertThat(producer.initProducer()).isEqualTo(Errors.NONE);
+
+    assertThat(first.listMarkers()).containsExactly("commit 1 0>0", "abort 2 0>1");
+    assertThat(producer.epoch).isEqualTo((short) 1);
+    assertThat(delayed.addPartitions(0)).containsOnly(Errors.PRODUCER_FENCED);
+    producer.beginWithPartitions(0);
+    producer.commit();
+  }
+
+  @Test
+  void abortOfLibrdkafkaBeforeVersion2KeepsItsEpoch() {
+    TestProducer producer = TestProducer.start(cluster, Version.V1, 1, ID);
+    producer.connection.identifyAs("librdkafka", "1.9.2");
+    producer.beginWithPartitions(0);
+    producer.abort();
+    producer.beginWithPartitions(0);
+
+    assertThat(first.listMarkers()).containsExactly("abort 1 0>0");
+  }
+
+  @Test
   void delayedCommitOfVersion1HasNoEffectOnTheNextTransaction() {
     TestProducer delayed = TestProducer.start(cluster, Version.V1, 1, ID);
     delayed.beginWithPartitions(0);

@@ -86,9 +86,25 @@ class TransactionStateTest {
     assertThat(appendBatch(PRODUCER_ID, 0, 0, "late")).isEqualTo(STAMP_REQUIRED);
 
     assertThat(appendStampedBatch(0, 3, "first")).isEqualTo(NONE);
-    assertThat(appendBatch(PRODUCER_ID, 0, 1, "second")).isEqualTo(NONE);
+    assertThat(appendBatch(PRODUCER_ID, 0, 1, "late")).isEqualTo(STAMP_REQUIRED);
     applyMarker(PRODUCER_ID, 0, 0, 3, true);
+    assertThat(appendStampedBatch(1, 1, "late")).isEqualTo(STAMP_REQUIRED);
+    assertThat(appendStampedBatch(1, 3, "second")).isEqualTo(NONE);
+    applyMarker(PRODUCER_ID, 0, 0, 4, true);
+    assertThat(appendBatch(PRODUCER_ID, 1, 0, "next epoch")).isEqualTo(NONE);
     assertThat(readCommittedValues()).containsExactly("first", "second");
+  }
+
+  @Test
+  void successAfterAnAbortDoesNotAcknowledgeEarlierSequences() {
+    byte[] batch = createTransactionalBatch(PRODUCER_ID, 0, 1, createRecord(0, "key", "next"));
+    appendBatch(PRODUCER_ID, 0, 0, "aborted");
+    assertThat(ApplyResult.isInResumedEpoch(state.markResumedEpoch(batch, 0))).isFalse();
+    applyMarker(PRODUCER_ID, 0, 0, 1, false);
+
+    long result = state.applyBatch(BatchHeader.withTransactionStamp(batch, 2));
+
+    assertThat(ApplyResult.isInResumedEpoch(state.markResumedEpoch(batch, result))).isTrue();
   }
 
   @Test
@@ -125,11 +141,11 @@ class TransactionStateTest {
     assertThat(appendStampedBatch(0, 2, "aborted")).isEqualTo(OUT_OF_ORDER_SEQUENCE);
 
     appendStampedBatch(1, 2, "next");
-    assertThat(appendBatch(PRODUCER_ID, 0, 0, "aborted")).isEqualTo(OUT_OF_ORDER_SEQUENCE);
+    assertThat(appendStampedBatch(0, 2, "aborted")).isEqualTo(OUT_OF_ORDER_SEQUENCE);
     for (int sequence = 2; sequence < 10; sequence++) {
-      appendBatch(PRODUCER_ID, 0, sequence, "next");
+      assertThat(appendStampedBatch(sequence, 2, "next")).isEqualTo(NONE);
     }
-    assertThat(appendBatch(PRODUCER_ID, 0, 0, "aborted")).isEqualTo(OUT_OF_ORDER_SEQUENCE);
+    assertThat(appendStampedBatch(0, 2, "aborted")).isEqualTo(OUT_OF_ORDER_SEQUENCE);
   }
 
   @Test

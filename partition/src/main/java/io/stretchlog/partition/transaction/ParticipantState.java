@@ -6,17 +6,21 @@ package io.stretchlog.partition.transaction;
  *
  * @param epoch the lowest epoch that may write, and that of the open transaction
  * @param firstOffset the position of the open transaction's first write, or {@link #NOT_OPEN}
- * @param needsStamp whether a write of {@code epoch} may belong to an aborted transaction
+ * @param lastAbortNumber that of the last aborted transaction of {@code epoch}, or {@link
+ *     #NO_ABORT}. Its delayed writes can have any of the following sequences, so every later write
+ *     of the epoch needs a higher stamp.
  */
 public record ParticipantState(
-    int epoch, long firstOffset, long lastMarkerNumber, boolean needsStamp) {
+    int epoch, long firstOffset, long lastMarkerNumber, long lastAbortNumber) {
   public static final long NOT_OPEN = -1;
 
   /** The stamp of a write whose transaction number is not known. */
   public static final long NO_STAMP = 0;
 
+  public static final long NO_ABORT = 0;
+
   /** The state of an unknown producer. */
-  public static final ParticipantState INITIAL = new ParticipantState(0, NOT_OPEN, 0, false);
+  public static final ParticipantState INITIAL = new ParticipantState(0, NOT_OPEN, 0, NO_ABORT);
 
   /** What to do with a write or a marker. */
   public enum Verdict {
@@ -33,7 +37,11 @@ public record ParticipantState(
     return firstOffset != NOT_OPEN;
   }
 
-  /** {@code stamp} is the number of the write's transaction, or {@link #NO_STAMP}. */
+  public boolean hasAbortInEpoch() {
+    return lastAbortNumber != NO_ABORT;
+  }
+
+  /** {@code stamp} is at most the number of the write's transaction, or {@link #NO_STAMP}. */
   public Verdict checkWrite(int writeEpoch, long stamp) {
     if (writeEpoch < epoch) {
       return Verdict.OBSOLETE;
@@ -41,12 +49,15 @@ public record ParticipantState(
     if (writeEpoch > epoch) {
       return isOpen() ? Verdict.MARKER_PENDING : Verdict.ACCEPT;
     }
-    return needsStamp && stamp <= lastMarkerNumber ? Verdict.STAMP_REQUIRED : Verdict.ACCEPT;
+    return hasAbortInEpoch() && stamp <= lastAbortNumber ? Verdict.STAMP_REQUIRED : Verdict.ACCEPT;
   }
 
   /** Returns the state after an accepted write at {@code offset}. */
   public ParticipantState applyWrite(int writeEpoch, long offset) {
-    return isOpen() ? this : new ParticipantState(writeEpoch, offset, lastMarkerNumber, false);
+    return isOpen()
+        ? this
+        : new ParticipantState(
+            writeEpoch, offset, lastMarkerNumber, getLastAbortNumber(writeEpoch));
   }
 
   public Verdict checkMarker(TransactionMarker marker) {
@@ -61,16 +72,20 @@ public record ParticipantState(
    * that transaction's first write may still arrive.
    */
   public ParticipantState applyMarker(TransactionMarker marker) {
-    boolean mayGetAbortedWrite = !marker.isCommit() || (needsStamp && marker.epoch() == epoch);
+    boolean abortsInEpoch = !marker.isCommit() && marker.nextEpoch() == marker.epoch();
     return new ParticipantState(
         marker.nextEpoch(),
         NOT_OPEN,
         marker.number(),
-        mayGetAbortedWrite && marker.nextEpoch() == marker.epoch());
+        abortsInEpoch ? marker.number() : getLastAbortNumber(marker.nextEpoch()));
   }
 
   /** Returns the state after the abort of an open transaction whose epoch has been fenced. */
   public ParticipantState abortOrphan() {
-    return new ParticipantState(epoch + 1, NOT_OPEN, lastMarkerNumber, false);
+    return new ParticipantState(epoch + 1, NOT_OPEN, lastMarkerNumber, NO_ABORT);
+  }
+
+  private long getLastAbortNumber(int newEpoch) {
+    return newEpoch == epoch ? lastAbortNumber : NO_ABORT;
   }
 }

@@ -61,7 +61,7 @@ public final class TransactionIndex {
             producer.getEpoch(),
             producer.getFirstOffset(),
             producer.getLastMarkerNumber(),
-            producer.getNeedsStamp());
+            producer.getLastAbortNumber());
     putEntry(
         producer.getId(),
         new Entry(state, producer.getLastTimeMillis(), producer.getHasAbortedLast()));
@@ -99,7 +99,7 @@ public final class TransactionIndex {
         .setEpoch(entry.state().epoch())
         .setFirstOffset(entry.state().firstOffset())
         .setLastMarkerNumber(entry.state().lastMarkerNumber())
-        .setNeedsStamp(entry.state().needsStamp())
+        .setLastAbortNumber(entry.state().lastAbortNumber())
         .setLastTimeMillis(entry.lastTimeMillis())
         .setHasAbortedLast(entry.hasAbortedLast())
         .setSequenceState(
@@ -272,9 +272,13 @@ public final class TransactionIndex {
     return entriesById.containsKey(producerId);
   }
 
-  /** See {@link ProducerTable#hasResumed}. */
+  /**
+   * Returns whether a stored batch does not prove that the producer's earlier batches are stored:
+   * see {@link ProducerTable#hasResumed}. After an abort, their sequences may be those of aborted
+   * batches.
+   */
   public boolean hasResumed(long producerId) {
-    return sequences.hasResumed(producerId);
+    return sequences.hasResumed(producerId) || getEntry(producerId).state().hasAbortInEpoch();
   }
 
   /** Returns whether the batches of new producers are refused. */

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * ParticipantCheck} run in parallel, and a batch is acknowledged only after both, a duplicate too.
  *
  * <p>A refusal tells nothing of a batch that the client has abandoned, but its retry proves that
- * the client was still in that batch's transaction when it was refused. So only a retry gets the
- * transaction number that was known at the refusal as its stamp.
+ * the client was still in that batch's transaction when it was refused. So the retry and the
+ * connection's later batches get the transaction number that was known at the refusal as their
+ * stamp. A connection that the client has abandoned never gets a higher one.
  */
 final class ParticipantWriter {
   /** More than a client has in flight for one partition. */
@@ -40,9 +41,12 @@ final class ParticipantWriter {
   /** The number that the last check has reported. */
   private long transactionNumber = ParticipantState.NO_STAMP;
 
-  /** The first sequences of the batches whose retry gets {@link #stamp}. */
+  /** The first sequences of the batches whose retry confirms {@link #refusalNumber}. */
   private @Nullable IntHashSet refusedSequences;
 
+  private long refusalNumber = ParticipantState.NO_STAMP;
+
+  /** No further batch of this connection belongs to a transaction with a lower number. */
   private long stamp = ParticipantState.NO_STAMP;
 
   ParticipantWriter(ProducerEpoch owner, long groupId) {
@@ -53,12 +57,13 @@ final class ParticipantWriter {
   void appendBatch(byte[] bytes, BatchAppender appender, AppendCallback callback) {
     boolean isRetry =
         refusedSequences != null && refusedSequences.remove(BatchHeader.getFirstSequence(bytes));
-    if (isRetry && owner.retriesOldestBatchOnly) {
-      BatchHeader.setResumable(bytes, true);
+    if (isRetry) {
+      stamp = Math.max(stamp, refusalNumber);
+      if (owner.retryPolicy == RetryPolicy.OLDEST_BATCH) {
+        BatchHeader.setResumable(bytes, true);
+      }
     }
-    byte[] stamped =
-        BatchHeader.withTransactionStamp(bytes, isRetry ? stamp : ParticipantState.NO_STAMP);
-    Write write = new Write(stamped, appender, callback);
+    Write write = new Write(BatchHeader.withTransactionStamp(bytes, stamp), appender, callback);
     boolean isHeld = checkedWrites == null ? !owner.isOwnerConfirmed : holdsAppends;
     write.isHeld = isHeld;
     if (isListed && owner.registersPartitions && checkedWrites == null) {
@@ -102,10 +107,10 @@ final class ParticipantWriter {
 
   private void recordRefusal(byte[] bytes) {
     if (refusedSequences == null
-        || stamp != transactionNumber
+        || refusalNumber != transactionNumber
         || refusedSequences.size() >= MAX_REFUSED_SEQUENCE_COUNT) {
       refusedSequences = new IntHashSet();
-      stamp = transactionNumber;
+      refusalNumber = transactionNumber;
     }
     refusedSequences.add(BatchHeader.getFirstSequence(bytes));
   }
@@ -156,7 +161,8 @@ final class ParticipantWriter {
         appendError = error;
         baseOffset = offset;
         finishIfComplete();
-      } else if (error == PartitionError.UNKNOWN_PRODUCER_ID && owner.retriesOldestBatchOnly) {
+      } else if (error == PartitionError.UNKNOWN_PRODUCER_ID
+          && owner.retryPolicy == RetryPolicy.OLDEST_BATCH) {
         // The partition may have forgotten an idle producer. The retry can resume.
         recordRefusal(bytes);
         failWrite(PartitionError.UNAVAILABLE);
@@ -200,6 +206,12 @@ final class ParticipantWriter {
         // A lagging replica has shown the aborted transaction as open.
         hasRequestedNumber = true;
         joinCheck(this, Mode.VERIFY);
+      } else if (owner.retryPolicy == RetryPolicy.NEW_BATCHES
+          && transactionNumber > BatchHeader.getTransactionStamp(bytes)) {
+        stamp = transactionNumber;
+        Write retry = new Write(BatchHeader.withTransactionStamp(bytes, stamp), appender, callback);
+        retry.checkError = PartitionError.NONE;
+        retry.startAppend();
       } else {
         recordRefusal(bytes);
         failWrite(PartitionError.UNAVAILABLE);

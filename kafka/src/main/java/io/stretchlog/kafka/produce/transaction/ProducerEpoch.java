@@ -19,8 +19,7 @@ final class ProducerEpoch {
   /** Version 2 of the protocol: the epoch has one transaction, to which Produce adds partitions. */
   final boolean registersPartitions;
 
-  /** The Java client sends a batch again only if that is its oldest for the partition. */
-  final boolean retriesOldestBatchOnly;
+  final RetryPolicy retryPolicy;
 
   /**
    * Whether the coordinator has confirmed that the producer id belongs to the transactional id.
@@ -35,13 +34,13 @@ final class ProducerEpoch {
       TransactionalProducer producer,
       short epoch,
       boolean registersPartitions,
-      boolean retriesOldestBatchOnly,
+      RetryPolicy retryPolicy,
       boolean isOwnerConfirmed) {
     this.partitions = partitions;
     this.producer = producer;
     this.epoch = epoch;
     this.registersPartitions = registersPartitions;
-    this.retriesOldestBatchOnly = retriesOldestBatchOnly;
+    this.retryPolicy = retryPolicy;
     this.isOwnerConfirmed = isOwnerConfirmed;
   }
 

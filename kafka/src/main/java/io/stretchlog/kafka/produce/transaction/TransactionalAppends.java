@@ -1,6 +1,5 @@
 package io.stretchlog.kafka.produce.transaction;
 
-import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.partition.AppendCallback;
@@ -68,7 +67,7 @@ public final class TransactionalAppends implements Connection.Attachment {
               producer,
               epoch,
               registersPartitions,
-              ClientSoftware.isJavaClient(request.getConnection()),
+              RetryPolicy.of(request),
               state != null && state.isOwnerConfirmed);
     }
     epochsByProducer.putLast(producer, state);

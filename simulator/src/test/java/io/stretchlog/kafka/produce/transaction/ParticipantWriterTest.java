@@ -36,6 +36,7 @@ class ParticipantWriterTest implements ProducerEpoch.QueryRunner {
   private final Queue<Append> appends = new ArrayDeque<>();
   private final Queue<Query> queries = new ArrayDeque<>();
   private final List<PartitionError> results = new ArrayList<>();
+  private RetryPolicy retryPolicy = RetryPolicy.OLDEST_BATCH;
   private ParticipantWriter writer;
 
   @Test
@@ -83,7 +84,7 @@ class ParticipantWriterTest implements ProducerEpoch.QueryRunner {
   }
 
   @Test
-  void onlyTheRetryOfARefusedBatchIsStamped() {
+  void connectionIsStampedFromTheRetryOfARefusedBatch() {
     createWriter(false, true);
     sendBatch(5);
     answerCheck(Mode.VERIFY, NONE, 3);
@@ -92,10 +93,23 @@ class ParticipantWriterTest implements ProducerEpoch.QueryRunner {
 
     sendBatch(4);
     sendBatch(5);
+    sendBatch(6);
 
     assertThat(appends)
         .extracting(append -> BatchHeader.getTransactionStamp(append.batch().bytes()))
-        .containsExactly(0L, 3L);
+        .containsExactly(0L, 3L, 3L);
+  }
+
+  @Test
+  void clientThatRebuildsItsBatchesIsNotRefusedAfterAnAbort() {
+    retryPolicy = RetryPolicy.NEW_BATCHES;
+    createWriter(false, true);
+    sendBatch(5);
+    answerCheck(Mode.VERIFY, NONE, 3);
+    answerAppend(STAMP_REQUIRED);
+
+    assertThat(BatchHeader.getTransactionStamp(answerAppend(NONE))).isEqualTo(3);
+    assertThat(results).containsExactly(NONE);
   }
 
   @Test
@@ -158,7 +172,7 @@ class ParticipantWriterTest implements ProducerEpoch.QueryRunner {
   private void createWriter(boolean usesVersion2, boolean isOwnerConfirmed) {
     var producer = new TransactionalProducer("id", 7);
     writer =
-        new ProducerEpoch(this, producer, (short) 0, usesVersion2, true, isOwnerConfirmed)
+        new ProducerEpoch(this, producer, (short) 0, usesVersion2, retryPolicy, isOwnerConfirmed)
             .getWriter(1);
   }
 
