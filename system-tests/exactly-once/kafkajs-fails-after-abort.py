@@ -17,7 +17,7 @@ const {Kafka, logLevel} = require("kafkajs");
 const [server, topic, isControl] = process.argv.slice(1);
 async function runProducer(firstCount, count) {
   const transactionalId = `${firstCount}-${count}`;
-  const kafka = new Kafka({brokers: [server], logLevel: logLevel.NOTHING});
+  const kafka = new Kafka({brokers: server.split(","), logLevel: logLevel.NOTHING});
   const producer = kafka.producer({transactionalId, idempotent: true, maxInFlightRequests: 1});
   await producer.connect();
   for (let round = 0; round < 4; round++) {
