@@ -50,6 +50,7 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [load-generator](load-generator.md): One load generator for every Kafka-protocol cluster
 - [local-cluster](local-cluster.md): Local cluster and supervisor
 - [log-append-time](log-append-time.md): Ordering LogAppendTime
+- [misdirected-writes](misdirected-writes.md): Sectors at a wrong position
 - [model](model.md): Model-checking follower commit, gaps and moves
 - [monitoring](monitoring.md): Monitoring and the status page
 - [one-round-trip](one-round-trip.md): One round trip and two WAN copies
@@ -61,6 +62,7 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [producer-state-bound](producer-state-bound.md): Bounding the remembered producers
 - [promise-check-results](promise-check-results.md): Results of the history checker
 - [promise-check](promise-check.md): Checking the promises from the outside
+- [proxy-closes](proxy-closes.md): When HAProxy may close a connection
 - [region-return](region-return.md): What a returning region costs the others
 - [relay](relay.md): Relaying around a cut link
 - [replica-loops](replica-loops.md): Partitions on several event loops

@@ -25,7 +25,7 @@ Script: `paused-broker-duplicates-records`. Six default librdkafka 2.0.2 produce
 - In a handover, the gateway stays listed but loses its partitions. Otherwise one idle process would pin all others of its key to a broker that disconnects them. The price is that librdkafka's periodic refresh can fall into the handover and reorder, as at a planned restart.
 - A session that is closed, not timed out, counts as a handover. That is right for a crash, and safe for a broker with a stalled disk, which closes its sessions and lives on.
 - A degraded gateway now retries a Java producer's failed batches for up to 10 s, because that client would resend them in reverse.
-- HAProxy cannot tell the kinds of clients apart, so it waits 9.6 s for all. Java and librdkafka are moved sooner by the protocol; other libraries wait about 10 s instead of 1.4 s.
+- [HAProxy](proxy-closes.md) cannot tell the kinds of clients apart, so it waits 10.2 s for all. Java and librdkafka are moved sooner by the protocol; other libraries wait about 10 s instead of 1.4 s.
 
 ## Simulation
 
@@ -48,5 +48,5 @@ A loop that takes 14 ms per task, under 400 requests/s, answers no write at all,
 Timings are from a busy machine.
 
 - **Slow tasks.** With 19 ms per task (`--degraded 0`), a broker needed 4.5 s for its first response, and two stored batches were unanswered when the pinned producer left after 9.4 s. Moving it within the scenario's 3 s would abandon more stored batches, so that fault now has the lease's bound, and an idempotent librdkafka producer keeps the 3 s.
-- **HAProxy.** Clients need up to 6 s after its close: @platformatic/kafka waited 12.6 and 15.6 s, which misses the 15 s, and Java 4.4 once 13.8 s. A close after 6.5 s kept the waits under 9.4 s, but the broker resumed within its 9 s and executed queued writes that the clients had resent, so it was reverted. The proxy now closes after 1.3 s again, and its duplicates are an open issue (`pause-behind-proxy-duplicates-records`). Connections through a `proxy_listener` are not pinned, because a pin would keep the client at the backup until the proxy cuts it off there too. For any other proxy, a resumed broker reads the socket's state, and discards the writes of a connection that is closed.
+- **HAProxy.** Clients need up to 6 s after its close: @platformatic/kafka waited 12.6 and 15.6 s, which misses the 15 s, and Java 4.4 once 13.8 s. A close after 6.5 s kept the waits under 9.4 s, but the broker resumed within its 9 s and executed queued writes that the clients had resent, so it was reverted. [The final design](proxy-closes.md) traces that wait. For any other proxy, a resumed broker reads the socket's state, and discards the writes of a connection that is closed.
 - **Reordering in a handover.** `librdkafka-reordered-at-handover` reordered 375 of 9,576 messages, with a refresh every 200 ms. The other brokers cannot tell a periodic refresh from one that follows a refusal; a fix needs the degraded broker to report each client's handover.

@@ -6,7 +6,7 @@ A broker that loses power sends no reset. Its clients waited for their own timeo
 librdkafka, although the other brokers of the region knew better after a second. The Kafka protocol has no
 message from a broker that a client did not ask for.
 
-Producers without idempotence have since been [exempted for 10 s](paused-broker-duplicates-records.md), except behind the proxy.
+Producers without idempotence have since been [exempted for 10 s](paused-broker-duplicates-records.md), also [behind the proxy](proxy-closes.md).
 
 ## Options
 

@@ -1,0 +1,32 @@
+# When HAProxy may close a connection
+
+Scripts: `pause-behind-proxy-duplicates-records`, `proxy-failback-duplicates-records`. Timings are from a busy machine, and are not reportable figures.
+
+**Invariant:** the proxy closes no connection on which a write without idempotence has started, unless its broker has been silent for over 9 s.
+
+The configuration broke it twice. It closed the connections to a broker after 1.3 s of silence. And when a broker returned, it closed the connections that it had passed to a healthy backup; kafka-python stored a record twice that way.
+
+## The wait that had blocked a late close
+
+An earlier close after 9.6 s was reverted, because @platformatic/kafka once needed 6 s more. A trace of its events shows why. Its Metadata requests share the first broker's connection, so all its sends queue during the silence. It sleeps 1 s after the close. Then it sends the backlog of 550 messages as one request each, five at a time per connection. With 75 ms per commit that is 65 requests/s on a connection, against 50 new ones, so the backlog took 8 s to drain, and the longest wait was 12.0 s. The wait grows with the commit latency, which a starved machine doubles. No server can remove it. `GatewayChangeTest` measured 11.1 s with a close after 9.6 s, and 13.5 s with the final one.
+
+## The first close
+
+| Option | Finding |
+| --- | --- |
+| After 9.3 s | The pins' lease lasts 10 s, so a client's refresh still names the silent broker. franz-go refreshes again only 5 s later. |
+| **After 10.2 s** | Chosen. Java 4.4 and librdkafka are moved sooner by the protocol, unless they are pinned. Other clients wait 11 s instead of 1.4 s. |
+| New connections to a backup after 1.3 s | Not built. Pinned producers are still directed to the paused broker, and established connections gain nothing. |
+| At once if the broker had no pinned producer | Not built. A neighbor can have missed an announcement, and most libraries that need the proxy lack idempotence by default. |
+
+## The close at a broker's return
+
+| Option | Finding |
+| --- | --- |
+| Omit it | A client never replaces an open connection, so it would be refused by the backup forever. |
+| The backup closes a connection after a refusal | Every redirect would close one. A legacy client is never refused, and would stay. |
+| No backups | HAProxy accepts a connection before it closes it. @platformatic/kafka then retries its first bootstrap address, and 18 sends failed; with a separate bootstrap listener none did. |
+| **Mark fallback connections, and start no such write on them** | Chosen. The mark is the PROXY header's unique id. |
+| A mark on `client_port` too | Brokers of 0.2.1 would refuse it during an upgrade, and that port would have to guess each connection's protocol. |
+
+So a route without the PROXY protocol has no backups, and the chart's bootstrap Service has its own listener.
