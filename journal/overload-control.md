@@ -153,6 +153,21 @@ returning brokers started at 6.3 MB/s each, on a link with 2.8 MB/s to spare. In
 too, 0.28 s. The slower start overshot in one case of `BacklogPriorityTest`, so the rate is now halved at a rise of 100 ms instead of 150. The price is 1.6 s more to reach 6.3 MB/s.
 
 **That did not fix real TCP.** With the slower start and the last pacing limit, a smaller variant (32 KB messages, 120 partitions, four cores of a busy machine, one run) still
-waited 13 s. Its goodput was 15 to 17 MB/s for 15 s after the return, of 19.4 offered, and no election preceded the return of leaderships. So either admission or the
-sockets' limits left the survivors' link underused. The untested guess is that the survivors follow the lag to the returned region, whose links carry its catch-up.
-No earlier build ran this case, so these changes may have caused it.
+waited 13 s. Its goodput was 15 to 17 MB/s for 15 s after the return, of 19.4 offered, and no election preceded the return of leaderships. [The next section](#the-return-at-peak) has the cause.
+
+## The return at peak
+
+A log of each gateway's window, and `ss` once a second, traced that smaller variant. Its survivors waited 24 s, and wrote 3.4 MB/s of 19.4 while backfill copied 20.
+
+| Cause | Evidence | Change | Alone, simulated |
+| --- | --- | --- | --- |
+| A gateway without writes kept reporting its last delay for as long as its links counted as overloaded. Backfill kept them so. | One returned gateway reported 1,075 ms for 15 s after its last write. | A report ends 1 s after the last response. | A neighbor's 1.8 MB/s became over 20 |
+| Every gateway followed the longest delay of any. | One socket's lag of 2.8 s held all six survivors to 0.5 MB/s each, at delays of their own under 30 ms. | Each region's median counts. | |
+| Writes yielded to the queue to the returned region once any other connection had queued in the last seconds. | That lag was to a broker that led nothing. | It counts when that broker may lead. | With 60% of the links to it, 1.6 s became under 0.5 |
+| Throttled writes wait in gateways and sockets, so backfill saw an empty link and took it. | A live socket had 3 MB unsent at a limit of 3 MB/s, beside 8 MB/s of backfill. | Backfill restarts its window while probes lag by 100 ms under load, or writes wait in an overload. | |
+| A reconnecting region reports missing sessions, which confirmed the other survivor's suspicion of a full link. | A survivor was judged degraded 0.4 s after the heal. | A region is no reference in its first 3 s. | The verdict is gone |
+
+A backlog also got an equal share after the survivors had waited for 2 s, which the return alone can cause; it now takes 10 s. **Failed first:** 10 s *in a row* at the
+minimum rate never occurred, because the rate flickers, and the goodput of a lasting overload stayed at 0.76. The intervals now add up while the others wait.
+
+With all of these, the smaller variant waited 1.6 s on four saturated cores. `outage-at-peak` on 16 idle cores waited 0.56, 0.42 and 0.56 s.

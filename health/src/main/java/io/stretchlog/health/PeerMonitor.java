@@ -276,6 +276,12 @@ final class PeerMonitor {
     return disconnectionCount > 0 && nowNanos - connectionNanos < timeouts.leaderReturnNanos();
   }
 
+  /** Returns whether the other brokers of the peer's region may still be reconnecting. */
+  boolean hasJustReconnected(long nowNanos) {
+    return disconnectionCount > 0
+        && nowNanos - connectionNanos < timeouts.regionRecoverySkewNanos();
+  }
+
   private boolean hasSlowerPathThan(PeerMonitor reference) {
     return hasSlowRoundTrips(1)
         && getExcessRoundTripNanos() > 3 * reference.getExcessRoundTripNanos();

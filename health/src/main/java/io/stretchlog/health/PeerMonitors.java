@@ -106,7 +106,10 @@ final class PeerMonitors {
     transport.setOverloaded(isClusterOverloaded);
     List<PeerMonitor> references = new ArrayList<>();
     for (List<PeerMonitor> candidates : referencesByRegion.values()) {
-      references.add(selectMedian(candidates, peer -> peer.getPeakLagNanos(nowNanos)));
+      // A region that is reconnecting misses some sessions, which would confirm any suspicion.
+      if (!candidates.stream().allMatch(peer -> peer.hasJustReconnected(nowNanos))) {
+        references.add(selectMedian(candidates, peer -> peer.getPeakLagNanos(nowNanos)));
+      }
     }
     references.sort(Comparator.comparingLong(peer -> peer.getPeakLagNanos(nowNanos)));
     for (PeerMonitor peer : peers.values()) {
@@ -124,25 +127,20 @@ final class PeerMonitors {
   /** Summarizes the connections to the active peers that have no fault. */
   LinkLoad measureLinkLoad(IntFunction<NodeStatus> statuses, long nowNanos) {
     boolean isAnyOverloaded = false;
-    boolean isLeaderOverloaded = false;
-    long maxLagNanos = 0;
     long maxLeaderLagNanos = 0;
     for (PeerMonitor peer : peers.values()) {
       NodeStatus status = statuses.apply(peer.nodeId);
       if (!peer.isActive || status.isImpaired() || peer.hasLinkFault(nowNanos)) {
         continue;
       }
-      long lagNanos = peer.getRecentLagNanos(nowNanos);
       isAnyOverloaded |= peer.load.isOverloaded();
-      maxLagNanos = Math.max(maxLagNanos, lagNanos);
       if (RoutingPolicy.shouldCampaign(status)) {
-        isLeaderOverloaded |= peer.load.isOverloaded();
-        maxLeaderLagNanos = Math.max(maxLeaderLagNanos, lagNanos);
+        maxLeaderLagNanos = Math.max(maxLeaderLagNanos, peer.getRecentLagNanos(nowNanos));
       }
     }
-    // Writes yield to a peer that has just returned only if they queue anyway.
+    // No write waits for a peer that has just returned, so none yields to its catch-up.
     return isAnyOverloaded
-        ? new LinkLoad(true, true, isLeaderOverloaded ? maxLagNanos : maxLeaderLagNanos)
+        ? new LinkLoad(true, true, maxLeaderLagNanos)
         : new LinkLoad(false, isClusterOverloaded, 0);
   }
 

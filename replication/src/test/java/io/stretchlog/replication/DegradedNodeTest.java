@@ -61,6 +61,19 @@ class DegradedNodeTest {
   }
 
   @Test
+  void aReconnectingRegionConfirmsNoSuspicion() {
+    network.isolateRegion("a");
+    list.runLoad(3000, 1, 2, 3);
+    network.heal();
+    network.cut("a", "c");
+    network.setRoundTripMillis("b", "c", 150);
+    for (int millis = 0; millis < 2500; millis += 50) {
+      list.runLoad(50, 1, 2, 3);
+      assertThat(list.getHost(2).getHealth().getStatus(3).isImpaired()).isFalse();
+    }
+  }
+
+  @Test
   void aNodeWhoseCoreLoopHangsIsReplacedWhileItsHeartbeatsContinue() {
     cluster.getNode(1).loop().pauseThread();
     list.assertAcknowledgedWithin(list.runLoad(3000, 2, 3), 1000);

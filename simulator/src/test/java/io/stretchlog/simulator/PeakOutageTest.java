@@ -4,7 +4,8 @@ import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Region a is cut off, and its load moves to the others, whose link is then 78% full. */
 class PeakOutageTest {
@@ -13,8 +14,10 @@ class PeakOutageTest {
 
   private final OverloadedCluster load = new OverloadedCluster(3, 3.0 * LINK_BYTES_PER_SECOND);
 
-  @Test
-  void theReturnOfARegionDelaysNoSurvivorForLong() {
+  /** The links to the returning region may carry less than live writes, as in a slow start. */
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 0.6})
+  void theReturnOfARegionDelaysNoSurvivorForLong(double returningLinkShare) {
     for (int index = 0; index < REGIONS.size(); index++) {
       load.cluster.network.setBytesPerSecond(
           REGIONS.get(index), REGIONS.get((index + 1) % REGIONS.size()), LINK_BYTES_PER_SECOND);
@@ -30,6 +33,10 @@ class PeakOutageTest {
     assertThat(load.pollLongestWaitMillis("a")).isLessThan(1_000);
     long electionCount = load.countElections();
 
+    for (String region : List.of("b", "c")) {
+      load.cluster.network.setBytesPerSecond(
+          "a", region, (long) (returningLinkShare * LINK_BYTES_PER_SECOND));
+    }
     load.cluster.network.heal();
     load.measureGoodput(6);
     assertThat(load.pollLongestWaitMillis("a")).isLessThan(500);

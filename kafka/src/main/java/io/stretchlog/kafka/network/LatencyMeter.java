@@ -41,6 +41,11 @@ final class LatencyMeter {
     return intervalBytes;
   }
 
+  /** Forgets the intervals that have ended. */
+  void clearIntervals() {
+    Arrays.fill(meanNanosByInterval, 0);
+  }
+
   /** Returns the mean, weighted by bytes, of the last interval that had a response. */
   long getMeanNanos() {
     return meanNanosByInterval[intervalIndex];

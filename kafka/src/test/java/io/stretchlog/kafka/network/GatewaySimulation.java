@@ -48,6 +48,7 @@ final class GatewaySimulation {
     final WindowSizer sizer;
     boolean isImpaired;
     double storagePressure;
+    LinkLoad linkLoad = LinkLoad.NONE;
 
     /** Delays only this gateway's responses, as a starved event loop without leaders does. */
     long responseDelayMillis;
@@ -64,7 +65,7 @@ final class GatewaySimulation {
               () -> ROUND_TRIP_NANOS,
               () -> storagePressure,
               id -> gateways.get(id).isImpaired,
-              () -> LinkLoad.NONE);
+              () -> linkLoad);
       congestion = new CongestionMonitor(loop, index, signals);
       sizer =
           new WindowSizer(

@@ -3,6 +3,7 @@ package io.stretchlog.kafka.network;
 import static io.stretchlog.kafka.network.GatewaySimulation.LIMITS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.health.LinkLoad;
 import io.stretchlog.kafka.network.GatewaySimulation.Gateway;
 import io.stretchlog.transport.SimulatedScheduler;
 import java.util.ArrayList;
@@ -134,6 +135,22 @@ class WindowSizerTest {
     measureRates();
     scheduler.runForMillis(5_000);
     assertThat(gatewayA.sizer.getLimitBytes()).isEqualTo(16 * LIMITS.produceWindowBytes());
+  }
+
+  @Test
+  void aGatewayThatFallsIdleDuringAnOverloadDoesNotThrottleTheOthers() {
+    gateways.forEach(gateway -> gateway.linkLoad = new LinkLoad(true, true, 0));
+    for (int millis = 0; millis < 500; millis += 10) {
+      gatewayA.sizer.recordResponse(BATCH_BYTES, TimeUnit.SECONDS.toNanos(1), false);
+      scheduler.runForMillis(10);
+    }
+    for (int i = 0; i < 100_000; i++) {
+      gatewayB.submitRequest(gateways, BATCH_BYTES, () -> {});
+    }
+    scheduler.runForMillis(3_000);
+    long startBytes = gatewayB.answeredBytes;
+    scheduler.runForMillis(1_000);
+    assertThat(gatewayB.answeredBytes - startBytes).isGreaterThan(20_000_000);
   }
 
   @Test

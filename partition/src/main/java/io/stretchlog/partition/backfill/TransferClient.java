@@ -61,6 +61,7 @@ final class TransferClient implements Transfers {
   private final Transport transport;
   private final Rpc<TransferRequest, TransferResponse> rpc;
   private final BooleanSupplier isDiskCongested;
+  private final BooleanSupplier areWritesDelayed;
   private final Map<Integer, Flow> flowsByNodeId = new HashMap<>();
   private volatile BackfillConfig config;
   private RateLimiter operatorCap;
@@ -70,12 +71,14 @@ final class TransferClient implements Transfers {
       Transport transport,
       Rpc<TransferRequest, TransferResponse> rpc,
       BackfillConfig config,
-      BooleanSupplier isDiskCongested) {
+      BooleanSupplier isDiskCongested,
+      BooleanSupplier areWritesDelayed) {
     this.loop = loop;
     this.transport = transport;
     this.rpc = rpc;
     this.config = config;
     this.isDiskCongested = isDiskCongested;
+    this.areWritesDelayed = areWritesDelayed;
     operatorCap = new RateLimiter(loop.nanoTime());
   }
 
@@ -231,6 +234,9 @@ final class TransferClient implements Transfers {
                 departure,
                 transport.getRoundTripTime(transfer.getNodeId()).recentNanos(),
                 isCongested);
+            if (areWritesDelayed.getAsBoolean()) {
+              flow.window.restartGrowth(loop.nanoTime());
+            }
             transfer.receiveSlice(slice, response.getData());
           }
           requestSlices(flow);

@@ -72,7 +72,8 @@ public final class TransferService {
             transport,
             rpc,
             config,
-            () -> disk.isCongested() || congestion.shouldBackfillYield());
+            () -> disk.isCongested() || congestion.shouldBackfillYield(),
+            congestion::shouldBackfillPause);
     transport.addSessionListener(
         new SessionListener() {
           @Override

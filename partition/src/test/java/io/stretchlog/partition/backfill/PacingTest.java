@@ -157,6 +157,21 @@ class PacingTest {
     assertThat(simulation.measureFor(2_000).spareFraction()).isGreaterThan(0.85);
   }
 
+  @Test
+  void backfillLeavesAnIdleLinkToDelayedWrites() {
+    var simulation =
+        new SharedLinkSimulation(1, 3, LINK_BYTES_PER_SECOND, 40, BackfillConfig.DEFAULT);
+    simulation.startBackfill(0);
+    simulation.measureFor(3_000);
+
+    simulation.setWritesDelayed(true);
+    simulation.measureFor(300);
+    assertThat(simulation.measureFor(3_000).spareFraction()).isBetween(0.01, 0.1);
+    simulation.setWritesDelayed(false);
+    simulation.measureFor(3_000);
+    assertThat(simulation.measureFor(2_000).spareFraction()).isGreaterThan(0.85);
+  }
+
   private static void assertTargetsMet(Measurement idle, Measurement busy) {
     assertThat(busy.spareFraction()).isGreaterThan(0.85);
     assertThat(busy.liveP99Millis() - idle.liveP99Millis()).isLessThan(10);

@@ -47,6 +47,7 @@ final class SharedLinkSimulation {
   private final long liveBytesPerSecond;
   private long linkBytesPerSecond;
   private boolean isDiskCongested;
+  private boolean areWritesDelayed;
 
   /** Live traffic takes 40% of {@code linkBytesPerSecond}. */
   SharedLinkSimulation(
@@ -89,6 +90,10 @@ final class SharedLinkSimulation {
 
   void setConfig(BackfillConfig config) {
     clients.forEach(client -> client.setConfig(config));
+  }
+
+  void setWritesDelayed(boolean areWritesDelayed) {
+    this.areWritesDelayed = areWritesDelayed;
   }
 
   void setDiskCongested(boolean isDiskCongested) {
@@ -150,7 +155,12 @@ final class SharedLinkSimulation {
     servers.add(server);
     clients.add(
         new TransferClient(
-            receiver.getLoop(), receiver.getTransport(), createRpc(receiver), config, () -> false));
+            receiver.getLoop(),
+            receiver.getTransport(),
+            createRpc(receiver),
+            config,
+            () -> false,
+            () -> areWritesDelayed));
   }
 
   private static Rpc<TransferRequest, TransferResponse> createRpc(SimulatedNode node) {

@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Tells each class of traffic how congested it is, and how much it delays the classes above it.
@@ -38,8 +39,14 @@ public final class CongestionMonitor {
   /** Covers the time that producers need to reconnect. */
   private static final long BACKLOG_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
-  /** The intervals for which a backlog's minimum rate must leave other regions' writes waiting. */
-  private static final int SHARING_INTERVAL_COUNT = 40;
+  /**
+   * The intervals for which a backlog's minimum rate must leave other regions' writes waiting. The
+   * return itself delays them for some seconds, in which the region leads nothing.
+   */
+  private static final int SHARING_INTERVAL_COUNT = 200;
+
+  /** A longer lag of probes on an overloaded connection pauses backfill. */
+  private static final long MAX_BACKFILL_LAG_NANOS = MILLISECONDS.toNanos(100);
 
   private static final long REPORT_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final long MAX_NOISE_NANOS = MILLISECONDS.toNanos(15);
@@ -149,9 +156,11 @@ public final class CongestionMonitor {
    * yielded would only leave its region's links idle, so it gets an equal share meanwhile.
    */
   public void recordBacklogInterval(boolean isAtMinimumRate) {
-    boolean isStarved = hasWaitingPeerWrites() && (isAtMinimumRate || !shouldYield());
-    starvedIntervalCount =
-        isStarved ? Math.min(starvedIntervalCount + 1, SHARING_INTERVAL_COUNT) : 0;
+    if (!hasWaitingPeerWrites()) {
+      starvedIntervalCount = 0;
+    } else if (isAtMinimumRate) {
+      starvedIntervalCount = Math.min(starvedIntervalCount + 1, SHARING_INTERVAL_COUNT);
+    }
   }
 
   /** Makes {@link #hasBacklog} hold for the next seconds. */
@@ -183,22 +192,34 @@ public final class CongestionMonitor {
   /** Returns how long writes take beyond their round trip, here or in both other regions. */
   public long getQueueingDelayNanos() {
     int peerDelayMillis =
-        findAgreedValue(header ->
-            header.hasLatencyRiseMillis() || header.getQueueingDelayMillis() > 0
-                ? header.getQueueingDelayMillis()
-                : NOT_REPORTED);
+        findAgreedValue(
+            header -> hasWrites(header) ? header.getQueueingDelayMillis() : NOT_REPORTED);
     return MILLISECONDS.toNanos(Math.max(localDelayMillis, peerDelayMillis));
   }
 
-  /** Returns the longest such delay of any gateway, so that all of them react to the same value. */
-  public long getMaxQueueingDelayNanos() {
-    int delayMillis = localDelayMillis;
+  /**
+   * Returns the longest such delay of this gateway and of each region's median one, so that the
+   * gateways of a link react to the same value. One stalled connection throttles only its own ends.
+   */
+  public long getSharedQueueingDelayNanos() {
+    Map<String, IntArrayList> delaysByRegion = new HashMap<>();
     for (PeerReport report : reports.values()) {
-      if (isRelevant(report)) {
-        delayMillis = Math.max(delayMillis, report.header().getQueueingDelayMillis());
+      if (isRelevant(report) && hasWrites(report.header())) {
+        delaysByRegion
+            .computeIfAbsent(report.region(), _ -> new IntArrayList())
+            .addInt(report.header().getQueueingDelayMillis());
       }
     }
+    int delayMillis = localDelayMillis;
+    for (IntArrayList delays : delaysByRegion.values()) {
+      delays.sort(null);
+      delayMillis = Math.max(delayMillis, delays.getInt((delays.size() - 1) / 2));
+    }
     return MILLISECONDS.toNanos(delayMillis);
+  }
+
+  private static boolean hasWrites(PeerBatch header) {
+    return header.hasLatencyRiseMillis() || header.getQueueingDelayMillis() > 0;
   }
 
   /**
@@ -224,6 +245,16 @@ public final class CongestionMonitor {
   /** Returns whether backfill must slow down, which it does before the backlog has to. */
   public boolean shouldBackfillYield() {
     return hasBacklog() && getPeerLatencyRiseMillis() > MAX_LATENCY_RISE_MILLIS / 2;
+  }
+
+  /**
+   * Returns whether an overload delays live writes. They then wait in gateways and sockets, where
+   * backfill sees no queue, so it would take the capacity that they need to catch up.
+   */
+  public boolean shouldBackfillPause() {
+    LinkLoad linkLoad = getLinkLoad();
+    return linkLoad.queueingNanos() > MAX_BACKFILL_LAG_NANOS
+        || (linkLoad.isClusterOverloaded() && hasWaitingPeerWrites());
   }
 
   /** Adds this node's measurements to {@code header}, unless {@link #shouldYield} holds. */
