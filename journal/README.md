@@ -28,8 +28,10 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [degraded-nodes](degraded-nodes.md): Degraded nodes
 - [design-review](design-review.md): Design review
 - [draining-clients](draining-clients.md): Moving clients off a draining broker
+- [earlier-measurements](earlier-measurements.md): Measurements of 0.1 and 0.2
 - [every-sigterm-passes-the-gate](every-sigterm-passes-the-gate.md): Every SIGTERM passes the gate
 - [failover-time](failover-time.md): The time of a failover
+- [fault-catalog](fault-catalog.md): Known failure schedules, and the test of each
 - [fault-simulation](fault-simulation.md): The whole-cluster fault simulation
 - [feature-level](feature-level.md): The feature level
 - [follower-group-state](follower-group-state.md): K22: commits exhausted the heap of a follower

@@ -73,7 +73,7 @@ Under the operator's cap, both links woke at the same instant and the first alwa
 
 ## Second design
 
-The first design used 87% of the spare capacity at +30 ms, and ran at 20 to 44 MB/s in all at full size. Current figures are in [catch-up](../docs/catch-up.md#measurements). Real runs below are single runs; "emulator" is 200 Mbit/s on one 8-core machine, and "machines" is 500 Mbit/s on separate ones.
+The first design used 87% of the spare capacity at +30 ms, and ran at 20 to 44 MB/s in all at full size. Current figures are in [catch-up](earlier-measurements.md#catch-up). Real runs below are single runs; "emulator" is 200 Mbit/s on one 8-core machine, and "machines" is 500 Mbit/s on separate ones.
 
 ### Most of the p99 was not the queue
 

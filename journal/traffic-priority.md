@@ -1,7 +1,7 @@
 # Live writes, then the backlog, then backfill
 
 All runs are on separate virtual machines with stock Java clients, three 4-core brokers per region, and are single runs
-unless a count is given. Current figures are in [docs/priorities.md](../docs/priorities.md#measurements).
+unless a count is given. Current figures are in [docs/priorities.md](earlier-measurements.md#traffic-priorities).
 
 ## Problem
 
