@@ -32,7 +32,6 @@ final class ConnectionLoad {
 
   private final ThroughputShortfall shortfall;
   private long acknowledgedBytes;
-  private long newBytes;
   private long deliveredBytes;
   private double recentBytesPerSecond;
 
@@ -82,7 +81,7 @@ final class ConnectionLoad {
       boolean isOverloaded,
       int connectionCount,
       long elapsedNanos) {
-    newBytes = acknowledgedBytes + receivedBytes - deliveredBytes;
+    long newBytes = acknowledgedBytes + receivedBytes - deliveredBytes;
     deliveredBytes += newBytes;
     shortfall.recordTick(newBytes, lagNanos >= timeouts.lateResponseNanos(), elapsedNanos);
     double bytesPerSecond = 1e9 * (double) newBytes / (double) Math.max(1, elapsedNanos);
@@ -123,11 +122,6 @@ final class ConnectionLoad {
   boolean isBusierThan(ConnectionLoad other) {
     return isOverloaded()
         && (1 - THROUGHPUT_TOLERANCE) * recentBytesPerSecond > other.recentBytesPerSecond;
-  }
-
-  /** Returns the bytes that were delivered in the last tick, in both directions. */
-  long getNewBytes() {
-    return newBytes;
   }
 
   /** See {@link ThroughputShortfall#getNanos}. */

@@ -29,7 +29,7 @@ final class LocalMonitor {
     surge = new SurgeDetector(timeouts);
   }
 
-  /** Takes the bytes that the live connections have delivered in the last {@code elapsedNanos}. */
+  /** Takes the live bytes that the node has sent or received in the last {@code elapsedNanos}. */
   void sampleLoad(long newBytes, long latenessNanos, long elapsedNanos) {
     long writeNanos = Math.max(lastWriteNanos, lastSample.runningWriteNanos());
     surge.recordTick(
@@ -41,7 +41,7 @@ final class LocalMonitor {
     return surge.isSurging();
   }
 
-  /** Takes the lateness of a timer that was set {@code elapsedNanos} ago. */
+  /** Takes the longest pause of a loop that has ended in the last {@code elapsedNanos}. */
   void sampleLoop(long latenessNanos, IntSupplier peerLevel, long elapsedNanos, long nowNanos) {
     long leaderDelayNanos = 0;
     long clientDelayNanos = 0;
@@ -60,7 +60,7 @@ final class LocalMonitor {
         leaderDelayNanos,
         clientDelayNanos,
         surge.explainsDelays(),
-        elapsedNanos - latenessNanos,
+        Math.max(0, elapsedNanos - latenessNanos),
         nowNanos);
   }
 

@@ -22,6 +22,9 @@ final class LoopWatcher {
     private volatile long lastDelayNanos;
     private volatile long lastStallEndNanos = startNanos;
 
+    /** The core loop's lateness since the ping was sent. */
+    private long excusedNanos;
+
     WatchedLoop(EventLoop loop, long toleranceNanos, boolean isSampled) {
       this.loop = loop;
       this.toleranceNanos = toleranceNanos;
@@ -31,6 +34,7 @@ final class LoopWatcher {
     void sendPing() {
       if (!isPingPending) {
         pingNanos = coreLoop.nanoTime();
+        excusedNanos = 0;
         isPingPending = true;
         loop.execute(this::answerPing);
       }
@@ -73,7 +77,7 @@ final class LoopWatcher {
    * Watches {@code loop} from now on.
    *
    * @param toleranceNanos the delay above which probe responses wait for it
-   * @param isSampled whether {@link #getSampledDelayNanos} includes it
+   * @param isSampled whether {@link #pollDelayNanos} includes it
    */
   void addLoop(EventLoop loop, long toleranceNanos, boolean isSampled) {
     loops.add(new WatchedLoop(loop, toleranceNanos, isSampled));
@@ -84,15 +88,28 @@ final class LoopWatcher {
     loops.forEach(WatchedLoop::sendPing);
   }
 
-  /** Returns the longest delay of the sampled loops' last pings. */
-  long getSampledDelayNanos(long nowNanos) {
+  /**
+   * Returns the longest delay of the pings that sampled loops have answered since the last call, so
+   * that a pause is one sample, as on the core loop. It excludes the core loop's own lateness: a
+   * pause of the process delays every loop.
+   */
+  long pollDelayNanos(long coreLatenessNanos) {
     long delayNanos = 0;
     for (WatchedLoop loop : loops) {
-      if (loop.isSampled) {
-        delayNanos =
-            Math.max(
-                delayNanos, loop.isPingPending ? loop.getWaitNanos(nowNanos) : loop.lastDelayNanos);
+      loop.excusedNanos += coreLatenessNanos;
+      if (loop.isSampled && !loop.isPingPending) {
+        delayNanos = Math.max(delayNanos, loop.lastDelayNanos - loop.excusedNanos);
+        loop.lastDelayNanos = 0;
       }
+    }
+    return delayNanos;
+  }
+
+  /** Returns the longest wait of the sampled loops' unanswered pings. */
+  long getPendingDelayNanos(long nowNanos) {
+    long delayNanos = 0;
+    for (WatchedLoop loop : loops) {
+      delayNanos = Math.max(delayNanos, loop.isSampled ? loop.getWaitNanos(nowNanos) : 0);
     }
     return delayNanos;
   }

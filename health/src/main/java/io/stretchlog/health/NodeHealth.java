@@ -382,13 +382,12 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
     scheduleTick();
     long nowNanos = readClock();
     long newBytes = peers.sampleSessions(linkLoad.isOverloaded(), nowNanos);
-    local.sampleLoad(newBytes, latenessNanos, elapsedNanos);
+    long slowestNanos = Math.max(latenessNanos, otherLoops.pollDelayNanos(latenessNanos));
+    long pendingNanos = otherLoops.getPendingDelayNanos(loop.nanoTime());
+    otherLoops.sendPings();
+    local.sampleLoad(newBytes, Math.max(slowestNanos, pendingNanos), elapsedNanos);
     peers.judgePeers(isOverloaded(), this::getStatus, nowNanos);
     linkLoad = peers.measureLinkLoad(this::getStatus, nowNanos);
-    // A pause of the whole process delays every loop, and counts once.
-    long slowestNanos =
-        Math.clamp(otherLoops.getSampledDelayNanos(loop.nanoTime()), latenessNanos, elapsedNanos);
-    otherLoops.sendPings();
     local.sampleLoop(slowestNanos, this::getUsualLoopLevel, elapsedNanos, nowNanos);
     local.sampleDisk(
         disk.get(),

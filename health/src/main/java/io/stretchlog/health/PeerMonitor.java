@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.stretchlog.health.NodeStatus.Reason;
 import io.stretchlog.health.NodeStatus.State;
 import io.stretchlog.health.proto.HealthReport;
+import io.stretchlog.transport.LiveTraffic;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.RoundTripTime;
@@ -75,6 +76,8 @@ final class PeerMonitor {
   private RoundTripTime roundTripTime = RoundTripTime.UNKNOWN;
   private long receivedMessageCount;
   private long newMessageCount;
+  private long processedBytes;
+  private long newProcessedBytes;
   private long referenceMessageCount;
   private long interruptionReferenceCount;
   private long lastSampleNanos;
@@ -121,6 +124,7 @@ final class PeerMonitor {
     report = HealthReport.getDefaultInstance();
     roundTripTime = RoundTripTime.UNKNOWN;
     receivedMessageCount = 0;
+    processedBytes = 0;
     probes.clearUnansweredProbes();
     load.clearSession();
   }
@@ -147,9 +151,19 @@ final class PeerMonitor {
     if (hasSlowRoundTrips(1)) {
       slowRoundTripNanos = nowNanos;
     }
-    sampleLoad(
-        transport.getLiveTraffic(nodeId).receivedBytes(), isOverloaded, connectionCount, nowNanos);
+    LiveTraffic traffic = transport.getLiveTraffic(nodeId);
+    newProcessedBytes = traffic.sentBytes() + traffic.receivedBytes() - processedBytes;
+    processedBytes += newProcessedBytes;
+    sampleLoad(traffic.receivedBytes(), isOverloaded, connectionCount, nowNanos);
     lastSampleNanos = nowNanos;
+  }
+
+  /**
+   * Returns the live bytes that this node has sent or received in the last tick. A sent byte has
+   * cost its CPU and disk time long before the peer confirms it.
+   */
+  long getNewProcessedBytes() {
+    return newProcessedBytes;
   }
 
   /**

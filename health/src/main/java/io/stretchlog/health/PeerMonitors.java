@@ -82,13 +82,13 @@ final class PeerMonitors {
     }
   }
 
-  /** Samples every session, and returns the bytes that they have delivered since the last call. */
+  /** Samples every session, and returns the sum of {@link PeerMonitor#getNewProcessedBytes}. */
   long sampleSessions(boolean hasOverloadedLink, long nowNanos) {
     int activeCount = (int) peers.values().stream().filter(peer -> peer.isActive).count();
     long newBytes = 0;
     for (PeerMonitor peer : peers.values()) {
       peer.sampleSession(transport, hasOverloadedLink, Math.max(2, activeCount), nowNanos);
-      newBytes += peer.load.getNewBytes();
+      newBytes += peer.getNewProcessedBytes();
     }
     return newBytes;
   }

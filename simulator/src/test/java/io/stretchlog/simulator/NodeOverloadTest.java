@@ -2,10 +2,12 @@ package io.stretchlog.simulator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.stretchlog.storage.Storage;
 import io.stretchlog.storage.StorageStats;
 import io.stretchlog.transport.SimulatedLoop;
 import io.stretchlog.transport.TransportStats;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,11 +17,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 class NodeOverloadTest {
   private static final double BROKER_BYTES_PER_SECOND = 8e6;
   private static final long MIN_IO_NANOS = 1_500_000;
+  private static final long MAX_BUSY_NANOS = MILLISECONDS.toNanos(2);
 
   private static final int WEAKEST_BROKER_ID = 3;
 
   enum Resource {
     CPU,
+    /** The CPU of the core loop, in a broker with two client and two replica loops. */
+    CORE_LOOP,
+    /** The CPU of both replica loops of such a broker; only broker 3 is limited. */
+    REPLICA_LOOPS,
     DISK
   }
 
@@ -55,6 +62,8 @@ class NodeOverloadTest {
     "CPU, 1, 1, 3",
     "CPU, 1, 3, 1.5",
     "CPU, 3, 1, 1.5",
+    "CORE_LOOP, 1, 3, 1.5",
+    "REPLICA_LOOPS, 1, 3, 1.5",
     "DISK, 1, 1, 3",
     "DISK, 1, 1.3, 1.5",
     "DISK, 3, 1, 1.5"
@@ -76,12 +85,25 @@ class NodeOverloadTest {
   }
 
   private void startCluster(Resource resource, int brokersPerRegion, double spareFactor) {
-    load = new OverloadedCluster(brokersPerRegion, brokersPerRegion * BROKER_BYTES_PER_SECOND);
+    load =
+        new OverloadedCluster(
+            brokersPerRegion,
+            brokersPerRegion * BROKER_BYTES_PER_SECOND,
+            cluster -> {
+              if (resource == Resource.CORE_LOOP || resource == Resource.REPLICA_LOOPS) {
+                cluster.clientLoopCounts = () -> 2;
+                cluster.replicaLoopCounts = () -> 2;
+              }
+            });
     for (int brokerId : load.brokerIds) {
       SimulatedProcess process = load.cluster.getProcess(brokerId);
       double bytesPerSecond =
           BROKER_BYTES_PER_SECOND * (brokerId == WEAKEST_BROKER_ID ? 1 : spareFactor);
-      if (resource == Resource.CPU) {
+      if (resource == Resource.REPLICA_LOOPS) {
+        if (brokerId == WEAKEST_BROKER_ID) {
+          throttleReplicaLoops(process, bytesPerSecond);
+        }
+      } else if (resource != Resource.DISK) {
         // Each of a record's two copies passes two of its three brokers.
         servers.put(brokerId, new Server(() -> countPeerBytes(process), 4 * bytesPerSecond / 3));
         throttleLoop(process.getLoop(), servers.get(brokerId));
@@ -107,9 +129,26 @@ class NodeOverloadTest {
     return stats.walWrittenBytes() + stats.segmentWrittenBytes();
   }
 
+  /** Stops the loops after the task that exhausts their time, so that their inboxes grow. */
+  private void throttleReplicaLoops(SimulatedProcess process, double bytesPerSecond) {
+    Storage storage = process.storage();
+    // The WAL pads its writes by about an eighth.
+    Server cpu =
+        new Server(
+            () -> storage.getStats().walWrittenBytes() + storage.getWal().getPendingBytes(),
+            9 * bytesPerSecond / 8);
+    List<SimulatedLoop> loops = process.getLoop().listChildLoops("replica");
+    loops.forEach(loop -> throttleLoop(loop, cpu));
+    load.cluster.scheduler.setAfterStep(() -> {
+      if (cpu.getBusyNanos() > MAX_BUSY_NANOS) {
+        loops.forEach(SimulatedLoop::pauseThread);
+      }
+    });
+  }
+
   /** Stops the loop after each millisecond of tasks, for as long as their work takes. */
   private void throttleLoop(SimulatedLoop loop, Server cpu) {
-    boolean isBusy = cpu.getBusyNanos() > MILLISECONDS.toNanos(2);
+    boolean isBusy = cpu.getBusyNanos() > MAX_BUSY_NANOS;
     if (isBusy) {
       loop.pauseThread();
     } else {

@@ -10,6 +10,7 @@ import io.stretchlog.storage.api.StorageConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
@@ -32,6 +33,12 @@ final class OverloadedCluster {
   private final List<OpenLoopProducer> lightProducers = new ArrayList<>();
 
   OverloadedCluster(int brokersPerRegion, double capacityBytesPerSecond) {
+    this(brokersPerRegion, capacityBytesPerSecond, _ -> {});
+  }
+
+  /** {@code configurer} changes the cluster before its nodes start. */
+  OverloadedCluster(
+      int brokersPerRegion, double capacityBytesPerSecond, Consumer<SimulatedCluster> configurer) {
     this.capacityBytesPerSecond = capacityBytesPerSecond;
     brokerIds = IntStream.rangeClosed(1, brokersPerRegion * REGIONS.size()).boxed().toList();
     cluster = new SimulatedCluster(Long.getLong("seed", 1), brokersPerRegion);
@@ -41,6 +48,7 @@ final class OverloadedCluster {
     cluster.replicationOptions = ReplicationOptions.createForHeap(1L << 30);
     cluster.storageConfig =
         new StorageConfig(1 << 20, 4 << 20, 256 << 10, 64 << 10, 4 << 20, 32 << 20, 1 << 20);
+    configurer.accept(cluster);
     var topic = new TopicInfo.CreateRequest(TOPIC, 54, Map.of("retention.bytes", "500000"));
     cluster.startAll().getAdmin("a").call("POST", "/v1/topics", topic).parse(TopicInfo.class);
     cluster.awaitInSync();

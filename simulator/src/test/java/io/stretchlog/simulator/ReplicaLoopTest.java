@@ -2,6 +2,7 @@ package io.stretchlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.health.NodeHealth;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.partition.backfill.NullOnFailure;
@@ -181,6 +182,27 @@ class ReplicaLoopTest extends GateFixture {
     stalled.resume();
     load.awaitWritesToAllPartitions(15_000);
     load.verifyAllReplicas();
+  }
+
+  @Test
+  void onePauseOfALoopMovesNoLeadershipButRepeatedOnesDo() {
+    cluster.scheduler.runForMillis(15_000);
+    SimulatedProcess broker = cluster.getProcess(1);
+    SimulatedLoop loop = broker.listOwnerLoops().getLast();
+    NodeHealth health = broker.getReplication().getHealth();
+    Runnable pauseTask =
+        () -> {
+          loop.pauseThread();
+          cluster.scheduler.runForMillis(300);
+          loop.resume();
+          cluster.scheduler.runForMillis(300);
+        };
+
+    pauseTask.run();
+    assertThat(health.getStatus(1).isImpaired()).isFalse();
+
+    pauseTask.run();
+    assertThat(health.getStatus(1).isImpaired()).isTrue();
   }
 
   @Test

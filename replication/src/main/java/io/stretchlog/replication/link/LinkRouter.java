@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,15 @@ final class LinkRouter {
     long sizeBytes;
   }
 
+  /** Reading stops if this many bytes have waited for {@link #MAX_INBOX_DELAY_NANOS}. */
+  private static final long MIN_DELAYED_BYTES = 256 << 10;
+
+  /**
+   * A longer queue belongs in the sockets, where the senders see it. In an inbox it would delay the
+   * loop's other tasks, so that a busy loop would count as stalled.
+   */
+  private static final long MAX_INBOX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
   private final OwnerLoops loops;
   private final LoopTable table;
   private final Transport transport;
@@ -29,6 +40,9 @@ final class LinkRouter {
 
   /** By loop index, minus one. */
   private final List<ReplicaLoopLinks> replicaLinks = new ArrayList<>();
+
+  /** By loop index, minus one: when each unhandled delivery was posted. */
+  private final List<LongArrayQueue> postNanosByLoop = new ArrayList<>();
 
   private GroupLinks.@Nullable Listener coreListener;
   private long unhandledBytes;
@@ -50,6 +64,7 @@ final class LinkRouter {
     }
     LoopBridge bridge = loops.getBridge(replicaLinks.size() + 1);
     replicaLinks.add(new ReplicaLoopLinks(coreLinks, bridge, listener));
+    postNanosByLoop.add(new LongArrayQueue());
     return replicaLinks.getLast();
   }
 
@@ -91,21 +106,36 @@ final class LinkRouter {
   private void postDelivery(int loopIndex, Link link, Delivery delivery) {
     LoopBridge bridge = loops.getBridge(loopIndex);
     ReplicaLoopLinks links = replicaLinks.get(loopIndex - 1);
+    LongArrayQueue postNanos = postNanosByLoop.get(loopIndex - 1);
+    postNanos.addLong(loops.getCoreLoop().nanoTime());
     addUnhandledBytes(delivery.sizeBytes);
     bridge.runOnOwner(() -> {
       links.deliverMessages(link, delivery.messages);
-      bridge.runOnCore(() -> addUnhandledBytes(-delivery.sizeBytes));
+      bridge.runOnCore(() -> {
+        postNanos.removeLong();
+        addUnhandledBytes(-delivery.sizeBytes);
+      });
     });
   }
 
   /** The peers' outboxes then fill as they do behind a saturated single loop. */
   private void addUnhandledBytes(long byteCount) {
     unhandledBytes += byteCount;
-    boolean shouldPause = unhandledBytes > maxUnhandledBytes / (isReadingPaused ? 2 : 1);
+    long limitBytes =
+        unhandledBytes > MIN_DELAYED_BYTES / 2 && hasDelayedInbox()
+            ? Math.min(MIN_DELAYED_BYTES, maxUnhandledBytes)
+            : maxUnhandledBytes;
+    boolean shouldPause = unhandledBytes > limitBytes / (isReadingPaused ? 2 : 1);
     if (shouldPause != isReadingPaused) {
       isReadingPaused = shouldPause;
       transport.setLiveReadingPaused(shouldPause);
     }
+  }
+
+  private boolean hasDelayedInbox() {
+    long nowNanos = loops.getCoreLoop().nanoTime();
+    return postNanosByLoop.stream()
+        .anyMatch(queue -> !queue.isEmpty() && nowNanos - queue.peekLong() > MAX_INBOX_DELAY_NANOS);
   }
 
   private void runOnReplicaLoops(Consumer<ReplicaLoopLinks> task) {

@@ -212,12 +212,25 @@ class ReplicaLoopLinksTest {
     IntStream.range(0, 120).forEach(number -> send(number, MIB / 10));
     scheduler.runForMillis(400);
     long limitBytes = ReplicationOptions.SIMULATION.maxPendingProposalBytes() / 8;
-    assertThat(receiver.transport.getStats().receivedBytes())
-        .isBetween(limitBytes, limitBytes + MIB);
+    assertThat(receiver.transport.getStats().receivedBytes()).isBetween(MIB / 4L, limitBytes + MIB);
 
     receiver.replicaLoop.resume();
     scheduler.runForMillis(1_000);
     assertThat(receiver.receivedNumbers).isEqualTo(IntStream.range(0, 120).boxed().toList());
+  }
+
+  @Test
+  void lateLoopStopsTheReadingOfItsPeersFarBelowTheMemoryLimit() {
+    receiver.replicaLoop.pauseThread();
+    for (int number = 0; number < 20; number++) {
+      send(number, MIB / 10);
+      scheduler.runForMillis(20);
+    }
+    assertThat(receiver.transport.getStats().receivedBytes()).isLessThan(MIB / 2);
+
+    receiver.replicaLoop.resume();
+    scheduler.runForMillis(1_000);
+    assertThat(receiver.receivedNumbers).isEqualTo(IntStream.range(0, 20).boxed().toList());
   }
 
   @Test
