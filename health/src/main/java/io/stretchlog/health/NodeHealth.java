@@ -4,10 +4,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.stretchlog.health.NodeStatus.Reason;
 import io.stretchlog.health.NodeStatus.State;
 import io.stretchlog.health.proto.BrokerReport;
-import io.stretchlog.health.proto.HealthProbe;
 import io.stretchlog.health.proto.HealthReport;
 import io.stretchlog.metadata.Node;
-import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.NodeInfo;
@@ -21,16 +19,11 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Supplier;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Turns every health signal into a {@link NodeStatus} per node, and is the only writer of this
@@ -38,9 +31,6 @@ import org.slf4j.LoggerFactory;
  * the event loop. See docs/health.md and journal/degraded-nodes.md.
  */
 public final class NodeHealth implements HealthView, ReplicaHealth {
-  private static final Logger LOG = LoggerFactory.getLogger(NodeHealth.class);
-  private static final HealthProbe PROBE = HealthProbe.getDefaultInstance();
-  private static final HealthProbe RESPONSE = HealthProbe.newBuilder().setIsResponse(true).build();
 
   private final EventLoop loop;
   private final Transport transport;
@@ -50,8 +40,8 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
   private final LocalMonitor local;
   private final PeerMonitors peers;
   private final LoopWatcher otherLoops;
-  private final RegionAgreement regionAgreement;
-  private final Int2ObjectHashMap<NodeStatus> statuses = new Int2ObjectHashMap<>();
+  private final Prober prober;
+  private final StatusTable statuses;
   private final Set<Integer> startedBrokerIds = new HashSet<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private final Map<Integer, BrokerReport> brokerReports = new HashMap<>();
@@ -69,7 +59,6 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
   private long clockOffsetNanos;
 
   private LinkLoad linkLoad = LinkLoad.NONE;
-  private long lastRingProbeNanos;
   private volatile long lastAbsenceNanos;
   private boolean hasImpairedDisk;
   private boolean hasLostAllSessions;
@@ -96,12 +85,11 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
     timeouts = HealthTimeouts.deriveFrom(role, transport.getOptions(), leaderReturnDelayMillis);
     local = new LocalMonitor(timeouts);
     peers = new PeerMonitors(transport, timeouts);
-    regionAgreement = new RegionAgreement(timeouts);
+    statuses = new StatusTable(self, timeouts, peers);
     clockOffsetNanos = loop.nanoTime();
     lastAbsenceNanos = clockOffsetNanos;
     otherLoops = new LoopWatcher(loop, timeouts.unresponsiveNanos(), lastAbsenceNanos);
-    statuses.put(self.nodeId(), createStatus(Condition.HEALTHY, 0));
-    transport.registerHandler(Service.HEALTH_PROBE, HealthProbe.parser(), this::handleProbe);
+    prober = new Prober(transport, timeouts, peers, otherLoops, this::readClock);
     SessionEvents events = new SessionEvents();
     transport.addSessionListener(events);
     scheduleTick();
@@ -110,42 +98,15 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
 
   @Override
   public NodeStatus getStatus(int nodeId) {
-    return statuses.getOrDefault(nodeId, NodeStatus.UNREACHABLE);
+    return statuses.getStatus(nodeId);
   }
 
   @Override
   public RegionStatus getRegionStatus(String region) {
     long nowNanos = readClock();
-    if (region.equals(self.region()) || isIsolated(nowNanos)) {
-      return RegionStatus.HEALTHY;
-    }
-    RegionStatus status = RegionStatus.UNREACHABLE;
-    int drainedCount = 0;
-    boolean isHeard = false;
-    for (PeerMonitor peer : peers.getAll()) {
-      if (!peer.region.equals(region)) {
-        continue;
-      }
-      boolean isServing = peer.isHeard(nowNanos) && peer.hasFlag(PeerFlags.SERVING_CLIENTS);
-      if (isServing && !delaysConsumers(peer, nowNanos) && !peer.isUnproven(nowNanos)) {
-        return RegionStatus.HEALTHY;
-      }
-      status = isServing ? RegionStatus.DEGRADED : status;
-      drainedCount += peer.hasDrained ? 1 : 0;
-      isHeard |= peer.isHeard(nowNanos);
-    }
-    // This node has sessions with only a few brokers, and the gate never stops all of a region's.
-    return status == RegionStatus.UNREACHABLE && isHeard && drainedCount > 1
+    return region.equals(self.region()) || isIsolated(nowNanos)
         ? RegionStatus.HEALTHY
-        : status;
-  }
-
-  /** A busy broker that still answers promptly serves group members sooner than a rebalance. */
-  private boolean delaysConsumers(PeerMonitor peer, long nowNanos) {
-    NodeStatus status = getStatus(peer.nodeId);
-    return status.isDegraded()
-        && (status.reason() != Reason.SLOW_PROCESS
-            || peer.getPeakLagNanos(nowNanos) > timeouts.impairmentNanos() / 2);
+        : statuses.judgeRegion(region, nowNanos);
   }
 
   @Override
@@ -256,7 +217,7 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
 
   @Override
   public boolean hasImpairedNode() {
-    return statuses.values().stream()
+    return statuses.getAll().values().stream()
         .anyMatch(status -> status.isImpaired() && status.isReachable());
   }
 
@@ -295,7 +256,7 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
     peers
         .getAll()
         .forEach(peer -> suspects.put(peer.nodeId, peer.report.getSuspicionsMap().keySet()));
-    return ReplicaHealthSnapshot.copyFrom(this, statuses, suspects);
+    return ReplicaHealthSnapshot.copyFrom(this, statuses.getAll(), suspects);
   }
 
   /** Sets the nodes that share a group with recent work. Only those are probed across regions. */
@@ -396,7 +357,7 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
         elapsedNanos,
         nowNanos);
     if (transport.getFeatureLevel() >= FeatureLevel.LEVEL_1) {
-      sendProbes(nowNanos);
+      prober.sendProbes(getStatus(self.nodeId()).isServingClients(), nowNanos);
     }
     if (brokerReporter != null) {
       setBrokerReport(self.nodeId(), brokerReporter.get());
@@ -414,35 +375,6 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
         peers.getPeerLevel(PeerFlags.LOOP_LATENCY), peers.getNeighborLevel(PeerFlags.LOOP_LATENCY));
   }
 
-  private void sendProbes(long nowNanos) {
-    for (PeerMonitor peer : peers.getAll()) {
-      if (peer.isActive || (peer.isAccused() && !peers.isLocal(peer))) {
-        sendProbe(peer, nowNanos);
-      }
-    }
-    if (getStatus(self.nodeId()).isServingClients()
-        && nowNanos - lastRingProbeNanos > timeouts.idleTickNanos() * 3 / 4) {
-      lastRingProbeNanos = nowNanos;
-      peers.listRingSuccessors(nowNanos).forEach(peer -> sendProbe(peer, nowNanos));
-    }
-  }
-
-  private void sendProbe(PeerMonitor peer, long nowNanos) {
-    if (transport.send(peer.nodeId, Channel.LIVE, Service.HEALTH_PROBE, PROBE)) {
-      peer.onProbeSent(transport.getLiveTraffic(peer.nodeId).sentBytes(), nowNanos);
-    }
-  }
-
-  private void handleProbe(NodeInfo peer, HealthProbe probe) {
-    if (probe.getIsResponse()) {
-      peers.getOrCreate(peer).onProbeResponse(readClock());
-    } else {
-      otherLoops.respondWhenCaughtUp(
-          peer.nodeId(),
-          () -> transport.send(peer.nodeId(), Channel.LIVE, Service.HEALTH_PROBE, RESPONSE));
-    }
-  }
-
   private boolean isIsolated(long nowNanos) {
     return nowNanos - peers.getLastRemoteContactNanos() >= timeouts.silenceNanos();
   }
@@ -457,10 +389,9 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
     peers.collectSuspicions(report, nowNanos);
     int flags = declaredFlags | local.getFlags() | (isIsolated(nowNanos) ? PeerFlags.ISOLATED : 0);
     Condition condition =
-        combineEvidence(self.nodeId(), self.region(), flags, local.getCondition(nowNanos));
+        statuses.combineEvidence(self.nodeId(), self.region(), flags, local.getCondition(nowNanos));
     publishCondition(flags, condition, report);
 
-    Map<Integer, Condition> regionConditions = new TreeMap<>(Map.of(self.nodeId(), condition));
     boolean hasSession = false;
     boolean heardOnlyControllers = hearsOnlyControllers;
     hearsOnlyControllers = !isIsolated(nowNanos);
@@ -474,16 +405,9 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
       hasDrainingRemotePeer |= !peers.isLocal(peer) && peer.hasFlag(PeerFlags.DRAINING);
       if (peers.isLocal(peer) && peer.hasFlag(PeerFlags.SERVING_CLIENTS)) {
         startedBrokerIds.add(peer.nodeId);
-        regionConditions.put(peer.nodeId, judgePeer(peer, nowNanos));
-      } else {
-        setStatus(peer.nodeId, createStatus(judgePeer(peer, nowNanos), peer.flags));
       }
     }
-    regionAgreement.adjustConditions(regionConditions, nowNanos);
-    regionConditions.forEach((nodeId, nodeCondition) -> {
-      PeerMonitor peer = peers.find(nodeId);
-      setStatus(nodeId, createStatus(nodeCondition, peer == null ? flags : peer.flags));
-    });
+    hasUnreportedChange |= statuses.updateStatuses(condition, flags, nowNanos);
     hasUnreportedChange |= hearsOnlyControllers != heardOnlyControllers;
     hasUnreportedChange |= hasLostAllSessions != (!hasSession && isIsolated(nowNanos));
     hasLostAllSessions = !hasSession && isIsolated(nowNanos);
@@ -506,72 +430,6 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
             .setReason(condition.reason().ordinal())
             .build()
             .toByteString());
-  }
-
-  private Condition judgePeer(PeerMonitor peer, long nowNanos) {
-    if (!peer.isConnected()) {
-      boolean wasSilent =
-          getStatus(peer.nodeId).reason() == Reason.UNRESPONSIVE
-              || (peers.isLocal(peer)
-                  && peers.findVerdict(peer.nodeId, peer.region).reason() == Reason.UNRESPONSIVE);
-      return Condition.of(State.UNREACHABLE, wasSilent ? Reason.UNRESPONSIVE : Reason.NO_SESSION);
-    }
-    Condition condition =
-        combineEvidence(peer.nodeId, peer.region, peer.flags, peer.getReportedCondition());
-    if (condition.state().isWorseThan(State.RECOVERING)) {
-      peer.recordImpairment(nowNanos);
-    }
-    peer.hasBeenStable |= peer.isStable(nowNanos);
-    return peer.isStable(nowNanos)
-        ? condition
-        : Condition.of(State.RECOVERING, Reason.RECENT_FAILURE).selectWorse(condition);
-  }
-
-  /** Among equally bad conditions, the node's own explains the most, unless it is out of date. */
-  private Condition combineEvidence(int nodeId, String region, int flags, Condition ownCondition) {
-    Condition verdict = peers.findVerdict(nodeId, region);
-    if (verdict.reason() == Reason.UNRESPONSIVE) {
-      return verdict;
-    }
-    return decodeFlag(flags, PeerFlags.DISK_FULL, State.DEGRADED, Reason.DISK_FULL)
-        .selectWorse(decodeFlag(flags, PeerFlags.ISOLATED, State.DEGRADED, Reason.ISOLATED))
-        .selectWorse(ownCondition)
-        .selectWorse(verdict)
-        .selectWorse(decodeFlag(flags, PeerFlags.DEGRADED, State.DEGRADED, Reason.SLOW_DISK))
-        .selectWorse(
-            decodeFlag(flags, PeerFlags.BACKFILLING, State.RECOVERING, Reason.BACKFILLING));
-  }
-
-  private static Condition decodeFlag(int flags, int flag, State state, Reason reason) {
-    return (flags & flag) == 0 ? Condition.HEALTHY : Condition.of(state, reason);
-  }
-
-  private static NodeStatus createStatus(Condition condition, int flags) {
-    return new NodeStatus(
-        condition.state(),
-        condition.reason(),
-        (flags & PeerFlags.SERVING_CLIENTS) != 0,
-        (flags & PeerFlags.DRAINING) != 0,
-        Integer.bitCount(flags & PeerFlags.WITHHELD_SHARES));
-  }
-
-  private void setStatus(int nodeId, NodeStatus status) {
-    NodeStatus previous = getStatus(nodeId);
-    if (status.equals(previous)) {
-      return;
-    }
-    statuses.put(nodeId, status);
-    hasUnreportedChange = true;
-    if (previous.isImpaired() && previous.isReachable() && !status.isImpaired()) {
-      LOG.info("Node {} judges node {} no longer impaired", self.nodeId(), nodeId);
-    } else if (status.state() != previous.state() && status.isImpaired() && status.isReachable()) {
-      LOG.info(
-          "Node {} judges node {} {}: {}",
-          self.nodeId(),
-          nodeId,
-          status.state().name().toLowerCase(Locale.ROOT),
-          status.reason().getDescription());
-    }
   }
 
   private final class SessionEvents implements SessionListener {

@@ -1,0 +1,65 @@
+package io.stretchlog.health;
+
+import io.stretchlog.health.proto.HealthProbe;
+import io.stretchlog.transport.Channel;
+import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.Service;
+import io.stretchlog.transport.Transport;
+import java.util.function.LongSupplier;
+
+/** Sends and answers the probes, which take the path of writes. Confined to the core loop. */
+final class Prober {
+  private static final HealthProbe PROBE = HealthProbe.getDefaultInstance();
+  private static final HealthProbe RESPONSE = HealthProbe.newBuilder().setIsResponse(true).build();
+
+  private final Transport transport;
+  private final HealthTimeouts timeouts;
+  private final PeerMonitors peers;
+  private final LoopWatcher otherLoops;
+  private final LongSupplier clock;
+  private long lastRingProbeNanos;
+
+  /** {@code clock} returns the time that the peers' monitors use, in nanoseconds. */
+  Prober(
+      Transport transport,
+      HealthTimeouts timeouts,
+      PeerMonitors peers,
+      LoopWatcher otherLoops,
+      LongSupplier clock) {
+    this.transport = transport;
+    this.timeouts = timeouts;
+    this.peers = peers;
+    this.otherLoops = otherLoops;
+    this.clock = clock;
+    transport.registerHandler(Service.HEALTH_PROBE, HealthProbe.parser(), this::handleProbe);
+  }
+
+  /** Call it once per tick. Only a broker that serves clients probes its own region. */
+  void sendProbes(boolean isServingClients, long nowNanos) {
+    for (PeerMonitor peer : peers.getAll()) {
+      if (peer.isActive || (peer.isAccused() && !peers.isLocal(peer))) {
+        sendProbe(peer, nowNanos);
+      }
+    }
+    if (isServingClients && nowNanos - lastRingProbeNanos > timeouts.idleTickNanos() * 3 / 4) {
+      lastRingProbeNanos = nowNanos;
+      peers.listRingSuccessors(nowNanos).forEach(peer -> sendProbe(peer, nowNanos));
+    }
+  }
+
+  private void sendProbe(PeerMonitor peer, long nowNanos) {
+    if (transport.send(peer.nodeId, Channel.LIVE, Service.HEALTH_PROBE, PROBE)) {
+      peer.onProbeSent(transport.getLiveTraffic(peer.nodeId).sentBytes(), nowNanos);
+    }
+  }
+
+  private void handleProbe(NodeInfo peer, HealthProbe probe) {
+    if (probe.getIsResponse()) {
+      peers.getOrCreate(peer).onProbeResponse(clock.getAsLong());
+    } else {
+      otherLoops.respondWhenCaughtUp(
+          peer.nodeId(),
+          () -> transport.send(peer.nodeId(), Channel.LIVE, Service.HEALTH_PROBE, RESPONSE));
+    }
+  }
+}
