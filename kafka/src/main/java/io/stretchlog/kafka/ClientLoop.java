@@ -12,6 +12,7 @@ import io.stretchlog.kafka.network.ListenerLimits;
 import io.stretchlog.kafka.network.RequestRelay;
 import io.stretchlog.kafka.pinning.ConnectionPins;
 import io.stretchlog.kafka.pinning.PinExchange;
+import io.stretchlog.kafka.pinning.ProducerFence;
 import io.stretchlog.kafka.pinning.RelayedPinExchange;
 import io.stretchlog.kafka.produce.ProduceHandler;
 import io.stretchlog.kafka.routing.BrokerAliases;
@@ -23,6 +24,7 @@ import io.stretchlog.transport.EventLoop;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * The part of the Kafka protocol that runs on the loop of a connection: the handshake, Metadata,
@@ -133,8 +135,19 @@ final class ClientLoop {
             shared.coreRegistry(),
             request -> ClientFailover.mayHaveBeenRepeated(shared.coreView(), request)));
     aliases.decorateHandlers(registry);
+    installProducerFence();
     failover.decorateHandlers(registry);
     leaseBarrier.decorateHandlers(registry);
+  }
+
+  private void installProducerFence() {
+    var fence = new ProducerFence(view.getSelf().rack(), shared.localPins()::isFenced);
+    registry.decorateHandler(
+        ApiKeys.API_VERSIONS, handler -> request -> fence.handleApiVersions(request, handler));
+    shared
+        .localPins()
+        .addDisconnector(onDone ->
+            link.runOnClientLoop(() -> fence.disconnectProducers(() -> link.runOnCore(onDone))));
   }
 
   /** The mirror's task for a new image precedes the callback in this loop's queue. */

@@ -15,6 +15,7 @@ final class FakePinExchange implements PinExchange {
   final List<Runnable> heldTasks = new ArrayList<>();
   volatile boolean isEnabled;
   boolean holdsTasks;
+  PinUpdate.Mode publishedMode = PinUpdate.Mode.SERVING;
 
   @Override
   public boolean isEnabled() {
@@ -37,7 +38,9 @@ final class FakePinExchange implements PinExchange {
   }
 
   @Override
-  public void publishMode(PinUpdate.Mode mode, boolean renewsLease) {}
+  public void publishMode(PinUpdate.Mode mode, boolean renewsLease) {
+    publishedMode = mode;
+  }
 
   @Override
   public Map<Integer, BrokerPins> getPinsByNodeId() {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -104,7 +105,11 @@ class ProducerPinTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"UNRESPONSIVE, SERVING, 2", "SLOW_DISK, HANDING_OVER, 1"})
+  @CsvSource({
+    "UNRESPONSIVE, SERVING, 2",
+    "SLOW_DISK, DISCONNECTING, 2",
+    "SLOW_DISK, HANDING_OVER, 1"
+  })
   void producerKeepsItsConnectionUntilTheLeaseExpires(
       Reason reason, PinUpdate.Mode mode, int expectedLeaderId) throws Exception {
     assertThat(produceBatch()).isEqualTo(Errors.NONE);
@@ -121,6 +126,64 @@ class ProducerPinTest {
     response = requestMetadata(producer);
     assertThat(response.brokers().find(2).port()).isEqualTo(broker.address.getPort());
     assertThat(getSecondLeaderId(response)).isOne();
+  }
+
+  @Test
+  void degradedBrokerReportsItsHandoverOnlyOnceLibrdkafkaHasDisconnected() throws Exception {
+    assertThat(produceBatch()).isEqualTo(Errors.NONE);
+    broker.runOnLoop(() -> broker.health.setDegraded(Reason.SLOW_DISK, 1));
+
+    assertThat(producer.isClosedByBroker()).isTrue();
+    assertThat(otherClient.isClosedByBroker()).isTrue();
+    producer.close();
+    broker.waitUntil(broker.pins.announcedKeys::isEmpty);
+    // Its first write can still be in transit.
+    assertThat(broker.callOnLoop(() -> broker.pins.publishedMode))
+        .isEqualTo(PinUpdate.Mode.DISCONNECTING);
+    otherClient.close();
+    broker.waitUntil(() -> broker.pins.publishedMode == PinUpdate.Mode.HANDING_OVER);
+  }
+
+  @Test
+  void degradedBrokerCompletesNoHandshakeOfLibrdkafkaUntilItRecovers() throws Exception {
+    assertThat(produceIdempotentBatch()).isEqualTo(Errors.NONE);
+    producer.close();
+    broker.runOnLoop(() -> broker.health.setDegraded(Reason.SLOW_DISK, 1));
+    broker.waitUntil(() -> broker.pins.publishedMode == PinUpdate.Mode.HANDING_OVER);
+
+    try (RawClient librdkafka = broker.connect();
+        RawClient javaClient = broker.connect()) {
+      librdkafka.sendRequest(
+          new ApiVersionsRequestData()
+              .setClientSoftwareName("librdkafka")
+              .setClientSoftwareVersion("2.0.2"),
+          3);
+      assertThat(librdkafka.isClosedByBroker()).isTrue();
+      javaClient.identifyAs("apache-kafka-java", "4.4.0");
+    }
+    assertThat(produceIdempotentBatch()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+
+    broker.runOnLoop(() -> broker.health.setDegraded(Reason.SLOW_DISK));
+    broker.waitUntil(() -> broker.pins.publishedMode == PinUpdate.Mode.SERVING);
+    try (RawClient successor = broker.connect()) {
+      successor.identifyAs("librdkafka", "2.0.2");
+    }
+  }
+
+  @Test
+  void firstWriteAfterTheFenceIsNotStoredEvenIfTheBrokerRecovers() throws Exception {
+    broker.runOnLoop(() -> broker.health.setDegraded(Reason.SLOW_DISK, 1));
+    assertThat(producer.isClosedByBroker()).isTrue();
+    broker.runOnLoop(() -> broker.health.setDegraded(Reason.SLOW_DISK));
+    broker.waitUntil(() -> broker.pins.publishedMode == PinUpdate.Mode.SERVING);
+
+    long requestCount = broker.service.getListener().getStats().requestCount();
+    producer.sendBatch("t", 0, createBatch(1));
+    broker.waitUntil(() -> broker.service.getListener().getStats().requestCount() > requestCount);
+    try (RawClient successor = broker.connect()) {
+      successor.identifyAs("librdkafka", "2.0.2");
+      assertThat(successor.produceBatch("t", 0, createBatch(1)).baseOffset()).isZero();
+    }
   }
 
   @Test

@@ -80,6 +80,11 @@ public interface Connection {
     closeQuietly();
   }
 
+  /** Calls {@link #shutdownOutput} once every request that has arrived is answered. */
+  default void shutdownOutputWhenIdle() {
+    closeWhenIdle();
+  }
+
   /** Closes the connection after the responses that have already been sent. */
   void close(String reason);
 

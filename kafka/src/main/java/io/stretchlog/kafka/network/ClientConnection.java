@@ -440,9 +440,14 @@ final class ClientConnection implements Connection {
         && lastHeader != null
         && PRODUCER_APIS.contains(lastHeader.apiKey())
         && ClientSoftware.isJavaClient(this)) {
-      isShutdownPending = true;
-      advance();
+      shutdownOutputWhenIdle();
     }
+  }
+
+  @Override
+  public void shutdownOutputWhenIdle() {
+    isShutdownPending = true;
+    advance();
   }
 
   @Override

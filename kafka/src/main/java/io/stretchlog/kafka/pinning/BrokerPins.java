@@ -1,9 +1,11 @@
 package io.stretchlog.kafka.pinning;
 
+import io.stretchlog.kafka.api.ClientSoftware.Library;
 import io.stretchlog.kafka.pinning.proto.PinUpdate;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last known pins of one broker, which outlast its session until their lease expires.
@@ -13,6 +15,9 @@ public final class BrokerPins {
   /** Exceeds {@link LocalPins#MAX_ABSENCE_NANOS} by the time to open a session after a pause. */
   private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A broker that has closed its session and lives on reports its mode again within this time. */
+  private static final long SESSION_REOPENING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Set<Long> clientKeys = new HashSet<>();
 
   /** The keys for which a connection of unknown kind was directed to this broker. */
@@ -21,6 +26,9 @@ public final class BrokerPins {
   private PinUpdate.Mode mode = PinUpdate.Mode.SERVING;
   private long updateNanos;
   private long expiryNanos;
+
+  /** Set if the broker was serving when it closed its session, and has sent no update since. */
+  private @Nullable Long sessionCloseNanos;
 
   public BrokerPins(long nowNanos) {
     expiryNanos = nowNanos + LEASE_NANOS;
@@ -40,11 +48,24 @@ public final class BrokerPins {
     }
     mode = update.getMode();
     updateNanos = nowNanos;
+    sessionCloseNanos = null;
   }
 
   /** Records that the broker has closed its session, as its exit does. */
-  synchronized void recordSessionClose() {
-    mode = PinUpdate.Mode.HANDING_OVER;
+  synchronized void recordSessionClose(long nowNanos) {
+    if (mode == PinUpdate.Mode.SERVING) {
+      mode = PinUpdate.Mode.HANDING_OVER;
+      sessionCloseNanos = nowNanos;
+    }
+  }
+
+  /** Returns whether a client with {@code library} must get this broker as its gateway. */
+  synchronized boolean keepsPartitions(Library library, long nowNanos) {
+    boolean mayHaveConnections =
+        mode == PinUpdate.Mode.DISCONNECTING
+            || (sessionCloseNanos != null
+                && nowNanos - sessionCloseNanos < SESSION_REOPENING_NANOS);
+    return mode == PinUpdate.Mode.SERVING || (library == Library.LIBRDKAFKA && mayHaveConnections);
   }
 
   synchronized PinUpdate.Mode getMode() {

@@ -18,6 +18,9 @@ final class ConnectionPin implements Connection.Attachment {
 
   Kind kind = Kind.UNKNOWN;
 
+  /** Set once {@link ProducerFence} has begun to end the connection. */
+  boolean isFenced;
+
   /** Null until the first request. */
   @Nullable Long clientKey;
 

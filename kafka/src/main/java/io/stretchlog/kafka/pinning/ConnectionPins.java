@@ -32,6 +32,11 @@ public final class ConnectionPins implements PinPolicy {
     }
     ConnectionPin pin = ConnectionPin.of(connection);
     pin.kind = Kind.PINNED;
+    // The output may have ended, so the client would resend this write.
+    if (pin.isFenced) {
+      connection.closeWhenIdle();
+      return;
+    }
     // Without an announcement, new metadata can have made the client resend this write. The Java
     // client needs a rebootstrap for that, which no broker starts for such a producer.
     if (view.mayBeAbandoned(connection) && !ClientSoftware.isJavaClient(connection)) {

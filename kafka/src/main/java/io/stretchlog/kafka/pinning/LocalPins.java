@@ -5,7 +5,11 @@ import io.stretchlog.health.NodeStatus;
 import io.stretchlog.kafka.pinning.proto.PinUpdate;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.agrona.collections.MutableInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +43,12 @@ public final class LocalPins {
   /** Set while this broker redirects the clients of its region. */
   private @Nullable Long redirectionStartNanos;
 
+  /** One for each loop that serves connections. See {@link ProducerFence#disconnectProducers}. */
+  private final List<Consumer<Runnable>> disconnectors = new ArrayList<>();
+
+  /** The number of loops that are still disconnecting producers. Null unless they are fenced. */
+  private volatile @Nullable MutableInteger pendingLoopCount;
+
   private volatile PinUpdate.Mode mode = PinUpdate.Mode.SERVING;
 
   public LocalPins(EventLoop loop, ClusterView view, HealthView health, PinExchange exchange) {
@@ -52,12 +62,18 @@ public final class LocalPins {
     previousPauseNanos = startNanos;
     lastTickNanos = loop.nanoTime();
     lastPresenceNanos = lastTickNanos;
-    view.addListener(() -> {
-      if (updateMode()) {
-        publishMode(false);
-      }
-    });
+    view.addListener(this::publishModeChange);
     loop.scheduleMillis(RENEWAL_INTERVAL_MILLIS, this::runTick);
+  }
+
+  /** {@code disconnector} gets a callback for its completion, which must run on the core loop. */
+  public void addDisconnector(Consumer<Runnable> disconnector) {
+    disconnectors.add(disconnector);
+  }
+
+  /** Returns whether librdkafka must not connect, because it is being handed over. Thread-safe. */
+  public boolean isFenced() {
+    return pendingLoopCount != null;
   }
 
   /** Returns whether the other brokers leave the pinned producers here. Thread-safe. */
@@ -90,7 +106,13 @@ public final class LocalPins {
       lastPresenceNanos = nowNanos;
     }
     updateMode();
-    publishMode(!isLate && mode != PinUpdate.Mode.HANDING_OVER);
+    publishMode(!isLate && (mode == PinUpdate.Mode.SERVING || mode == PinUpdate.Mode.DRAINING));
+  }
+
+  private void publishModeChange() {
+    if (updateMode()) {
+      publishMode(false);
+    }
   }
 
   private void publishMode(boolean renewsLease) {
@@ -107,8 +129,28 @@ public final class LocalPins {
       redirectionStartNanos = loop.nanoTime();
     }
     PinUpdate.Mode previousMode = mode;
-    mode = selectMode();
+    PinUpdate.Mode targetMode = selectMode();
+    if (targetMode != PinUpdate.Mode.HANDING_OVER
+        || redirectionStartNanos == null
+        || !exchange.isEnabled()) {
+      pendingLoopCount = null;
+    } else if (pendingLoopCount == null) {
+      startDisconnection();
+    }
+    MutableInteger loopCount = pendingLoopCount;
+    mode = loopCount != null && loopCount.get() > 0 ? PinUpdate.Mode.DISCONNECTING : targetMode;
     return mode != previousMode;
+  }
+
+  private void startDisconnection() {
+    MutableInteger loopCount = new MutableInteger(disconnectors.size());
+    pendingLoopCount = loopCount;
+    Runnable finishLoop =
+        () -> {
+          loopCount.decrement();
+          publishModeChange();
+        };
+    loop.execute(() -> disconnectors.forEach(disconnector -> disconnector.accept(finishLoop)));
   }
 
   /**

@@ -168,7 +168,7 @@ public final class PeerPinExchange implements PinExchange {
         pinsByNodeId.remove(nodeId);
       } else {
         // A broker with a stalled disk closes its sessions too, and may still answer its clients.
-        pins.recordSessionClose();
+        pins.recordSessionClose(loop.nanoTime());
       }
     }
   }

@@ -5,7 +5,6 @@ import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.pinning.ConnectionPin.Kind;
-import io.stretchlog.kafka.pinning.proto.PinUpdate;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.transport.EventLoop;
@@ -121,13 +120,16 @@ public final class PinnedRouting {
       if (gatewayIds.contains(nodeId) || !isPinnedTo(connection, nodeId) || isLeaving(nodeId)) {
         continue;
       }
-      boolean isServing = entry.getValue().getMode() == PinUpdate.Mode.SERVING;
-      if (isServing) {
+      boolean keepsPartitions =
+          entry
+              .getValue()
+              .keepsPartitions(ClientSoftware.of(connection).getLibrary(), loop.nanoTime());
+      if (keepsPartitions) {
         candidateIds.add(nodeId);
         recordAmbiguousKey(ConnectionPin.of(connection), entry.getValue());
       }
       // The Java client keeps its connection to a broker that is not listed.
-      if (isServing || !ClientSoftware.isJavaClient(connection)) {
+      if (keepsPartitions || !ClientSoftware.isJavaClient(connection)) {
         listBroker(response, view.describeBroker(nodeId));
       }
     }
