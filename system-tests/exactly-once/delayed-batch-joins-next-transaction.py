@@ -19,6 +19,7 @@ from lib.fault_proxy import start_thread
 from lib.scenario import IS_CONTROL, run_scenario
 
 TOPIC = "orders"
+UNKNOWN_SOFTWARE = {"client.software.name": "ledger", "client.software.version": "1.0"}
 PRODUCE_API_KEY = b"\0\0"
 
 
@@ -89,7 +90,7 @@ def find_violation(cluster: Cluster) -> str | None:
     proxy = DelayingProxy(cluster.get_region("a")["bootstrap"])
     producer = Producer(
         {"bootstrap.servers": proxy.address, "transactional.id": "ledger"}
-        | ({"client.software.name": "ledger"} if "--renamed" in sys.argv else {})
+        | (UNKNOWN_SOFTWARE if "--renamed" in sys.argv else {})
     )
 
     def send_value(value: str, timeout_s: float = 30) -> None:

@@ -18,6 +18,7 @@ from lib.apache_kafka import KafkaCluster
 from lib.scenario import IS_CONTROL, run_scenario
 
 TOPIC = "orders"
+UNKNOWN_SOFTWARE = {"client.software.name": "ledger", "client.software.version": "1.0"}
 ROUND_TRIP_MS = 200
 VALUES = ["committed-1", "committed-2", "committed-3"]
 IS_RENAMED = "--renamed" in sys.argv
@@ -32,7 +33,7 @@ def find_violation(cluster: Cluster) -> str | None:
     region = cluster.get_region("a")
     producer = Producer(
         {"bootstrap.servers": region["bootstrap"], "transactional.id": "ledger", "log_level": 2}
-        | ({"client.software.name": "ledger"} if IS_RENAMED else {})
+        | (UNKNOWN_SOFTWARE if IS_RENAMED else {})
     )
 
     def send_value(value: str, timeout_s: float) -> None:

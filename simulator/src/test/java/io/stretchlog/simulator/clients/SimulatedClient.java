@@ -29,6 +29,7 @@ import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.network.Send;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.AppInfoParser;
 import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
@@ -115,6 +116,7 @@ public final class SimulatedClient {
   private Runnable requestSender;
   private List<Node> listedBrokers = List.of();
   private boolean isPollScheduled;
+  private String softwareVersion = AppInfoParser.getVersion();
 
   /** {@code clientIndex}, from 1 to 255, makes the address and the client id unique. */
   public SimulatedClient(
@@ -212,6 +214,26 @@ public final class SimulatedClient {
     network.disconnect(broker.idString());
   }
 
+  /** The network holds what is sent to {@code broker} from now on. Disconnect from it next. */
+  public void stallConnection(Node broker) {
+    selector.stallSocket(broker.idString());
+  }
+
+  /** Delivers the requests of the stalled connections, as a late retransmission does. */
+  public void releaseStalledConnections() {
+    selector.releaseStalledSockets();
+  }
+
+  /** Sets the version that librdkafka reports. It must be as long as that of the Java client. */
+  public void setSoftwareVersion(String version) {
+    softwareVersion = version;
+  }
+
+  /** Sends no ApiVersions request, like KafkaJS after its first connection. */
+  public void disableHandshake() {
+    setField(network, "discoverBrokerVersions", false);
+  }
+
   public boolean hasConnectionFailed(Node broker) {
     return network.connectionFailed(broker)
         && network.connectionDelay(broker, scheduler.getWallClockMillis()) > 0;
@@ -266,6 +288,7 @@ public final class SimulatedClient {
         ? bytes
         : new String(bytes, ISO_8859_1)
             .replace("apache-kafka-java", "confluent-kafka-c")
+            .replace(AppInfoParser.getVersion(), softwareVersion)
             .getBytes(ISO_8859_1);
   }
 

@@ -37,6 +37,7 @@ final class SimulatedSelector implements Selectable {
   private final List<String> connectedIds = new ArrayList<>();
   private final List<NetworkReceive> receives = new ArrayList<>();
   private final Map<String, ChannelState> disconnections = new LinkedHashMap<>();
+  private final List<Socket> stalledSockets = new ArrayList<>();
 
   /** {@code wakeUpTask} must cause a call to {@link #poll} in a later task. */
   SimulatedSelector(
@@ -58,6 +59,22 @@ final class SimulatedSelector implements Selectable {
   @Override
   public void send(NetworkSend send) {
     sockets.get(send.destinationId()).sendBytes(encoder.apply(send));
+  }
+
+  /** Holds the further bytes and the close of a socket until {@link #releaseStalledSockets}. */
+  void stallSocket(String id) {
+    Socket socket = sockets.get(id);
+    socket.stalledSends = new ArrayList<>();
+    stalledSockets.add(socket);
+  }
+
+  void releaseStalledSockets() {
+    for (Socket socket : stalledSockets) {
+      List<Runnable> sends = socket.stalledSends;
+      socket.stalledSends = null;
+      sends.forEach(Runnable::run);
+    }
+    stalledSockets.clear();
   }
 
   /** Like Kafka's selector, it reports one response per socket, and a close after the last. */
@@ -157,6 +174,7 @@ final class SimulatedSelector implements Selectable {
     private boolean isConnectUnreported;
     private boolean isClosedByBroker;
     private boolean isClosedByClient;
+    private List<Runnable> stalledSends;
 
     Socket(int brokerId) {
       this.brokerId = brokerId;
@@ -168,6 +186,10 @@ final class SimulatedSelector implements Selectable {
     }
 
     void sendBytes(byte[] bytes) {
+      if (stalledSends != null) {
+        stalledSends.add(() -> sendBytes(bytes));
+        return;
+      }
       outbound.send(
           bytes.length,
           () -> {
@@ -181,7 +203,9 @@ final class SimulatedSelector implements Selectable {
 
     void close() {
       isClosedByClient = true;
-      if (process != null) {
+      if (stalledSends != null) {
+        stalledSends.add(this::close);
+      } else if (process != null) {
         outbound.send(0, () -> loop.execute(() -> channel.close()));
       }
     }

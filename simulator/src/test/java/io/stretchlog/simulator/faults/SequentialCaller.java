@@ -1,7 +1,9 @@
 package io.stretchlog.simulator.faults;
 
 import io.stretchlog.simulator.clients.SimulatedClient;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.internals.GroupCoordinatorNode;
 import org.apache.kafka.common.Node;
@@ -15,7 +17,7 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
 
-/** Sends one request at a time, to a partition's leader or to a transactional id's coordinator. */
+/** Makes one call at a time, to a partition's leader or to a transactional id's coordinator. */
 final class SequentialCaller {
   /** {@code response} is null after a timeout or a disconnection. */
   interface ResultHandler {
@@ -53,11 +55,51 @@ final class SequentialCaller {
     nextCallMillis = cluster.scheduler.getNowMillis() + millis;
   }
 
+  /**
+   * Pipelines as many of {@code requests} as the connection takes, and passes their errors.
+   *
+   * @param stallIndex if not negative, the network holds the requests from that index, and the
+   *     connection fails before any response
+   */
   void callLeader(
       TopicPartition partition,
-      Supplier<AbstractRequest.Builder<?>> request,
-      ResultHandler handler) {
-    startCall(() -> client.findLeader(partition), request, handler);
+      List<AbstractRequest.Builder<?>> requests,
+      int stallIndex,
+      Consumer<List<Errors>> handler) {
+    startCall(
+        () -> client.findLeader(partition),
+        broker -> sendPipeline(broker, requests, stallIndex, handler));
+  }
+
+  private void sendPipeline(
+      Node broker,
+      List<AbstractRequest.Builder<?>> requests,
+      int stallIndex,
+      Consumer<List<Errors>> handler) {
+    callNumber++;
+    List<Errors> errors = new ArrayList<>();
+    while (errors.size() < requests.size() && client.prepareToSend(broker)) {
+      int index = errors.size();
+      errors.add(null);
+      if (index == stallIndex) {
+        client.stallConnection(broker);
+      }
+      sendRequest(
+          broker,
+          requests.get(index),
+          (error, _) -> {
+            errors.set(index, error);
+            if (!errors.contains(null)) {
+              handler.accept(errors);
+            }
+          });
+    }
+    if (stallIndex >= errors.size()) {
+      client.stallConnection(broker);
+    }
+    if (stallIndex >= 0) {
+      client.disconnect(broker);
+    }
   }
 
   /** Any broker serves groups too, so this one gets the requests for offsets. */
@@ -73,6 +115,7 @@ final class SequentialCaller {
             delayNextCall(SimulatedClient.RETRY_BACKOFF_MILLIS);
             callCoordinator(request, handler);
           } else if (client.prepareToSend(broker)) {
+            callNumber++;
             sendRequest(broker, request, handler);
           }
         };
@@ -85,9 +128,7 @@ final class SequentialCaller {
         new FindCoordinatorRequestData()
             .setKeyType(CoordinatorType.TRANSACTION.id())
             .setCoordinatorKeys(List.of(transactionalId));
-    startCall(
-        client::findLeastLoadedBroker,
-        () -> new FindCoordinatorRequest.Builder(request),
+    ResultHandler handler =
         (error, response) -> {
           if (error == Errors.NONE) {
             var found = ((FindCoordinatorResponse) response).coordinators().getFirst();
@@ -96,18 +137,21 @@ final class SequentialCaller {
             ProtocolClient.prepareRetry(client, transactionalId, error);
           }
           onFinished.run();
+        };
+    startCall(
+        client::findLeastLoadedBroker,
+        broker -> {
+          callNumber++;
+          sendRequest(broker, new FindCoordinatorRequest.Builder(request), handler);
         });
   }
 
-  private void startCall(
-      Supplier<Node> brokerFinder,
-      Supplier<AbstractRequest.Builder<?>> request,
-      ResultHandler handler) {
+  private void startCall(Supplier<Node> brokerFinder, Consumer<Node> sender) {
     nextCall =
         () -> {
           Node broker = brokerFinder.get();
           if (broker != null && client.prepareToSend(broker)) {
-            sendRequest(broker, request.get(), handler);
+            sender.accept(broker);
           }
         };
     client.wakeUp();
@@ -115,7 +159,7 @@ final class SequentialCaller {
 
   private void sendRequest(Node broker, AbstractRequest.Builder<?> request, ResultHandler handler) {
     nextCall = null;
-    int number = ++callNumber;
+    int number = callNumber;
     client.send(
         broker,
         request,

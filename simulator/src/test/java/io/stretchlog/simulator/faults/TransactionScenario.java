@@ -92,8 +92,10 @@ final class TransactionScenario implements Scenario {
       Job job = new Job("job-" + region);
       jobs.add(job);
       for (String instanceRegion : List.of(region, cluster.chooseRandom(REGIONS))) {
-        instances.add(
-            new TransactionalCopier(cluster, createClient(instanceRegion), checker, job, TOPICS));
+        TransactionalLibrary library = cluster.chooseRandom(List.of(TransactionalLibrary.values()));
+        SimulatedClient client =
+            library.createClient(cluster, instanceRegion, chooseTimeoutMillis());
+        instances.add(new TransactionalCopier(cluster, client, library, checker, job, TOPICS));
       }
       instances.getLast().activate();
       startConsumer(region);
@@ -102,13 +104,14 @@ final class TransactionScenario implements Scenario {
   }
 
   private void startConsumer(String region) {
-    consumers.add(new CommittedConsumer(cluster, createClient(region), checker, TOPICS));
+    Library library = cluster.chooseRandom(List.of(Library.values()));
+    SimulatedClient client = cluster.createClient(library, region, chooseTimeoutMillis());
+    consumers.add(new CommittedConsumer(cluster, client, checker, TOPICS));
   }
 
-  /** Its timeout is short, so that requests arrive after their retries and their transactions. */
-  private SimulatedClient createClient(String region) {
-    return cluster.createClient(
-        cluster.chooseRandom(List.of(Library.values())), region, random.nextInt(700, 3_000));
+  /** It is short, so that requests arrive after their retries and their transactions. */
+  private int chooseTimeoutMillis() {
+    return random.nextInt(700, 3_000);
   }
 
   private void replaceInstance() {

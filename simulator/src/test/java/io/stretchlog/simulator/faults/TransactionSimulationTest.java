@@ -21,6 +21,11 @@ final class TransactionSimulationTest {
             "commit-v2",
             "abort-v1",
             "abort-v2",
+            "abandon-JAVA_4",
+            "abandon-JAVA_3",
+            "abandon-LIBRDKAFKA_2",
+            "abandon-LIBRDKAFKA_1",
+            "abandon-KAFKAJS",
             "PRODUCE-NETWORK_EXCEPTION",
             "PRODUCE-INVALID_PRODUCER_EPOCH");
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stretchlog.simulator.clients.SimulatedClient;
 import io.stretchlog.simulator.faults.TransactionChecker.Transaction;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,16 +44,16 @@ import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 
 /**
- * One instance of a job that copies its inputs in transactions. It aborts some, also while a batch
- * may still arrive, and in version 1 it then reuses that batch's sequence. After it has been
- * fenced, it starts again only while it is the job's active instance.
+ * One instance of a job that copies its inputs in transactions. It pipelines batches, and its
+ * connections fail while some are stored or may still arrive. It aborts some transactions, also
+ * then, and continues as its {@link TransactionalLibrary} does. After it has been fenced, it starts
+ * again only while it is the job's active instance.
  */
 final class TransactionalCopier {
   static final int TRANSACTION_TIMEOUT_MILLIS = 8_000;
   static final String INPUT_TOPIC = "input";
 
-  private static final short VERSION_1_PRODUCE = 11;
-  private static final short VERSION_2_PRODUCE = 12;
+  private record Batch(String topic, int sequence, long firstInput, int recordCount) {}
 
   /** The instances of one job, whose name is their transactional id and their group id. */
   static final class Job {
@@ -74,6 +75,8 @@ final class TransactionalCopier {
   }
 
   private final FaultCluster cluster;
+  private final SimulatedClient client;
+  private final TransactionalLibrary library;
   private final TransactionChecker checker;
   private final SequentialCaller caller;
   private final Job job;
@@ -83,21 +86,25 @@ final class TransactionalCopier {
   private final Set<String> addedTopics = new HashSet<>();
   private long producerId;
   private short epoch;
+  private boolean needsNewEpoch;
   private long initEndNanos;
   private Transaction transaction;
 
   TransactionalCopier(
       FaultCluster cluster,
       SimulatedClient client,
+      TransactionalLibrary library,
       TransactionChecker checker,
       Job job,
       List<String> topics) {
     this.cluster = cluster;
+    this.client = client;
+    this.library = library;
     this.checker = checker;
     this.job = job;
     this.topics = topics;
     caller = new SequentialCaller(cluster, client, job.name);
-    usesVersion2 = client.library == SimulatedClient.Library.JAVA && cluster.random.nextInt(4) > 0;
+    usesVersion2 = library == TransactionalLibrary.JAVA_4;
   }
 
   /** Starts as a new process. The previous active instance continues until it is fenced. */
@@ -105,18 +112,23 @@ final class TransactionalCopier {
     job.activeInstance = this;
     crash();
     long startNanos = cluster.scheduler.getNowNanos();
-    var request =
-        new InitProducerIdRequestData()
-            .setTransactionalId(job.name)
-            .setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MILLIS);
+    initProducer(
+        new InitProducerIdRequestData(),
+        () -> {
+          initEndNanos = cluster.scheduler.getNowNanos();
+          job.lastInitStartNanos = Math.max(job.lastInitStartNanos, startNanos);
+          fetchOffset();
+        });
+  }
+
+  private void initProducer(InitProducerIdRequestData request, Runnable onSuccess) {
+    request.setTransactionalId(job.name).setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MILLIS);
     callCoordinator(
         new InitProducerIdRequest.Builder(request),
         response -> {
           var result = ((InitProducerIdResponse) response).data();
           startEpoch(result.producerId(), result.producerEpoch());
-          initEndNanos = cluster.scheduler.getNowNanos();
-          job.lastInitStartNanos = Math.max(job.lastInitStartNanos, startNanos);
-          fetchOffset();
+          onSuccess.run();
         });
   }
 
@@ -128,6 +140,7 @@ final class TransactionalCopier {
   private void startEpoch(long newProducerId, short newEpoch) {
     producerId = newProducerId;
     epoch = newEpoch;
+    needsNewEpoch = false;
     sequencesByTopic.clear();
   }
 
@@ -151,7 +164,7 @@ final class TransactionalCopier {
 
   private void beginTransaction(long firstInput) {
     transaction =
-        checker.beginTransaction(job.name, firstInput, firstInput + cluster.random.nextInt(1, 6));
+        checker.beginTransaction(job.name, firstInput, firstInput + cluster.random.nextInt(1, 7));
     addedTopics.clear();
     if (cluster.random.nextInt(3) == 0) {
       caller.delayNextCall(cluster.random.nextInt(500));
@@ -165,47 +178,96 @@ final class TransactionalCopier {
       return;
     }
     String topic = cluster.chooseRandom(topics);
-    long endInput = Math.min(transaction.endInput, input + cluster.random.nextInt(1, 3));
+    List<Batch> batches = new ArrayList<>();
+    int batchCount = cluster.random.nextInt(1, 4);
+    long nextInput = input;
+    while (batches.size() < batchCount && nextInput < transaction.endInput) {
+      int count = nextInput + 1 < transaction.endInput && cluster.random.nextInt(4) == 0 ? 2 : 1;
+      int endSequence = sequencesByTopic.merge(topic, count, Integer::sum);
+      batches.add(new Batch(topic, endSequence - count, nextInput, count));
+      nextInput += count;
+    }
+    long endInput = nextInput;
+    Runnable sendBatches = () -> sendBatches(batches, false, () -> copyInputs(endInput));
     if (usesVersion2 || !addedTopics.add(topic)) {
-      sendBatch(topic, input, endInput);
+      sendBatches.run();
     } else {
       callCoordinator(
           AddPartitionsToTxnRequest.Builder.forClient(
               job.name, producerId, epoch, List.of(new TopicPartition(topic, 0))),
-          _ -> sendBatch(topic, input, endInput));
+          _ -> sendBatches.run());
     }
   }
 
-  private void sendBatch(String topic, long input, long endInput) {
+  /** Removes each of {@code batches} once the library would report it as sent. */
+  private void sendBatches(List<Batch> batches, boolean isRetry, Runnable onSent) {
+    List<Batch> window = batches.stream().limit(library.getMaxInFlightCount(isRetry)).toList();
+    releaseDelayedRequestsAtRandom();
     caller.callLeader(
-        new TopicPartition(topic, 0),
-        () -> createProduceRequest(topic, input, endInput),
-        (error, _) -> {
-          if (error == Errors.NONE) {
-            sequencesByTopic.merge(topic, (int) (endInput - input), Integer::sum);
-            copyInputs(endInput);
-          } else if (error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER && !usesVersion2) {
-            // An abandoned batch has been stored with this sequence.
-            restartIfActive();
-          } else if (shouldRetry(error)) {
-            if (cluster.random.nextInt(4) == 0) {
-              endTransaction(false);
-            } else {
-              sendBatch(topic, input, endInput);
+        new TopicPartition(window.getFirst().topic(), 0),
+        window.stream().<AbstractRequest.Builder<?>>map(this::createProduceRequest).toList(),
+        cluster.random.nextInt(10) == 0 ? cluster.random.nextInt(window.size() + 1) : -1,
+        errors -> {
+          for (int index = 0; index < errors.size(); index++) {
+            if (!handleBatchResult(batches, window.get(index), errors.get(index))) {
+              return;
             }
+          }
+          boolean hasFailed = batches.stream().anyMatch(window::contains);
+          if (batches.isEmpty()) {
+            onSent.run();
+          } else if (hasFailed
+              && cluster.random.nextInt(errors.contains(Errors.NETWORK_EXCEPTION) ? 2 : 8) == 0) {
+            abortWithBatches(batches);
+          } else {
+            sendBatches(batches, hasFailed, onSent);
           }
         });
   }
 
-  private AbstractRequest.Builder<?> createProduceRequest(String topic, long input, long endInput) {
+  /** Returns false if the producer cannot continue. */
+  private boolean handleBatchResult(List<Batch> batches, Batch batch, Errors error) {
+    if (error == Errors.NONE && library.isLibrdkafka()) {
+      batches.subList(0, batches.indexOf(batch) + 1).clear();
+    } else if (error == Errors.NONE
+        || (error == Errors.DUPLICATE_SEQUENCE_NUMBER && library != TransactionalLibrary.KAFKAJS)) {
+      batches.remove(batch);
+    } else if (error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER && library.reusesSequencesInEpoch()) {
+      // An abandoned batch has been stored with this sequence.
+      restartIfActive();
+      return false;
+    } else if (error != Errors.OUT_OF_ORDER_SEQUENCE_NUMBER || batch.equals(batches.getFirst())) {
+      return shouldRetry(error);
+    }
+    return true;
+  }
+
+  private void abortWithBatches(List<Batch> batches) {
+    cluster.trace.recordEvent("abandon-" + library, transaction, producerId, epoch);
+    needsNewEpoch = library == TransactionalLibrary.JAVA_3;
+    if (!library.isJava()) {
+      int recordCount = batches.stream().mapToInt(Batch::recordCount).sum();
+      sequencesByTopic.merge(batches.getFirst().topic(), -recordCount, Integer::sum);
+    }
+    endTransaction(false);
+  }
+
+  private void releaseDelayedRequestsAtRandom() {
+    if (cluster.random.nextInt(5) == 0) {
+      client.releaseStalledConnections();
+      caller.delayNextCall(cluster.random.nextInt(100));
+    }
+  }
+
+  private AbstractRequest.Builder<?> createProduceRequest(Batch batch) {
     SimpleRecord[] records =
-        LongStream.range(input, endInput)
+        LongStream.range(batch.firstInput(), batch.firstInput() + batch.recordCount())
             .mapToObj(each -> transaction.formatRecord(each).getBytes(UTF_8))
             .map(bytes -> new SimpleRecord(0, bytes, bytes))
             .toArray(SimpleRecord[]::new);
-    MemoryRecords batch =
+    MemoryRecords encoded =
         MemoryRecords.withTransactionalRecords(
-            Compression.NONE, producerId, epoch, sequencesByTopic.getOrDefault(topic, 0), records);
+            Compression.NONE, producerId, epoch, batch.sequence(), records);
     var request =
         new ProduceRequestData()
             .setTransactionalId(job.name)
@@ -215,10 +277,9 @@ final class TransactionalCopier {
         .topicData()
         .add(
             new TopicProduceData()
-                .setName(topic)
-                .setPartitionData(List.of(new PartitionProduceData().setRecords(batch))));
-    short version = usesVersion2 ? VERSION_2_PRODUCE : VERSION_1_PRODUCE;
-    return new ProduceRequest.Builder(version, version, request);
+                .setName(batch.topic())
+                .setPartitionData(List.of(new PartitionProduceData().setRecords(encoded))));
+    return new ProduceRequest.Builder(library.produceVersion, library.produceVersion, request);
   }
 
   private void addOffsets() {
@@ -252,6 +313,7 @@ final class TransactionalCopier {
   }
 
   private void endTransaction(boolean isCommit) {
+    releaseDelayedRequestsAtRandom();
     Transaction ended = transaction;
     ended.hasCommitCall = isCommit;
     ended.wasFencedBeforeCommit = job.lastInitStartNanos > initEndNanos;
@@ -271,11 +333,17 @@ final class TransactionalCopier {
               epoch);
           ended.isCommitAcknowledged = isCommit;
           job.commitCount += isCommit ? 1 : 0;
+          var result = ((EndTxnResponse) response).data();
           if (usesVersion2) {
-            var result = ((EndTxnResponse) response).data();
             startEpoch(result.producerId(), result.producerEpoch());
           }
-          beginTransaction(isCommit ? ended.endInput : ended.firstInput);
+          if (needsNewEpoch || result.errorCode() != Errors.NONE.code()) {
+            initProducer(
+                new InitProducerIdRequestData().setProducerId(producerId).setProducerEpoch(epoch),
+                () -> beginTransaction(ended.firstInput));
+          } else {
+            beginTransaction(isCommit ? ended.endInput : ended.firstInput);
+          }
         });
   }
 
@@ -284,7 +352,12 @@ final class TransactionalCopier {
     caller.callCoordinator(
         request,
         (error, response) -> {
-          if (error == Errors.NONE) {
+          boolean requiresInit =
+              error == Errors.INVALID_PRODUCER_ID_MAPPING
+                  && library == TransactionalLibrary.LIBRDKAFKA_2
+                  && request instanceof EndTxnRequest.Builder end
+                  && !end.data.committed();
+          if (error == Errors.NONE || requiresInit) {
             onSuccess.accept(response);
           } else if (shouldRetry(error)) {
             callCoordinator(request, onSuccess);
