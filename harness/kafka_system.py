@@ -1,10 +1,10 @@
 """Apache Kafka in KRaft mode, with one replica per region and settings for a WAN."""
 
 import json
-import os
 import subprocess
 from pathlib import Path
 
+from java_tools import find_java
 from layout import Node
 from system import System
 from workload import HARNESS_DIRECTORY, write_properties
@@ -135,9 +135,8 @@ class KafkaSystem(System):
     def _build_java_command(self, jvm_options: list[str]) -> list[str]:
         if not LIB_DIRECTORY.is_dir():
             raise FileNotFoundError(f"{LIB_DIRECTORY} does not exist: run harness/build.sh")
-        java = f"{os.environ['JAVA_HOME']}/bin/java" if "JAVA_HOME" in os.environ else "java"
         log_option = f"-Dlog4j2.configurationFile={self.deployment.directory}/log4j2.properties"
-        return [java, log_option, "-cp", f"{LIB_DIRECTORY}/*", *jvm_options]
+        return [find_java(), log_option, "-cp", f"{LIB_DIRECTORY}/*", *jvm_options]
 
 
 class KafkaFsyncSystem(KafkaSystem):

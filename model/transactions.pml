@@ -7,6 +7,8 @@
  * time, as a whole or after the gateway's first step. Markers can be repeated for ever. Timeouts, a
  * new instance of the producer, and the orphan check can happen at any time.
  *
+ * sequences.pml has pipelined batches.
+ *
  * Sets of transactions are bit masks. Each BUG_* macro removes one rule; the check script expects an
  * assertion to fail for each.
  */
@@ -40,7 +42,7 @@ byte end_binding[MAX_FAULTS + 1], produce_binding[MAX_FAULTS + 1], offset_bindin
 /* Partition. An AbortOrphan command names the first open record by its count of appends. */
 byte partition_epoch, partition_marker, open_records, open_sequence, next_sequence;
 byte append_count, first_append, orphan_append;
-bool needs_stamp;
+byte last_abort;
 
 /* Offsets shard. */
 byte shard_epoch, shard_marker, shard_connection = NO_CONNECTION, pending_offsets[MAX_NUMBER + 1];
@@ -124,14 +126,14 @@ inline append_batch() {
 #endif
   :: else ->
     if
-    :: R.epoch > partition_epoch -> partition_epoch = R.epoch; next_sequence = 0; needs_stamp = false
+    :: R.epoch > partition_epoch -> partition_epoch = R.epoch; next_sequence = 0; last_abort = 0
     :: else
     fi;
     if
     :: R.sequence < next_sequence -> result = (open_records && R.sequence >= open_sequence -> OK : FAILED)
     :: R.sequence > next_sequence -> result = FAILED
 #ifndef BUG_NO_STAMP
-    :: R.sequence == next_sequence && needs_stamp && R.number <= partition_marker ->
+    :: R.sequence == next_sequence && last_abort && R.number <= last_abort ->
       produce_binding[R.connection] = number;
       result = RETRY
 #endif
@@ -143,7 +145,6 @@ inline append_batch() {
       fi;
       open_records = open_records | BIT(R.transaction);
       next_sequence++;
-      needs_stamp = false;
       result = OK
     fi
   fi
@@ -190,7 +191,7 @@ inline apply_partition_marker() {
 #endif
   :: else ->
     resolve_records(PARTITION, open_records, D.is_commit);
-    needs_stamp = D.next_epoch == D.epoch && (needs_stamp || !D.is_commit);
+    last_abort = (D.next_epoch != D.epoch -> 0 : (D.is_commit -> last_abort : index));
     next_sequence = (D.next_epoch == partition_epoch -> next_sequence : 0);
     partition_epoch = D.next_epoch;
     partition_marker = index;

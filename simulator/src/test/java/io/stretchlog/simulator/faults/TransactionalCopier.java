@@ -87,6 +87,7 @@ final class TransactionalCopier {
   private long producerId;
   private short epoch;
   private boolean needsNewEpoch;
+  private String abandonedTopic;
   private long initEndNanos;
   private Transaction transaction;
 
@@ -177,9 +178,11 @@ final class TransactionalCopier {
       addOffsets();
       return;
     }
-    String topic = cluster.chooseRandom(topics);
+    boolean followsAbandonedBatches = abandonedTopic != null;
+    String topic = followsAbandonedBatches ? abandonedTopic : cluster.chooseRandom(topics);
+    abandonedTopic = null;
     List<Batch> batches = new ArrayList<>();
-    int batchCount = cluster.random.nextInt(1, 4);
+    int batchCount = cluster.random.nextInt(1, followsAbandonedBatches ? 3 : 5);
     long nextInput = input;
     while (batches.size() < batchCount && nextInput < transaction.endInput) {
       int count = nextInput + 1 < transaction.endInput && cluster.random.nextInt(4) == 0 ? 2 : 1;
@@ -188,7 +191,12 @@ final class TransactionalCopier {
       nextInput += count;
     }
     long endInput = nextInput;
-    Runnable sendBatches = () -> sendBatches(batches, false, () -> copyInputs(endInput));
+    Runnable onSent =
+        () -> {
+          releaseDelayedRequests(followsAbandonedBatches ? 0.7 : 0.1);
+          copyInputs(endInput);
+        };
+    Runnable sendBatches = () -> sendBatches(batches, false, onSent);
     if (usesVersion2 || !addedTopics.add(topic)) {
       sendBatches.run();
     } else {
@@ -202,11 +210,11 @@ final class TransactionalCopier {
   /** Removes each of {@code batches} once the library would report it as sent. */
   private void sendBatches(List<Batch> batches, boolean isRetry, Runnable onSent) {
     List<Batch> window = batches.stream().limit(library.getMaxInFlightCount(isRetry)).toList();
-    releaseDelayedRequestsAtRandom();
+    releaseDelayedRequests(0.1);
     caller.callLeader(
         new TopicPartition(window.getFirst().topic(), 0),
         window.stream().<AbstractRequest.Builder<?>>map(this::createProduceRequest).toList(),
-        cluster.random.nextInt(10) == 0 ? cluster.random.nextInt(window.size() + 1) : -1,
+        cluster.random.nextInt(8) == 0 ? cluster.random.nextInt(window.size() + 1) : -1,
         errors -> {
           for (int index = 0; index < errors.size(); index++) {
             if (!handleBatchResult(batches, window.get(index), errors.get(index))) {
@@ -244,6 +252,7 @@ final class TransactionalCopier {
 
   private void abortWithBatches(List<Batch> batches) {
     cluster.trace.recordEvent("abandon-" + library, transaction, producerId, epoch);
+    abandonedTopic = batches.getFirst().topic();
     needsNewEpoch = library == TransactionalLibrary.JAVA_3;
     if (!library.isJava()) {
       int recordCount = batches.stream().mapToInt(Batch::recordCount).sum();
@@ -252,8 +261,8 @@ final class TransactionalCopier {
     endTransaction(false);
   }
 
-  private void releaseDelayedRequestsAtRandom() {
-    if (cluster.random.nextInt(5) == 0) {
+  private void releaseDelayedRequests(double probability) {
+    if (cluster.random.nextDouble() < probability) {
       client.releaseStalledConnections();
       caller.delayNextCall(cluster.random.nextInt(100));
     }
@@ -313,7 +322,6 @@ final class TransactionalCopier {
   }
 
   private void endTransaction(boolean isCommit) {
-    releaseDelayedRequestsAtRandom();
     Transaction ended = transaction;
     ended.hasCommitCall = isCommit;
     ended.wasFencedBeforeCommit = job.lastInitStartNanos > initEndNanos;

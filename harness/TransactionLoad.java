@@ -1,0 +1,139 @@
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/**
+ * Runs the producers of one region for transactions.py. Each transaction writes two records to
+ * random partitions and commits. Prints the duration of each measured transaction in microseconds,
+ * and fails unless a read_committed consumer then gets each record once.
+ *
+ * <p>Arguments: bootstrap servers, topic, producer count, mean pause in milliseconds, warm-up in
+ * seconds, duration in seconds.
+ */
+public final class TransactionLoad {
+  private static final int RECORD_COUNT = 2;
+  private static final int VALUE_BYTES = 1_000;
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
+
+  private final String servers;
+  private final String topic;
+  private final int producerCount;
+  private final int pauseMillis;
+  private final Duration warmUp;
+  private final Duration duration;
+  private final CountDownLatch startLatch;
+  private final Set<Long> committedIds = ConcurrentHashMap.newKeySet();
+
+  private TransactionLoad(String[] arguments) {
+    servers = arguments[0];
+    topic = arguments[1];
+    producerCount = Integer.parseInt(arguments[2]);
+    pauseMillis = Integer.parseInt(arguments[3]);
+    warmUp = Duration.ofSeconds(Long.parseLong(arguments[4]));
+    duration = Duration.ofSeconds(Long.parseLong(arguments[5]));
+    startLatch = new CountDownLatch(producerCount);
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    TransactionLoad load = new TransactionLoad(arguments);
+    ExecutorService executor =
+        Executors.newCachedThreadPool(task -> {
+          Thread thread = new Thread(task);
+          thread.setDaemon(true);
+          return thread;
+        });
+    List<Future<List<Long>>> results = new ArrayList<>();
+    for (int index = 0; index < load.producerCount; index++) {
+      results.add(executor.submit(load::runProducer));
+    }
+    for (Future<List<Long>> result : results) {
+      result.get().forEach(micros -> System.out.println("duration_us " + micros));
+    }
+    load.checkRecords();
+  }
+
+  private List<Long> runProducer() throws InterruptedException {
+    var random = ThreadLocalRandom.current();
+    Map<String, Object> config =
+        Map.of("bootstrap.servers", servers, "transactional.id", "load-" + random.nextLong());
+    List<Long> durationsMicros = new ArrayList<>();
+    try (var producer =
+        new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer())) {
+      int partitionCount;
+      try {
+        producer.initTransactions();
+        partitionCount = producer.partitionsFor(topic).size();
+      } finally {
+        startLatch.countDown();
+      }
+      startLatch.await();
+      long windowStartNanos = System.nanoTime() + warmUp.toNanos();
+      while (true) {
+        Thread.sleep(random.nextInt(2 * pauseMillis + 1));
+        long startNanos = System.nanoTime();
+        if (startNanos - windowStartNanos >= duration.toNanos()) {
+          return durationsMicros;
+        }
+        runTransaction(producer, partitionCount);
+        if (startNanos - windowStartNanos >= 0) {
+          durationsMicros.add((System.nanoTime() - startNanos) / 1_000);
+        }
+      }
+    }
+  }
+
+  private void runTransaction(KafkaProducer<byte[], byte[]> producer, int partitionCount) {
+    var random = ThreadLocalRandom.current();
+    producer.beginTransaction();
+    for (int index = 0; index < RECORD_COUNT; index++) {
+      byte[] value = new byte[VALUE_BYTES];
+      random.nextBytes(value);
+      committedIds.add(ByteBuffer.wrap(value).getLong());
+      producer.send(new ProducerRecord<>(topic, random.nextInt(partitionCount), null, value));
+    }
+    producer.commitTransaction();
+  }
+
+  private void checkRecords() {
+    Map<String, Object> config =
+        Map.of("bootstrap.servers", servers, "isolation.level", "read_committed");
+    try (var consumer =
+        new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+      consumer.assign(
+          consumer.partitionsFor(topic).stream()
+              .map(partition -> new TopicPartition(topic, partition.partition()))
+              .toList());
+      consumer.seekToBeginning(List.of());
+      Set<Long> readIds = new HashSet<>();
+      long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+      while (!committedIds.isEmpty()) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IllegalStateException(committedIds.size() + " committed records are missing");
+        }
+        for (var record : consumer.poll(Duration.ofMillis(200))) {
+          long id = ByteBuffer.wrap(record.value()).getLong();
+          if (!readIds.add(id)) {
+            throw new IllegalStateException("duplicate record: " + record);
+          }
+          committedIds.remove(id);
+        }
+      }
+    }
+  }
+}
