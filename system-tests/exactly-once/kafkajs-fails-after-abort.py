@@ -1,7 +1,8 @@
 """A KafkaJS transaction that follows an abort must store each record once, without any fault.
 
 Each producer sends records without keys to three partitions. It aborts a small transaction, and
-then commits three. With --control it commits the first one too.
+then commits three. With --control it commits the first one too. Apache Kafka (--kafka) fails
+it: KafkaJS partitions a send again after one broker's part has got a retriable error.
 """
 
 import json
@@ -64,4 +65,4 @@ def find_violation(cluster: Cluster) -> str | None:
     )
 
 
-run_scenario(find_violation, "--brokers-per-region", 1)
+run_scenario(find_violation, "--brokers-per-region", 2)

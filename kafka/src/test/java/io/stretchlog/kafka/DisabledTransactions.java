@@ -26,7 +26,7 @@ final class DisabledTransactions implements PartitionTransactions {
 
   @Override
   public void resolveOrphan(
-      long groupId, long producerId, short epoch, Consumer<OrphanOutcome> callback) {
+      long groupId, long producerId, short maxEpoch, Consumer<OrphanOutcome> callback) {
     callback.accept(OrphanOutcome.ENDED);
   }
 }

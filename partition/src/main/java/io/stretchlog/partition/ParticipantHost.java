@@ -82,9 +82,9 @@ final class ParticipantHost implements PartitionTransactions {
 
   @Override
   public void resolveOrphan(
-      long groupId, long producerId, short epoch, Consumer<OrphanOutcome> callback) {
+      long groupId, long producerId, short maxEpoch, Consumer<OrphanOutcome> callback) {
     findConfirmedTransaction(
-        groupId, producerId, epoch, callback, open -> abortIfOrphan(groupId, open, callback));
+        groupId, producerId, maxEpoch, callback, open -> abortIfOrphan(groupId, open, callback));
   }
 
   /** {@code transaction} must have been open before this call. */
@@ -134,7 +134,7 @@ final class ParticipantHost implements PartitionTransactions {
   private void findConfirmedTransaction(
       long groupId,
       long producerId,
-      short epoch,
+      short maxEpoch,
       Consumer<OrphanOutcome> callback,
       Consumer<OpenTransaction> onOpen) {
     queryProducers(
@@ -144,12 +144,13 @@ final class ParticipantHost implements PartitionTransactions {
           if (producers == null) {
             callback.accept(OrphanOutcome.UNAVAILABLE);
           } else if (producers.isEmpty()
-              || producers.getFirst().getEpoch() != epoch
+              || producers.getFirst().getEpoch() > maxEpoch
               || producers.getFirst().getFirstOffset() == ParticipantState.NOT_OPEN) {
             callback.accept(OrphanOutcome.ENDED);
           } else {
+            ProducerDescription open = producers.getFirst();
             onOpen.accept(
-                new OpenTransaction(producerId, epoch, producers.getFirst().getFirstOffset()));
+                new OpenTransaction(producerId, (short) open.getEpoch(), open.getFirstOffset()));
           }
         });
   }

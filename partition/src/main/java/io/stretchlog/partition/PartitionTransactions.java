@@ -35,8 +35,10 @@ public interface PartitionTransactions {
   void describeProducers(long groupId, Consumer<@Nullable List<ProducerDescription>> callback);
 
   /**
-   * Aborts the open transaction of {@code producerId} and {@code epoch} unless the coordinator
-   * lists the partition in it. That ends the epoch first. It works without a local replica.
+   * Aborts the open transaction of {@code producerId}, if its epoch is at most {@code maxEpoch},
+   * unless the coordinator lists the partition in it. That ends its epoch first. It works without a
+   * local replica.
    */
-  void resolveOrphan(long groupId, long producerId, short epoch, Consumer<OrphanOutcome> callback);
+  void resolveOrphan(
+      long groupId, long producerId, short maxEpoch, Consumer<OrphanOutcome> callback);
 }

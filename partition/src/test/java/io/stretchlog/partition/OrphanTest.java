@@ -16,6 +16,8 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The check of an open transaction, with a coordinator whose answers the test gives. */
 class OrphanTest {
@@ -96,13 +98,14 @@ class OrphanTest {
     assertThat(fixture.getLastStableOffset(2)).isEqualTo(2);
   }
 
-  @Test
-  void brokerWithoutAReplicaResolvesAnOrphan() {
+  @ParameterizedTest
+  @ValueSource(shorts = {0, 3})
+  void brokerWithoutAReplicaResolvesAnOrphan(short maxEpoch) {
     List<OrphanOutcome> outcomes = new ArrayList<>();
     partitions
         .getHost(4)
         .getTransactions()
-        .resolveOrphan(GROUP_ID, PRODUCER_ID, (short) 0, outcomes::add);
+        .resolveOrphan(GROUP_ID, PRODUCER_ID, maxEpoch, outcomes::add);
     answerCall(listingCalls, Listing.UNLISTED);
     answerCall(fenceCalls, Listing.UNLISTED);
 

@@ -10,6 +10,7 @@ import io.stretchlog.partition.transaction.ParticipantState;
 import io.stretchlog.records.BatchHeader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,8 @@ final class ParticipantWriter {
 
   /** No further batch of this connection belongs to a transaction with a lower number. */
   private long stamp = ParticipantState.NO_STAMP;
+
+  private boolean isCheckingBlockingTransaction;
 
   ParticipantWriter(ProducerEpoch owner, long groupId) {
     this.owner = owner;
@@ -115,6 +118,23 @@ final class ParticipantWriter {
     refusedSequences.add(BatchHeader.getFirstSequence(bytes));
   }
 
+  /** No marker follows an orphan of an earlier epoch, and the sweep takes up to 10 s to find it. */
+  private void checkBlockingTransaction() {
+    if (!isCheckingBlockingTransaction) {
+      isCheckingBlockingTransaction = true;
+      resolveOrphan((short) (owner.epoch - 1), _ -> isCheckingBlockingTransaction = false);
+    }
+  }
+
+  private void resolveOrphan(short maxEpoch, Consumer<OrphanOutcome> callback) {
+    long producerId = owner.producer.producerId();
+    owner.partitions.queryPartition(
+        groupId,
+        (host, responder) ->
+            host.getTransactions().resolveOrphan(groupId, producerId, maxEpoch, responder),
+        callback);
+  }
+
   private final class Write implements AppendCallback {
     private final byte[] bytes;
     private final BatchAppender appender;
@@ -166,8 +186,11 @@ final class ParticipantWriter {
         // The partition may have forgotten an idle producer. The retry can resume.
         recordRefusal(bytes);
         failWrite(PartitionError.UNAVAILABLE);
+      } else if (error == PartitionError.MARKER_PENDING) {
+        checkBlockingTransaction();
+        failWrite(PartitionError.UNAVAILABLE);
       } else {
-        failWrite(error == PartitionError.MARKER_PENDING ? PartitionError.UNAVAILABLE : error);
+        failWrite(error);
       }
     }
 
@@ -220,12 +243,8 @@ final class ParticipantWriter {
 
     /** Otherwise the next transaction of this epoch could commit the stored batch. */
     private void failAfterOrphanCheck(PartitionError error) {
-      long producerId = owner.producer.producerId();
-      short epoch = owner.epoch;
-      owner.partitions.<OrphanOutcome>queryPartition(
-          groupId,
-          (host, responder) ->
-              host.getTransactions().resolveOrphan(groupId, producerId, epoch, responder),
+      resolveOrphan(
+          owner.epoch,
           outcome -> {
             boolean mayBeCommitted =
                 error != PartitionError.INVALID_PRODUCER_EPOCH && outcome != OrphanOutcome.ENDED;

@@ -142,6 +142,19 @@ class ParticipantWriterTest implements ProducerEpoch.QueryRunner {
   }
 
   @Test
+  void batchesBehindAnEarlierEpochStartOneOrphanCheck() {
+    createWriter(true, true);
+    sendBatch(0);
+    sendBatch(1);
+    answerCheck(Mode.REGISTER, NONE, 2);
+    answerAppend(PartitionError.MARKER_PENDING);
+    answerAppend(PartitionError.MARKER_PENDING);
+
+    assertThat(results).containsExactly(UNAVAILABLE, UNAVAILABLE);
+    assertThat(queries).hasSize(1);
+  }
+
+  @Test
   void storedBatchOfAFencedProducerIsNotAcknowledged() {
     createWriter(true, true);
     sendBatch(0);
