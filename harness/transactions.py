@@ -2,7 +2,6 @@
 """Measures the transactions of stock Java clients on three emulated regions. Needs root."""
 
 import argparse
-import os
 import shutil
 import signal
 import statistics
