@@ -127,6 +127,13 @@ public final class MetadataHistory {
     return copy.getVersion() > version ? Relation.AHEAD : Relation.ANCESTOR;
   }
 
+  /**
+   * Returns whether the branch of {@code version} is known, so that a comparison proves descent.
+   */
+  boolean isBranchKnown(long version) {
+    return findBranch(version).id() != PRUNED_ID;
+  }
+
   private Branch findBranch(long version) {
     return branches.reversed().stream()
         .filter(branch -> branch.startVersion() <= version)

@@ -180,6 +180,12 @@ public final class MetadataImage {
     return history.compareCopy(copy, version);
   }
 
+  /** Returns whether this image provably has every change of the one at {@code position}. */
+  public boolean descendsFrom(Wire.MetadataPosition position) {
+    return compareCopy(position) == MetadataHistory.Relation.ANCESTOR
+        && history.isBranchKnown(position.getVersion());
+  }
+
   /** Returns the lowest unused group id. A lower id without a partition has been deleted. */
   public long getNextGroupId() {
     return nextGroupId;

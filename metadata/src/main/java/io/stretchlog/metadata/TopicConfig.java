@@ -13,6 +13,13 @@ import java.util.TreeMap;
 public record TopicConfig(Map<String, String> overrides) {
   public static final TopicConfig DEFAULT = new TopicConfig(Map.of());
 
+  /**
+   * The system property that lets topics use object storage, which keeps long histories off the
+   * disks. It is off until the feature has been tested independently; set it on every node of a
+   * test cluster. See journal/object-storage.md.
+   */
+  public static final String OBJECT_STORAGE_PROPERTY = "stretchlog.objectStorage";
+
   public TopicConfig {
     overrides = Collections.unmodifiableMap(new TreeMap<>(overrides));
   }
@@ -47,6 +54,10 @@ public record TopicConfig(Map<String, String> overrides) {
    * {@code previous} pass, because release 0.2.1 stored them.
    */
   public void checkSupported(TopicConfig previous) {
+    if (Boolean.getBoolean(OBJECT_STORAGE_PROPERTY)) {
+      checkObjectStorage(previous);
+      return;
+    }
     overrides.forEach((name, value) -> {
       if (requireKey(name).requestsObjectStorage(value)
           && !value.equals(previous.overrides.get(name))) {
@@ -55,6 +66,34 @@ public record TopicConfig(Map<String, String> overrides) {
                 .formatted(name, value));
       }
     });
+  }
+
+  /** Compaction cannot remove a value from an object, so a tiered topic must never be compacted. */
+  private void checkObjectStorage(TopicConfig previous) {
+    boolean isEnabled = getBoolean(TopicConfigKey.REMOTE_STORAGE_ENABLE);
+    if (previous.usesObjectStorage() && !isEnabled) {
+      throw new IllegalArgumentException(
+          "topic setting remote.storage.enable cannot be turned off: set"
+              + " remote.log.copy.disable=true to stop uploads");
+    }
+    boolean wasIgnored =
+        previous.getBoolean(TopicConfigKey.REMOTE_STORAGE_ENABLE) && previous.isCompacted();
+    if (isEnabled && isCompacted() && !wasIgnored) {
+      throw new IllegalArgumentException(
+          "topic setting remote.storage.enable=true cannot be combined with cleanup.policy="
+              + getString(TopicConfigKey.CLEANUP_POLICY));
+    }
+  }
+
+  /** Returns whether the topic's records move to object storage, from feature level 2. */
+  public boolean usesObjectStorage() {
+    return getBoolean(TopicConfigKey.REMOTE_STORAGE_ENABLE)
+        && !isCompacted()
+        && Boolean.getBoolean(OBJECT_STORAGE_PROPERTY);
+  }
+
+  private boolean isCompacted() {
+    return getString(TopicConfigKey.CLEANUP_POLICY).contains("compact");
   }
 
   /** Returns the key named {@code name}, or throws {@link IllegalArgumentException}. */
@@ -84,6 +123,10 @@ public record TopicConfig(Map<String, String> overrides) {
           TopicConfigKey key = TopicConfigKey.findByName(entry.getKey());
           return key != null && getString(key).equals(entry.getValue());
         });
+  }
+
+  public boolean getBoolean(TopicConfigKey key) {
+    return Boolean.parseBoolean(getString(key));
   }
 
   public long getLong(TopicConfigKey key) {

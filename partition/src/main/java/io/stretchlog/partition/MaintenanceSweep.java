@@ -26,6 +26,7 @@ final class MaintenanceSweep {
 
   private final EventLoop loop;
   private final ClusterClock clock;
+  private final FeatureLevelProposer featureLevels;
   private final SettingsConfirmer confirmer;
   private final BooleanSupplier isDiskFull;
   private final Retention retention;
@@ -53,6 +54,7 @@ final class MaintenanceSweep {
       SharedLimits limits) {
     this.loop = loop;
     this.clock = clock;
+    this.featureLevels = featureLevels;
     this.replicas = replicas;
     this.isDiskFull = isDiskFull;
     confirmer = new SettingsConfirmer(settingsSource);
@@ -112,6 +114,10 @@ final class MaintenanceSweep {
     transactionMaintenance.maintainReplica(replica, confirmedTimeMillis);
     if (settings.isDeleteEnabled()) {
       retention.deleteExpiredRecords(replica, confirmedTimeMillis);
+    }
+    ReplicaTier tier = replica.findTier();
+    if (tier != null) {
+      tier.runMaintenance(featureLevels.getClusterLevel(), clock.getTimeMillis());
     }
     compactor.compactIfNeeded(replica, confirmedTimeMillis);
     if (settings.isCompactEnabled() && isLeader) {

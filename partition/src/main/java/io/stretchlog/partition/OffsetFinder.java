@@ -115,7 +115,9 @@ final class OffsetFinder {
 
   /** Each search takes its own turn in the queue, so that a bisection blocks no other lookup. */
   private void queueSearch(long timestamp, Consumer<OffsetResult> consumer) {
-    LookupQueue lookups = services.lookups();
+    // A bucket that hangs must not delay the lookups of other topics.
+    LookupQueue lookups =
+        replica.findTier() == null ? services.lookups() : services.remoteLookups();
     Consumer<OffsetResult> finish =
         result -> {
           lookups.finishLookup();

@@ -4,6 +4,9 @@ import io.stretchlog.partition.backfill.Backfill;
 import io.stretchlog.partition.backfill.BackfillReplica;
 import io.stretchlog.partition.backfill.SourceGenerations;
 import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
+import io.stretchlog.partition.remote.RemoteStats;
+import io.stretchlog.partition.remote.RemoteStorage;
+import io.stretchlog.partition.remote.RemoteTier;
 import io.stretchlog.partition.transaction.CoordinatorClient;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.records.BatchHeader;
@@ -52,6 +55,10 @@ public final class PartitionHost implements Partitions {
   private final ProducerRestorer producerRestorer;
   private final DisplacementRecorder displacements;
   private final ParticipantHost transactions;
+  private final RemoteTier.LoopServices remoteServices;
+
+  /** Null if the region has no bucket. */
+  private @Nullable RemoteTier remoteTier;
 
   /** See {@link PartitionNode}. {@code maxProducerCount} sizes this loop's archive filters. */
   PartitionHost(
@@ -77,12 +84,21 @@ public final class PartitionHost implements Partitions {
             backfill,
             new PublishedReplicas(),
             new LookupQueue(loop),
+            new LookupQueue(loop),
+            () -> remoteTier,
             new ProducerArchive.Services(
                 logsById,
                 new LookupQueue(loop),
                 new MutableLong(maxProducerCount * FILTER_BYTES_PER_PRODUCER)),
             node.isUnverifiedCopy(),
             storage.getWal()::isFull);
+    remoteServices =
+        new RemoteTier.LoopServices(
+            loop,
+            node.loopCount(),
+            clock::getTimeMillis,
+            () -> storage.getStats().freeBytes(),
+            node.settingsSource()::refreshSettings);
     reader = new ReplicaReader(loop, transport, groups, backfill, node.loopCount());
     server = new ReplicaServer(transport, groups, locator, replicas, reader);
     client =
@@ -170,7 +186,14 @@ public final class PartitionHost implements Partitions {
         reader.getGapReadCount(),
         client.getForwardedReadCount(),
         sweep.getCompactor().getPassCount(),
-        services.backfill().getStats());
+        services.backfill().getStats(),
+        remoteTier == null ? RemoteStats.NONE : remoteTier.getStats());
+  }
+
+  /** Call it before any partition is opened. */
+  RemoteTier openRemoteTier(RemoteStorage remoteStorage) {
+    remoteTier = new RemoteTier(remoteStorage, remoteServices);
+    return remoteTier;
   }
 
   /** Enables transactions. {@code coordinator} must belong to this host's loop. */
@@ -455,7 +478,8 @@ public final class PartitionHost implements Partitions {
         isolation,
         forwardLookup,
         result -> {
-          if (result.error() == PartitionError.UNAVAILABLE && replica.hasGaps()) {
+          if (result.error() == PartitionError.UNAVAILABLE
+              && (replica.hasGaps() || replica.findTier() != null)) {
             forwardLookup.run();
           } else {
             callback.accept(result);

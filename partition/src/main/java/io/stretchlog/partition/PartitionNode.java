@@ -7,6 +7,8 @@ import io.stretchlog.partition.backfill.SourceGenerations;
 import io.stretchlog.partition.backfill.TransferService;
 import io.stretchlog.partition.proto.PartitionProto.ReplicaRequest;
 import io.stretchlog.partition.proto.PartitionProto.ReplicaResponse;
+import io.stretchlog.partition.remote.RemoteStorage;
+import io.stretchlog.partition.remote.RemoteTier;
 import io.stretchlog.partition.transaction.BridgedCoordinatorClient;
 import io.stretchlog.partition.transaction.CoordinatorClient;
 import io.stretchlog.replication.api.GroupLocator;
@@ -141,6 +143,13 @@ public final class PartitionNode {
       clock.keepRefreshed();
       coreLoop.execute(this::collectStats);
     }
+  }
+
+  /** Connects the partitions to the region's bucket. Call it in the task that creates the node. */
+  public void setRemoteStorage(RemoteStorage remoteStorage) {
+    List<RemoteTier> tiers =
+        hosts.stream().map(host -> host.openRemoteTier(remoteStorage)).toList();
+    tiers.getFirst().collectDeletedTopics(transport.getLocalNode().nodeId());
   }
 
   /** Lets the partitions take part in transactions. {@code coordinator} is the core loop's. */

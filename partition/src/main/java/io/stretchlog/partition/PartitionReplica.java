@@ -9,10 +9,12 @@ import io.stretchlog.partition.producer.ProducerRegistry;
 import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
 import io.stretchlog.partition.proto.PartitionProto.LocalProgress;
 import io.stretchlog.partition.proto.PartitionProto.PartitionSnapshot;
+import io.stretchlog.partition.remote.RemoteTier;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.records.BatchHeader;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.replication.api.StateMachine;
+import io.stretchlog.storage.api.LocalLog;
 import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.PartitionLog;
 import io.stretchlog.storage.api.SegmentStore;
@@ -24,6 +26,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +45,8 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
       Backfill backfill,
       PublishedReplicas published,
       LookupQueue lookups,
+      LookupQueue remoteLookups,
+      Supplier<@Nullable RemoteTier> remoteTier,
       ProducerArchive.Services archives,
       BooleanSupplier isUnverifiedCopy,
       BooleanSupplier isDiskFull) {}
@@ -57,6 +62,9 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   private final ReadLease readLease;
   private final PublishedReplica published;
   private PartitionLog log;
+
+  /** Null unless the log may have objects. */
+  private @Nullable ReplicaTier tier;
 
   /** Null until the partition archives a producer. */
   private @Nullable ProducerArchive archive;
@@ -79,6 +87,24 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     published = new PublishedReplica(readLease, log);
     compaction.addDirtyBytes(log.getSizeBytes());
     connectState();
+    openTierIfNeeded();
+  }
+
+  /** Extends the log by its objects, once it may have any. */
+  private void openTierIfNeeded() {
+    if (log instanceof LocalLog local && !isDeleted && ReplicaTier.isNeeded(this, local)) {
+      tier = new ReplicaTier(this, local);
+      log = tier.getLog();
+    }
+  }
+
+  private void deleteLog() {
+    services.backfill().cancelGaps(groupId);
+    log.delete();
+    if (tier != null) {
+      tier.close();
+      tier = null;
+    }
   }
 
   private void connectState() {
@@ -131,6 +157,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
         archive.deleteExpiredBlocks();
       }
       inheritedLog.discardIfUnsafe();
+      openTierIfNeeded();
       return result;
     }
     lowerLogStartToStateEnd();
@@ -233,6 +260,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     timeline.restoreSamples(snapshot.getLocalProgress());
     log.deleteBefore(state.getLogStartOffset());
     connectState();
+    openTierIfNeeded();
     if (state.getProducers().hasArchive()
         || services.segments().containsLog(SegmentStore.getAuxiliaryLogId(groupId))) {
       openArchive().deleteExpiredBlocks();
@@ -254,9 +282,9 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   }
 
   void replaceLog(long startOffset) {
-    services.backfill().cancelGaps(groupId);
-    log.delete();
+    deleteLog();
     log = openLog();
+    openTierIfNeeded();
     log.deleteBefore(startOffset);
     gaps.handleNewGaps();
   }
@@ -350,14 +378,19 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   @Override
   public List<OffsetRange> getGaps() {
-    return archive == null
-        ? getLogGaps()
-        : OffsetRange.uniteRanges(getLogGaps(), archive.getLogGaps());
+    List<OffsetRange> logGaps =
+        tier == null ? getLogGaps() : tier.excludeUnprovenGaps(getLogGaps());
+    return archive == null ? logGaps : OffsetRange.uniteRanges(logGaps, archive.getLogGaps());
   }
 
   @Override
   public List<OffsetRange> getLogGaps() {
     return log.getGaps(state.getEndOffset());
+  }
+
+  @Override
+  public List<OffsetRange> getGapsToCopy() {
+    return tier == null ? getLogGaps() : tier.excludeDeferredGaps(getLogGaps());
   }
 
   @Override
@@ -390,8 +423,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     services.published().removeReplica(groupId);
     publishView();
     leaderTerm = NO_TERM;
-    services.backfill().cancelGaps(groupId);
-    log.delete();
+    deleteLog();
     if (archive != null) {
       archive.deleteArchive();
     }
@@ -526,6 +558,10 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     return inheritedLog;
   }
 
+  @Nullable ReplicaTier findTier() {
+    return tier;
+  }
+
   @Nullable ProducerArchive findArchive() {
     return archive;
   }
@@ -558,6 +594,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   void setSettings(PartitionSettings settings) {
     this.settings = settings;
     log.setSegmentBytes(settings.getSegmentFileBytes());
+    openTierIfNeeded();
     publishView();
   }
 

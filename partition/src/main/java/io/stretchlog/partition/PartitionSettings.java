@@ -2,6 +2,7 @@ package io.stretchlog.partition;
 
 import io.stretchlog.metadata.TopicConfig;
 import io.stretchlog.metadata.TopicConfigKey;
+import io.stretchlog.partition.remote.RemoteSettings;
 import java.util.Map;
 
 /**
@@ -18,6 +19,7 @@ import java.util.Map;
  * @param minCleanableDirtyRatio {@code min.cleanable.dirty.ratio}
  * @param segmentBytes {@code segment.bytes}
  * @param segmentMillis {@code segment.ms}
+ * @param remote the settings for object storage
  */
 public record PartitionSettings(
     boolean isDeleteEnabled,
@@ -29,7 +31,8 @@ public record PartitionSettings(
     long maxCompactionLagMillis,
     double minCleanableDirtyRatio,
     int segmentBytes,
-    long segmentMillis) {
+    long segmentMillis,
+    RemoteSettings remote) {
 
   /** A rewrite copies a whole file before it frees any space, and gets 256 MiB of a full disk. */
   private static final int MAX_COMPACTED_FILE_BYTES = 128 << 20;
@@ -48,7 +51,8 @@ public record PartitionSettings(
         config.getLong(TopicConfigKey.MAX_COMPACTION_LAG_MS),
         Double.parseDouble(config.getString(TopicConfigKey.MIN_CLEANABLE_DIRTY_RATIO)),
         (int) config.getLong(TopicConfigKey.SEGMENT_BYTES),
-        config.getLong(TopicConfigKey.SEGMENT_MS));
+        config.getLong(TopicConfigKey.SEGMENT_MS),
+        RemoteSettings.parseTopicConfig(config));
   }
 
   /** Returns the size of a segment file. */

@@ -7,6 +7,8 @@ import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
 import io.stretchlog.partition.proto.PartitionProto.PartitionSnapshot;
 import io.stretchlog.partition.proto.PartitionProto.SizeRetention;
 import io.stretchlog.partition.proto.PartitionProto.TransactionSection;
+import io.stretchlog.partition.proto.PartitionProto.UploadSection;
+import io.stretchlog.partition.remote.UploadEpochs;
 import io.stretchlog.partition.transaction.TransactionIndex;
 import io.stretchlog.partition.transaction.TransactionView;
 import io.stretchlog.records.BatchHeader;
@@ -28,6 +30,9 @@ final class PartitionState {
 
   /** Null until the first transactional batch or command. */
   private @Nullable TransactionIndex transactions;
+
+  /** Null until the first seal. */
+  private @Nullable UploadEpochs uploadEpochs;
 
   private Consumer<StoredBatch> controlBatchWriter = batch -> {};
 
@@ -56,6 +61,9 @@ final class PartitionState {
     endOffset = snapshot.getEndOffset();
     logStartOffset = snapshot.getLogStartOffset();
     cleanup = new CleanupState(snapshot);
+    if (snapshot.hasUploadSection()) {
+      uploadEpochs = new UploadEpochs(snapshot.getUploadSection());
+    }
     if (snapshot.hasTransactionSection()) {
       transactions = new TransactionIndex(snapshot.getTransactionSection());
     }
@@ -73,6 +81,9 @@ final class PartitionState {
     }
     producers.checkInvariants(endOffset);
     cleanup.checkInvariants(endOffset);
+    if (uploadEpochs != null) {
+      uploadEpochs.checkInvariants(endOffset);
+    }
     if (transactions != null) {
       transactions.checkInvariants(endOffset);
     }
@@ -89,6 +100,9 @@ final class PartitionState {
     producers.writeSnapshot(snapshot, featureLevel);
     if (transactions != null) {
       snapshot.setTransactionSection(transactions.buildSection());
+    }
+    if (uploadEpochs != null) {
+      snapshot.setUploadSection(uploadEpochs.buildSection());
     }
     return snapshot;
   }
@@ -181,6 +195,7 @@ final class PartitionState {
           return ApplyResult.encodeError(PartitionError.MARKER_PENDING);
         }
       }
+      case SEAL_RECORDS -> sealRecords(command.getSealRecords());
       case RAISE_FEATURE_LEVEL -> raiseFeatureLevel(command.getRaiseFeatureLevel());
       case NO_OP -> {
         return ApplyResult.encodeError(PartitionError.UNAVAILABLE);
@@ -193,7 +208,18 @@ final class PartitionState {
       transactions.removeAbortedRangesBelow(
           Math.max(logStartOffset, cleanup.getTombstoneHorizon()));
     }
+    if (uploadEpochs != null) {
+      uploadEpochs.removeEpochsBefore(logStartOffset);
+    }
     return logStartOffset;
+  }
+
+  private void sealRecords(long epochId) {
+    raiseFeatureLevel(FeatureLevel.LEVEL_2);
+    if (uploadEpochs == null) {
+      uploadEpochs = new UploadEpochs(UploadSection.getDefaultInstance());
+    }
+    uploadEpochs.sealRecords(epochId, endOffset);
   }
 
   private TransactionIndex openTransactionIndex() {
@@ -233,6 +259,10 @@ final class PartitionState {
 
   @Nullable TransactionIndex findTransactionIndex() {
     return transactions;
+  }
+
+  @Nullable UploadEpochs findUploadEpochs() {
+    return uploadEpochs;
   }
 
   TransactionView getTransactionView() {

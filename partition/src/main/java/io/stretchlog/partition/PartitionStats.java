@@ -1,6 +1,7 @@
 package io.stretchlog.partition;
 
 import io.stretchlog.partition.backfill.BackfillStats;
+import io.stretchlog.partition.remote.RemoteStats;
 
 /**
  * One broker's partition counters since the process started, and current sizes.
@@ -16,7 +17,8 @@ public record PartitionStats(
     long gapReadCount,
     long forwardedReadCount,
     long compactionPassCount,
-    BackfillStats backfill) {
+    BackfillStats backfill,
+    RemoteStats remote) {
   /** Combines the counters of two loops. */
   public PartitionStats add(PartitionStats other) {
     return new PartitionStats(
@@ -26,6 +28,7 @@ public record PartitionStats(
         gapReadCount + other.gapReadCount,
         forwardedReadCount + other.forwardedReadCount,
         compactionPassCount + other.compactionPassCount,
-        backfill.add(other.backfill));
+        backfill.add(other.backfill),
+        remote.add(other.remote));
   }
 }

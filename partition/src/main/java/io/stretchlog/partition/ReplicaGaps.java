@@ -57,6 +57,10 @@ final class ReplicaGaps {
     List<OffsetRange> gaps = replica.getLogGaps();
     if (!gaps.isEmpty()) {
       replica.getCompaction().recordGap(gaps.getFirst().fromOffset());
+      ReplicaTier tier = replica.findTier();
+      if (tier != null) {
+        tier.handleNewGaps();
+      }
       replica.getServices().backfill().scheduleGaps(replica);
     }
     ProducerArchive archive = replica.findArchive();

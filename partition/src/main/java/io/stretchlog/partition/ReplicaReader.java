@@ -1,6 +1,7 @@
 package io.stretchlog.partition;
 
 import io.stretchlog.partition.backfill.Backfill;
+import io.stretchlog.partition.remote.TieredLog;
 import io.stretchlog.partition.transaction.TransactionView;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.storage.api.OffsetRange;
@@ -166,16 +167,19 @@ final class ReplicaReader {
         finishRead(fromMemory.batches());
       } else if (!replica.getLog().isCovered(offset)) {
         readGap(endOffset);
+      } else if (replica.getLog() instanceof TieredLog tiered && tiered.isOnlyRemote(offset)) {
+        // The bucket has its own limits, so that it cannot delay reads from the disk.
+        readLog(endOffset, /* reservedBytes= */ 0);
       } else if (pendingDiskBytes + maxBytes > maxPendingDiskBytes) {
         finishRead(List.of());
       } else {
-        readDisk(endOffset);
+        diskReadCount++;
+        readLog(endOffset, maxBytes);
       }
     }
 
-    private void readDisk(long endOffset) {
-      diskReadCount++;
-      pendingDiskBytes += maxBytes;
+    private void readLog(long endOffset, int reservedBytes) {
+      pendingDiskBytes += reservedBytes;
       replica
           .getLog()
           .read(
@@ -183,7 +187,7 @@ final class ReplicaReader {
               endOffset,
               maxBytes,
               result -> {
-                pendingDiskBytes -= maxBytes;
+                pendingDiskBytes -= reservedBytes;
                 if (!result.batches().isEmpty()) {
                   finishRead(result.batches());
                 } else if (result.nextOffset() > offset || !replica.getLog().isCovered(offset)) {

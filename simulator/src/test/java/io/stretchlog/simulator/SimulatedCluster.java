@@ -99,6 +99,9 @@ public final class SimulatedCluster {
   /** By node id, the upper bound of the time that one I/O task takes. */
   public IntToLongFunction maxIoNanos = nodeId -> 1_500_000;
 
+  /** Receives each broker before it starts. */
+  BiConsumer<Integer, BrokerNode> brokerInitializer = (nodeId, broker) -> {};
+
   /** Receives a node id and the fatal error of its process, which it must end. */
   public BiConsumer<Integer, Throwable> fatalErrorHandler =
       (nodeId, error) -> {
@@ -227,6 +230,7 @@ public final class SimulatedCluster {
         broker.setOffsetsHost(
             new PartitionReplicaHost(broker.getPartitions(LoopTable.CORE_LOOP_INDEX)));
       }
+      brokerInitializer.accept(nodeId, broker);
       broker.start();
       process = new SimulatedProcess(node, storage, broker, null, clientServices);
     }

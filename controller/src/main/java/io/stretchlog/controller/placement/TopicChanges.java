@@ -12,6 +12,7 @@ import io.stretchlog.metadata.TopicConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.metadata.wire.Wire;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -316,6 +317,13 @@ public final class TopicChanges {
       TopicConfig config = TopicConfig.parse(settings);
       config.checkSupported(previous);
       config.checkFeatureLevel(image.getFeatureLevel());
+      if (config.usesObjectStorage()
+          && !previous.usesObjectStorage()
+          && image.getFeatureLevel() < FeatureLevel.LEVEL_2) {
+        throw new IllegalArgumentException(
+            "topic setting remote.storage.enable=true needs feature level 2: run 'stretchlog"
+                + " upgrade finalize'");
+      }
       return config;
     } catch (IllegalArgumentException e) {
       throw new RequestException(ControllerError.INVALID_CONFIG, String.valueOf(e.getMessage()));

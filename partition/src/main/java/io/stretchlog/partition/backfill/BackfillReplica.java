@@ -15,6 +15,11 @@ public interface BackfillReplica {
   /** Returns the ascending committed ranges that this replica does not hold durably. */
   List<OffsetRange> getLogGaps();
 
+  /** Returns the part of {@link #getLogGaps} that is to be copied from other replicas now. */
+  default List<OffsetRange> getGapsToCopy() {
+    return getLogGaps();
+  }
+
   /** Returns the nodes of the group's other members. */
   List<Integer> getSourceNodeIds();
 

@@ -21,7 +21,7 @@ final class CopyPlan {
     List<CopyTask> owners = new ArrayList<>(getTasks(replica.getLogId()));
     owners.sort(Comparator.comparingLong(task -> task.startOffset));
     List<CopyTask> created = new ArrayList<>();
-    for (OffsetRange gap : replica.getLogGaps()) {
+    for (OffsetRange gap : replica.getGapsToCopy()) {
       long offset = gap.fromOffset();
       for (CopyTask owner : owners) {
         if (owner.endOffset > offset && owner.startOffset < gap.toOffset()) {

@@ -36,7 +36,7 @@ public final class ObjectBuilder {
   }
 
   /** Adds the result of a read from {@link #getToOffset}. */
-  public void addBatches(ReadResult result) {
+  public ObjectBuilder addBatches(ReadResult result) {
     for (StoredBatch batch : result.batches()) {
       pendingBatches.add(batch);
       pendingBytes += BlockCodec.getLogicalBytes(batch);
@@ -45,6 +45,7 @@ public final class ObjectBuilder {
       }
     }
     toOffset = result.nextOffset();
+    return this;
   }
 
   public long getToOffset() {

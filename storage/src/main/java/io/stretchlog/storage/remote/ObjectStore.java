@@ -35,8 +35,11 @@ public interface ObjectStore {
       @Nullable String expectedVersion,
       Consumer<StoreResult<String>> callback);
 
-  /** Passes every object under {@code prefix} that exists throughout the call. */
-  void listObjects(String prefix, Consumer<StoreResult<List<ListedObject>>> callback);
+  /**
+   * Passes every object under {@code prefix} that exists throughout the call, but may stop once it
+   * has {@code maxCount}.
+   */
+  void listObjects(String prefix, int maxCount, Consumer<StoreResult<List<ListedObject>>> callback);
 
   /** Passes the distinct prefixes of all keys up to and including their first {@code /}. */
   void listPrefixes(Consumer<StoreResult<List<String>>> callback);

@@ -1,5 +1,6 @@
 package io.stretchlog.storage.segment;
 
+import io.stretchlog.storage.api.ReadResult;
 import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.storage.disk.ReadableFile;
 import java.io.ByteArrayOutputStream;
@@ -33,6 +34,12 @@ public final class BlockCodec {
       throw new UncheckedIOException(e);
     }
     return blocks.toByteArray();
+  }
+
+  /** Applies the limits of a read to {@code batches}, which are all up to {@code limitOffset}. */
+  public static ReadResult selectBatches(
+      List<StoredBatch> batches, long offset, long limitOffset, int maxBytes) {
+    return new BatchCollector(offset, limitOffset, maxBytes).collect(batches);
   }
 
   /**

@@ -1,0 +1,25 @@
+package io.stretchlog.metadata;
+
+import java.util.Locale;
+
+/** How a broker finds its region's bucket, best first. Brokers report the ordinal. */
+public enum BucketState {
+  /** The region has no {@code remote_storage} section. */
+  NOT_CONFIGURED,
+  HEALTHY,
+  /** The bucket's owner record is readable, but other requests fail. */
+  FAILING,
+  /** Another cluster, or another history of this one, owns the bucket. It is only read. */
+  NOT_OWNED,
+  /** The bucket has no owner record: it is new, or was emptied. */
+  UNCLAIMED,
+  /** The owner record cannot be read. */
+  UNAVAILABLE;
+
+  /** The counter of a broker's report that holds the ordinal. */
+  public static final String COUNTER_NAME = "remoteStorageState";
+
+  public String formatName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,65 @@
+package io.stretchlog.partition.remote;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stretchlog.metadata.wire.Wire;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The object that says which cluster may change a region's objects. It is text, in lines of {@code
+ * key=value}, so that an operator can read it.
+ *
+ * @param claimId random for each claim. When it changes, replicas compare their objects again.
+ * @param position of the newest metadata that the owner's brokers have seen; empty after a claim
+ */
+public record BucketOwner(long claimId, String instanceId, Wire.MetadataPosition position) {
+  public static final String KEY = "owner";
+
+  private static final String FORMAT =
+      "claim_id=%s\n"
+          + "instance_id=%s\n"
+          + "history_id=%s\n"
+          + "branch_id=%s\n"
+          + "branch_start_version=%s\n"
+          + "version=%s\n";
+  private static final Pattern PATTERN = Pattern.compile(FORMAT.replace("%s", "(.*)"));
+
+  public static BucketOwner createClaim(long claimId, String instanceId) {
+    return new BucketOwner(claimId, instanceId, Wire.MetadataPosition.getDefaultInstance());
+  }
+
+  public byte[] encode() {
+    return FORMAT
+        .formatted(
+            claimId,
+            instanceId,
+            position.getHistoryId(),
+            position.getBranchId(),
+            position.getBranchStartVersion(),
+            position.getVersion())
+        .getBytes(UTF_8);
+  }
+
+  /** Returns null unless {@code content} is a result of {@link #encode}. */
+  public static @Nullable BucketOwner parse(byte[] content) {
+    Matcher fields = PATTERN.matcher(new String(content, UTF_8));
+    if (!fields.matches()) {
+      return null;
+    }
+    try {
+      return new BucketOwner(
+          Long.parseLong(fields.group(1)),
+          fields.group(2),
+          Wire.MetadataPosition.newBuilder()
+              .setHistoryId(Long.parseLong(fields.group(3)))
+              .setBranchId(Long.parseLong(fields.group(4)))
+              .setBranchStartVersion(Long.parseLong(fields.group(5)))
+              .setVersion(Long.parseLong(fields.group(6)))
+              .build());
+    } catch (NumberFormatException _) {
+      return null;
+    }
+  }
+}

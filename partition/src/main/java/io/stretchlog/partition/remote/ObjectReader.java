@@ -1,0 +1,274 @@
+package io.stretchlog.partition.remote;
+
+import io.stretchlog.partition.remote.RangeCache.Range;
+import io.stretchlog.storage.api.OffsetRange;
+import io.stretchlog.storage.api.ReadResult;
+import io.stretchlog.storage.api.StoredBatch;
+import io.stretchlog.storage.remote.ObjectIndex;
+import io.stretchlog.storage.remote.ObjectIndex.Block;
+import io.stretchlog.storage.remote.RemoteObject;
+import io.stretchlog.storage.remote.StoreResult;
+import io.stretchlog.storage.segment.BlockCodec;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads batches from objects, for one loop, and decides when an object is lost. Callbacks may run
+ * inside the call.
+ */
+final class ObjectReader {
+  private static final Logger LOG = LoggerFactory.getLogger(ObjectReader.class);
+
+  private static final int MAX_WAITING_READ_COUNT = 16_384;
+
+  /** The ranges that are requested ahead of a sequential reader. */
+  private static final int READ_AHEAD_COUNT = 2;
+
+  /** Why a read has no result. */
+  enum Failure {
+    /** Says nothing about the object. */
+    UNAVAILABLE,
+    /** The bucket has an owner record, but not the object. */
+    MISSING,
+    /** The bucket has an intact owner record, but the object has failed a checksum twice. */
+    CORRUPT
+  }
+
+  /** An object, and the prefix of its partition's keys. */
+  record Location(String prefix, RemoteObject object) {
+    String getKey() {
+      return prefix + object.formatName();
+    }
+  }
+
+  /** Verifies and decodes the bytes of a range. Runs off the loop. */
+  private interface Decoder<T> {
+    T decodeBytes(byte[] bytes) throws IOException;
+  }
+
+  private final Bucket bucket;
+  private final RangeCache cache;
+  private final JobQueue reads;
+  private final int maxRunningCount;
+
+  /** Each running read holds one range and its result. */
+  ObjectReader(Bucket bucket, long cacheBytes, int maxRunningCount) {
+    this.bucket = bucket;
+    this.maxRunningCount = maxRunningCount;
+    cache = new RangeCache(bucket, cacheBytes);
+    reads = new JobQueue(maxRunningCount);
+  }
+
+  boolean isAvailable() {
+    return bucket.isAvailable(Bucket.Operation.READ);
+  }
+
+  long getReadBytes() {
+    return cache.getReadBytes();
+  }
+
+  /** Runs {@code onIntact} if the bucket now has the object, with an intact index. */
+  void verifyObject(Location location, Runnable onIntact, Consumer<Failure> onFailure) {
+    readIndex(location, /* usesCache= */ false, _ -> onIntact.run(), onFailure);
+  }
+
+  /**
+   * Reads as {@link io.stretchlog.storage.api.PartitionLog#read} does, from an offset in the
+   * object. It first skips the blocks whose timestamps are all below {@code minTimestamp}.
+   */
+  void readBatches(
+      Location location,
+      OffsetRange offsets,
+      long minTimestamp,
+      int maxBytes,
+      Consumer<ReadResult> callback,
+      Consumer<Failure> onFailure) {
+    if (reads.getWaitingCount() >= MAX_WAITING_READ_COUNT) {
+      onFailure.accept(Failure.UNAVAILABLE);
+      return;
+    }
+    reads.submitJob(onComplete -> {
+      Consumer<ReadResult> finish = callback.andThen(_ -> onComplete.run());
+      Consumer<Failure> fail = onFailure.andThen(_ -> onComplete.run());
+      readIndex(
+          location,
+          /* usesCache= */ true,
+          index -> readBlocks(location, index, offsets, minTimestamp, maxBytes, finish, fail),
+          fail);
+    });
+  }
+
+  private void readIndex(
+      Location location,
+      boolean usesCache,
+      Consumer<ObjectIndex> callback,
+      Consumer<Failure> onFailure) {
+    RemoteObject object = location.object();
+    int length = object.getIndexBytes();
+    readVerified(
+        new Range(location.getKey(), object.storedBytes() - length, length),
+        usesCache,
+        bytes -> ObjectIndex.parse(object, bytes),
+        callback,
+        onFailure);
+  }
+
+  private void readBlocks(
+      Location location,
+      ObjectIndex index,
+      OffsetRange offsets,
+      long minTimestamp,
+      int maxBytes,
+      Consumer<ReadResult> callback,
+      Consumer<Failure> onFailure) {
+    List<Block> blocks = index.blocks();
+    int firstIndex = index.findBlockIndex(offsets.fromOffset());
+    if (blocks.get(firstIndex).maxTimestamp() < minTimestamp) {
+      long nextOffset =
+          blocks.stream()
+              .skip(firstIndex)
+              .takeWhile(block -> block.maxTimestamp() < minTimestamp)
+              .toList()
+              .getLast()
+              .toOffset();
+      callback.accept(new ReadResult(List.of(), Math.min(nextOffset, offsets.toOffset())));
+      return;
+    }
+    List<Range> ranges = divideIntoRanges(location, blocks);
+    int rangeIndex = 0;
+    while (rangeIndex + 1 < ranges.size()
+        && ranges.get(rangeIndex + 1).position() <= blocks.get(firstIndex).position()) {
+      rangeIndex++;
+    }
+    Range range = ranges.get(rangeIndex);
+    // If many readers evict each other's ranges, none is found, and none is read in vain.
+    boolean isSequential =
+        cache.containsRange(range) || cache.containsRange(ranges.get(Math.max(0, rangeIndex - 1)));
+    List<Block> readableBlocks =
+        blocks.stream()
+            .skip(firstIndex)
+            .takeWhile(block -> block.getEndPosition() <= range.position() + range.length())
+            .toList();
+    readVerified(
+        range,
+        /* usesCache= */ true,
+        bytes -> decodeBlocks(readableBlocks, bytes, range.position(), offsets, maxBytes),
+        callback,
+        onFailure);
+    if (isSequential && minTimestamp == Long.MIN_VALUE) {
+      ranges.stream().skip(rangeIndex + 1L).limit(READ_AHEAD_COUNT).forEach(this::readAhead);
+    }
+  }
+
+  /** Returns runs of whole blocks, which are the same for every reader. */
+  private List<Range> divideIntoRanges(Location location, List<Block> blocks) {
+    String key = location.getKey();
+    List<Range> ranges = new ArrayList<>();
+    int position = 0;
+    for (Block block : blocks) {
+      int length = block.getEndPosition() - position;
+      if (length >= bucket.getStorage().limits().rangeBytes() || block.equals(blocks.getLast())) {
+        ranges.add(new Range(key, position, length));
+        position += length;
+      }
+    }
+    return ranges;
+  }
+
+  private void readAhead(Range range) {
+    if (isAvailable() && cache.getRunningCount() < maxRunningCount && !cache.containsRange(range)) {
+      cache.readRange(range, _ -> {});
+    }
+  }
+
+  /** Ends at a block near {@code maxBytes}, so that the next read does not decode it again. */
+  private static ReadResult decodeBlocks(
+      List<Block> blocks, byte[] bytes, int startPosition, OffsetRange offsets, int maxBytes)
+      throws IOException {
+    List<StoredBatch> batches = new ArrayList<>();
+    long limitOffset = offsets.fromOffset();
+    long byteCount = 0;
+    for (Block block : blocks) {
+      batches.addAll(block.decodeBatches(bytes, startPosition));
+      limitOffset = Math.min(block.toOffset(), offsets.toOffset());
+      byteCount += block.logicalBytes();
+      if (limitOffset == offsets.toOffset() || byteCount >= maxBytes - maxBytes / 4) {
+        break;
+      }
+    }
+    return BlockCodec.selectBatches(batches, offsets.fromOffset(), limitOffset, maxBytes);
+  }
+
+  /** Repeats a read that fails a checksum, because the damage may have happened in transit. */
+  private <T> void readVerified(
+      Range range,
+      boolean usesCache,
+      Decoder<T> decoder,
+      Consumer<T> callback,
+      Consumer<Failure> onFailure) {
+    Runnable readAgain =
+        () ->
+            readOnce(
+                range,
+                /* usesCache= */ false,
+                decoder,
+                callback,
+                onFailure,
+                () -> confirmLoss(range, Failure.CORRUPT, onFailure));
+    readOnce(range, usesCache, decoder, callback, onFailure, readAgain);
+  }
+
+  private <T> void readOnce(
+      Range range,
+      boolean usesCache,
+      Decoder<T> decoder,
+      Consumer<T> callback,
+      Consumer<Failure> onFailure,
+      Runnable onDamage) {
+    Consumer<StoreResult<byte[]>> onResult =
+        result -> {
+          if (result.isSuccess()) {
+            bucket.<Optional<T>>runCodec(
+                () -> tryDecode(range, decoder, result.getValue()),
+                decoded -> decoded.ifPresentOrElse(callback, onDamage));
+          } else if (result.status() == StoreResult.Status.MISSING_KEY) {
+            confirmLoss(range, Failure.MISSING, onFailure);
+          } else {
+            onFailure.accept(Failure.UNAVAILABLE);
+          }
+        };
+    if (!isAvailable()) {
+      onFailure.accept(Failure.UNAVAILABLE);
+    } else if (usesCache) {
+      cache.readRange(range, onResult);
+    } else {
+      cache.readUncached(range, onResult);
+    }
+  }
+
+  private static <T> Optional<T> tryDecode(Range range, Decoder<T> decoder, byte[] bytes) {
+    try {
+      return Optional.of(decoder.decodeBytes(bytes));
+    } catch (IOException e) {
+      LOG.warn("Object {} is damaged: {}", range.key(), e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  /** A wrong bucket, or a proxy that answers in its place, lacks the owner record too. */
+  private void confirmLoss(Range range, Failure failure, Consumer<Failure> onFailure) {
+    bucket.checkOwner(() -> {
+      if (bucket.isClaimed()) {
+        onFailure.accept(failure);
+      } else {
+        bucket.recordFailure(Bucket.Operation.READ, "object " + range.key() + " is " + failure);
+        onFailure.accept(Failure.UNAVAILABLE);
+      }
+    });
+  }
+}

@@ -1,0 +1,26 @@
+package io.stretchlog.partition.remote;
+
+/** A local partition replica, as object storage sees it. */
+public interface TieredReplica {
+  long getGroupId();
+
+  /** Returns those of the applied state. */
+  UploadEpochs getEpochs();
+
+  /** Returns the offset below which replicas can differ by compaction. Those records stay local. */
+  long getCompactedEndOffset();
+
+  RemoteSettings getSettings();
+
+  /** Returns whether the replica is a member whose records may be served. */
+  boolean isTrusted();
+
+  /** Objects have left the catalog, which can have opened gaps. */
+  void onObjectsLost();
+
+  /** Stops the copying of all gaps. */
+  void cancelBackfill();
+
+  /** Reports the current gaps, and copies those that are neither deferred nor being copied. */
+  void scheduleBackfill();
+}

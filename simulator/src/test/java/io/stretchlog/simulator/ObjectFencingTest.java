@@ -1,0 +1,192 @@
+package io.stretchlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.admin.TopicInfo;
+import io.stretchlog.metadata.BucketState;
+import io.stretchlog.partition.TestBatches.DecodedRecord;
+import io.stretchlog.simulator.SimulatedObjectStore.Fault;
+import io.stretchlog.storage.SimulatedDisk;
+import io.stretchlog.storage.api.OffsetRange;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** A bucket outlives a fork of the history; see model/objects.pml. */
+class ObjectFencingTest extends TieredFixture {
+  private static final List<Integer> NODE_IDS = List.of(1001, 1002, 1003, 1, 2, 3);
+
+  private final Map<Integer, SimulatedDisk> backup = new TreeMap<>();
+
+  @Test
+  void objectsOfAnAbandonedHistoryAreNotAdoptedAtReusedOffsets() {
+    startWithEvictedHistory();
+    cluster.kill(1);
+    cluster.scheduler.runForMillis(5_000);
+    appendRecords(2, 90);
+    awaitEviction(2, 3);
+    records.tailMap(300L).clear();
+    recoverFromBroker1();
+    // The other regions return when the new history has sealed the same offsets.
+    cluster.start(3);
+    cluster.scheduler.runForMillis(20_000);
+    appendRecords(1, 120);
+    awaitEviction(1, 3);
+    cluster.start(2);
+    awaitEviction(2);
+
+    assertRecords(1, 2, 3);
+    assertThat(getCopiedBytes(2)).as("120 of 420 records").isBetween(36_000L, 45_000L);
+  }
+
+  @Test
+  void abandonedReplicaDoesNotDeleteBelowItsOwnLogStart() {
+    startWithEvictedHistory();
+    List<String> keys = getBucket(2).listDataKeys();
+    Map<Long, DecodedRecord> retained = new TreeMap<>(records);
+    cluster.kill(1);
+    cluster.scheduler.runForMillis(5_000);
+    getBucket(2).faults = request -> request.startsWith("LIST") ? Fault.REFUSAL : Fault.NONE;
+    deleteRecords(2, 300);
+    cluster.scheduler.runForMillis(1_000);
+    records.putAll(retained);
+    cluster.network.isolateNode(2);
+    cluster.kill(3);
+    cluster.start(1);
+    cluster.scheduler.runForMillis(15_000);
+    admin.recoverFromSingleCopy(1, true);
+
+    getBucket(2).faults = _ -> Fault.NONE;
+    int requestCount = getBucket(2).requests.size();
+    cluster.scheduler.runForMillis(120_000);
+    assertThat(getBucket(2).requests.stream().skip(requestCount))
+        .anyMatch(r -> r.matches("LIST .+/0/"));
+    cluster.network.heal();
+    cluster.start(3);
+    cluster.scheduler.runForMillis(120_000);
+    assertThat(getBucket(2).listDataKeys()).isEqualTo(keys);
+    assertRecords(1, 2, 3);
+  }
+
+  @Test
+  void recoveryDoesNotAbandonAGapThatAnotherRegionsBucketCovers() {
+    auditIntervalMillis = 30_000;
+    startWithEvictedHistory();
+    List.of(2, 3).forEach(cluster::kill);
+    List.of(2, 3).forEach(cluster::wipeDisk);
+    getBucket(1).objects.remove(getBucket(1).listDataKeys().get(1));
+    waitUntil("the survivor has a gap", () -> hasGaps(1));
+
+    assertThat(admin.recoverFromSingleCopy(1, true).partitions())
+        .allMatch(partition -> partition.lostRanges().isEmpty());
+    List.of(2, 3).forEach(cluster::start);
+    awaitEviction(1, 2, 3);
+    cluster.awaitInSync();
+    assertRecords(1, 2, 3);
+  }
+
+  @Test
+  void rangeIsAbandonedOnlyOnceEveryBucketHasBeenListed() {
+    auditIntervalMillis = 30_000;
+    startWithEvictedHistory();
+    buckets.values().forEach(bucket -> bucket.objects.remove(bucket.listDataKeys().getFirst()));
+    waitUntil("all have a gap", () -> BROKER_IDS.stream().allMatch(this::hasGaps));
+    getBucket(3).faults = _ -> Fault.REFUSAL;
+    restartBroker(3);
+    cluster.scheduler.runForMillis(30_000);
+    assertThat(admin.recoverFromSingleCopy(1, false).partitions()).isEmpty();
+
+    getBucket(3).faults = _ -> Fault.NONE;
+    cluster.scheduler.runForMillis(30_000);
+    OffsetRange lost =
+        admin.recoverFromSingleCopy(1, true).partitions().getFirst().lostRanges().getFirst();
+    assertThat(lost.fromOffset()).isZero();
+    records.headMap(lost.toOffset()).clear();
+    awaitEviction(1, 2, 3);
+    cluster.awaitInSync();
+    assertRecords(1, 2, 3);
+  }
+
+  @Test
+  void copyOfTheClusterReadsItsOriginalsBucketsAndChangesNothing() {
+    startWithEvictedHistory();
+    takeBackup();
+    instanceId = "drill";
+    restoreBackup();
+    Map<String, byte[]> objects = new TreeMap<>(getBucket(1).objects);
+    awaitState(1, BucketState.NOT_OWNED);
+    appendRecords(1, 30);
+    cluster.scheduler.runForMillis(30_000);
+    assertRecords(1, 2, 3);
+    deleteRecords(1, 300);
+    cluster.scheduler.runForMillis(120_000);
+    deleteTopic();
+    cluster.scheduler.runForMillis(60_000);
+
+    assertThat(getBucket(1).objects).containsExactlyEntriesOf(objects);
+  }
+
+  @Test
+  void restoredClusterKeepsLaterTopicsUntilItClaimsAndNeverServesLaterObjects() {
+    startWithEvictedHistory();
+    takeBackup();
+    long restoredGroupId = groupId;
+    Map<Long, DecodedRecord> restoredRecords = new TreeMap<>(records);
+    List<String> restoredKeys = getBucket(1).listDataKeys();
+    restoreBackup();
+    appendRecords(1, 90);
+    awaitEviction(1, 2, 3);
+    String prefix = restoredKeys.getFirst().substring(0, 37);
+    groupId = createLaterTopic();
+    appendRecords(1, 30);
+    cluster.scheduler.runForMillis(30_000);
+    List<String> allKeys = getBucket(1).listDataKeys();
+    assertThat(allKeys).anyMatch(key -> !key.startsWith(prefix));
+
+    NODE_IDS.forEach(cluster::kill);
+    restoreBackup();
+    groupId = restoredGroupId;
+    records.clear();
+    records.putAll(restoredRecords);
+    appendRecords(1, 120);
+    cluster.scheduler.runForMillis(120_000);
+    assertThat(getStats(1).state()).isEqualTo(BucketState.NOT_OWNED);
+    assertThat(getBucket(1).listDataKeys()).isEqualTo(allKeys);
+
+    buckets.values().forEach(bucket -> bucket.claimBucket(""));
+    awaitEviction(1, 2, 3);
+    waitUntil(
+        "the later topic's objects are deleted",
+        () -> getBucket(1).listDataKeys().stream().allMatch(key -> key.startsWith(prefix)));
+    replaceDisk(1);
+    awaitEviction(1);
+    assertRecords(1, 2, 3);
+  }
+
+  private long createLaterTopic() {
+    Map<String, String> settings = Map.of("remote.storage.enable", "true", "segment.ms", "2000");
+    admin.call("POST", "/v1/topics", new TopicInfo.CreateRequest("later", 1, settings));
+    cluster.awaitInSync();
+    return cluster.getPartition("later", 0).groupId();
+  }
+
+  private void recoverFromBroker1() {
+    List.of(2, 3).forEach(cluster::kill);
+    cluster.start(1);
+    cluster.scheduler.runForMillis(15_000);
+    admin.recoverFromSingleCopy(1, true);
+  }
+
+  /** Leaves the cluster stopped. */
+  private void takeBackup() {
+    NODE_IDS.forEach(cluster::kill);
+    NODE_IDS.forEach(nodeId -> backup.put(nodeId, cluster.getDisk(nodeId).copy()));
+  }
+
+  private void restoreBackup() {
+    backup.forEach((nodeId, disk) -> cluster.getDisk(nodeId).restore(disk));
+    NODE_IDS.forEach(cluster::start);
+    cluster.awaitInSync();
+  }
+}
