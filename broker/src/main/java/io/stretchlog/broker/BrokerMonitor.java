@@ -91,6 +91,7 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
     writeGroups(writer, groups.getStats());
     PartitionStats partitions = node.getPartitionNode().getStats();
     writePartitions(writer, partitions);
+    BucketReport.writeMetrics(writer, partitions.remote());
     writeBackfill(writer, partitions.backfill(), node.getPartitionNode().getServedBytes());
     CompressionStats compression = runtime.getCompressionStats();
     writer.addCounter(

@@ -9,6 +9,7 @@ import io.stretchlog.metadata.Node;
 import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.partition.PartitionHost;
 import io.stretchlog.partition.PartitionNode;
+import io.stretchlog.partition.PartitionStats;
 import io.stretchlog.partition.backfill.BackfillConfig;
 import io.stretchlog.partition.backfill.BackfillStats;
 import io.stretchlog.partition.loop.LoopPartitionClient;
@@ -196,7 +197,9 @@ public final class BrokerNode {
 
   private void addCounters(
       Map<String, Long> counters, StorageStats storage, TransportStats transport) {
-    BackfillStats backfill = partitions.getStats().backfill();
+    PartitionStats partitionStats = partitions.getStats();
+    BucketReport.addCounters(counters, partitionStats.remote());
+    BackfillStats backfill = partitionStats.backfill();
     counters.put(BrokerAgent.GAP_REPLICA_COUNT, (long) backfill.partitionCount());
     counters.put("backfillRemainingBytes", backfill.remainingBytes());
     counters.put("backfillBytesPerSecond", backfill.bytesPerSecond());

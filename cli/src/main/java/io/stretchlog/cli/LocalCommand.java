@@ -99,6 +99,12 @@ final class LocalCommand {
     private @Nullable Boolean loadBalancer;
 
     @Option(
+        names = "--object-storage",
+        hidden = true,
+        description = "An S3 server for each region: SeaweedFS's weed, which must be in the PATH.")
+    private boolean addsObjectStorage;
+
+    @Option(
         names = "--set",
         paramLabel = "SETTING=VALUE",
         description = "Override a setting; see 'stretchlog settings'.")
@@ -123,6 +129,9 @@ final class LocalCommand {
       Optional.ofNullable(peerTls).ifPresent(options::setPeerTls);
       Optional.ofNullable(loadBalancer).ifPresent(options::setLoadBalancer);
       Optional.ofNullable(jvmOptions).ifPresent(options::setJvmOptions);
+      if (addsObjectStorage) {
+        options.addObjectStorage();
+      }
       settings.forEach(options::setTuning);
       return options;
     }

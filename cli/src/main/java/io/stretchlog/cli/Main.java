@@ -54,6 +54,7 @@ public final class Main {
           RunCommand.class,
           InitCommand.class,
           RestoreCommand.class,
+          RemoteStorageCommand.class,
           CertificatesCommand.class,
           CheckConfigCommand.class,
           LoadBalancerConfigCommand.class,

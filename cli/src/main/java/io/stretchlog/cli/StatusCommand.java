@@ -73,6 +73,7 @@ final class StatusCommand extends AdminCommand {
       }
     }
     printBackfill(status);
+    BucketTable.printBuckets(output, status);
     if (status.isStale()) {
       output.printLine("");
       output.printLine("Permits are unknown while this view is stale.");

@@ -301,6 +301,7 @@ public final class LocalCluster implements AutoCloseable {
   private void startProcesses() throws IOException, InterruptedException {
     Credentials.createMissing(readConfig(), List.of());
     layout.getLoadBalancer().start(readConfig());
+    layout.getObjectStorage().start(readConfig());
     processes.startWanEmulator();
     createWanClient().configure(readWanSettings());
     heal();

@@ -51,6 +51,10 @@ record LocalLayout(Path directory) {
     return new LocalLoadBalancer(directory.resolve("haproxy.cfg"));
   }
 
+  LocalObjectStorage getObjectStorage() {
+    return new LocalObjectStorage(directory);
+  }
+
   Path getSnapshotDirectory(int nodeId, String name) {
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")) {
       throw new IllegalArgumentException(
@@ -120,6 +124,13 @@ record LocalLayout(Path directory) {
           "--load-balancer cannot change while the cluster runs: run 'stretchlog local down'"
               + " first");
     }
+    if (isRunning
+        && options.addsObjectStorage
+        && config.getRegion(REGIONS.getFirst()).remoteStorage() == null) {
+      throw new IOException(
+          "--object-storage cannot be added while the cluster runs: run 'stretchlog local down'"
+              + " first");
+    }
     ClusterConfig changed = applyOptions(config, options);
     if (isRunning && !Objects.equals(changed.peerTls(), config.peerTls())) {
       throw new IOException(
@@ -155,6 +166,9 @@ record LocalLayout(Path directory) {
       getLoadBalancer().setEnabled(isEnabled);
       config = LocalLoadBalancer.configureBrokers(config, isEnabled ? chooseLoopbackHost() : null);
     }
+    if (options.addsObjectStorage) {
+      config = getObjectStorage().configureRegions(config);
+    }
     if (options.jvmOptions != null) {
       for (String name : REGIONS) {
         RegionConfig region = config.getRegion(name);
@@ -167,7 +181,8 @@ record LocalLayout(Path directory) {
                     region.controller(),
                     createSupervisor(name, options.jvmOptions),
                     region.brokers(),
-                    region.tuning()));
+                    region.tuning(),
+                    region.remoteStorage()));
       }
     }
     return options.configChange.apply(config);

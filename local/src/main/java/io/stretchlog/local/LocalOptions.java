@@ -20,6 +20,7 @@ public final class LocalOptions {
   @Nullable Integer brokersPerRegion;
   @Nullable Boolean peerTls;
   @Nullable Boolean loadBalancer;
+  boolean addsObjectStorage;
   @Nullable List<String> jvmOptions;
   Function<WanSettings, WanSettings> wanChange = Function.identity();
   Function<ClusterConfig, ClusterConfig> configChange = Function.identity();
@@ -44,6 +45,12 @@ public final class LocalOptions {
   /** Puts HAProxy, which must be installed, between clients and brokers. Off by default. */
   public LocalOptions setLoadBalancer(boolean enabled) {
     loadBalancer = enabled;
+    return this;
+  }
+
+  /** Gives each region an S3 server, for good. SeaweedFS's {@code weed} must be in the PATH. */
+  public LocalOptions addObjectStorage() {
+    addsObjectStorage = true;
     return this;
   }
 

@@ -140,6 +140,7 @@ final class LocalProcesses {
   void killAll() throws IOException, InterruptedException {
     layout.getLoadBalancer().kill();
     killMatching(tag -> tag.scope().equals(scope) || isNodeOf(config.getRegionNames(), tag));
+    layout.getObjectStorage().kill();
   }
 
   /** Lets the nodes shut down without the gate, and kills what remains after a timeout. */

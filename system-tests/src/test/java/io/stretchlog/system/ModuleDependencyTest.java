@@ -26,7 +26,7 @@ class ModuleDependencyTest {
           List.of("kafka", "agent", "monitoring"),
           List.of("partition"),
           List.of("replication", "admin"),
-          List.of("health"),
+          List.of("health", "s3"),
           List.of("metadata", "records"),
           List.of("storage", "transport"),
           List.of("raft"));

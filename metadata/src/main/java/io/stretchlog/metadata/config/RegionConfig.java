@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     with the destination region as the user name
  * @param brokers may be incomplete: a broker needs only its own entry
  * @param tuning overrides the cluster's tuning in this region
+ * @param remoteStorage without it, the region's brokers keep all records on their disks
  */
 public record RegionConfig(
     List<Cidr> clientCidrs,
@@ -20,11 +21,23 @@ public record RegionConfig(
     ControllerConfig controller,
     @Nullable SupervisorConfig supervisor,
     List<BrokerConfig> brokers,
-    Tuning tuning) {
+    Tuning tuning,
+    @Nullable RemoteStorageConfig remoteStorage) {
   public RegionConfig {
     clientCidrs = Checks.copyOrEmpty(clientCidrs);
     brokers = Checks.copyOrEmpty(brokers);
     tuning = Objects.requireNonNullElse(tuning, Tuning.DEFAULTS);
+  }
+
+  /** Creates a region without a {@code remote_storage} section. */
+  public RegionConfig(
+      List<Cidr> clientCidrs,
+      @Nullable HostPort crossRegionProxy,
+      ControllerConfig controller,
+      @Nullable SupervisorConfig supervisor,
+      List<BrokerConfig> brokers,
+      Tuning tuning) {
+    this(clientCidrs, crossRegionProxy, controller, supervisor, brokers, tuning, null);
   }
 
   /** Returns the controller, then the brokers. */
@@ -33,6 +46,12 @@ public record RegionConfig(
   }
 
   public RegionConfig withBrokers(List<BrokerConfig> brokers) {
-    return new RegionConfig(clientCidrs, crossRegionProxy, controller, supervisor, brokers, tuning);
+    return new RegionConfig(
+        clientCidrs, crossRegionProxy, controller, supervisor, brokers, tuning, remoteStorage);
+  }
+
+  public RegionConfig withRemoteStorage(RemoteStorageConfig remoteStorage) {
+    return new RegionConfig(
+        clientCidrs, crossRegionProxy, controller, supervisor, brokers, tuning, remoteStorage);
   }
 }

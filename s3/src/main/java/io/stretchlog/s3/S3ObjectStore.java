@@ -1,0 +1,353 @@
+package io.stretchlog.s3;
+
+import io.stretchlog.metadata.config.RemoteStorageConfig;
+import io.stretchlog.storage.remote.ObjectStore;
+import io.stretchlog.storage.remote.StoreResult;
+import io.stretchlog.storage.remote.StoreResult.Status;
+import java.io.ByteArrayInputStream;
+import java.io.SequenceInputStream;
+import java.net.URI;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.ResponseBytes;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.BucketAlreadyExistsException;
+import software.amazon.awssdk.services.s3.model.BucketAlreadyOwnedByYouException;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * An {@link ObjectStore} in an S3 bucket. Each request has its own thread, so none waits for
+ * another. The client connects only to the configured endpoint, and reads no profile.
+ */
+public final class S3ObjectStore implements ObjectStore, AutoCloseable {
+  private static final int MAX_CONNECTION_COUNT = 256;
+  private static final int MAX_DELETED_KEY_COUNT = 1_000;
+
+  // Each includes the SDK's retries. A consumer waits for a read, and then for another region.
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration OTHER_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A transfer's timeout grows by its size at this rate. */
+  private static final int MIN_BYTES_PER_SECOND = 1 << 20;
+
+  private static final int PRECONDITION_FAILED = 412;
+  private static final int CONCURRENT_CONDITIONAL_WRITE = 409;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+
+  private final RemoteStorageConfig config;
+  private final String keyPrefix;
+  private final S3Client client;
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("s3-", 0).daemon().factory());
+
+  /** Sends no request. {@code keyPrefix} ends with a slash. */
+  public S3ObjectStore(RemoteStorageConfig config, String keyPrefix) {
+    this.config = config;
+    this.keyPrefix = keyPrefix;
+    client =
+        S3Client.builder()
+            .endpointOverride(URI.create(config.endpoint()))
+            .region(Region.of(config.signingRegion()))
+            .credentialsProvider(new FileCredentials(config.credentialsFile()))
+            .defaultsMode(DefaultsMode.STANDARD)
+            .overrideConfiguration(
+                options -> options.defaultProfileFile(ProfileFile.aggregator().build()))
+            .forcePathStyle(Boolean.TRUE.equals(config.pathStyle()))
+            // Every compatible server verifies Content-MD5; some ignore or refuse the newer forms.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .addPlugin(LegacyMd5Plugin.create())
+            .serviceConfiguration(options -> options.chunkedEncodingEnabled(false))
+            .httpClientBuilder(
+                Apache5HttpClient.builder()
+                    .maxConnections(MAX_CONNECTION_COUNT)
+                    .socketTimeout(OTHER_TIMEOUT)
+                    .proxyConfiguration(
+                        ProxyConfiguration.builder()
+                            .useSystemPropertyValues(false)
+                            .useEnvironmentVariableValues(false)
+                            .build()))
+            .build();
+  }
+
+  /** Creates the bucket of a test server, unless it exists. Passes whether it was new. */
+  public void createBucket(Consumer<StoreResult<Boolean>> callback) {
+    submitRequest(
+        "PUT bucket",
+        () -> {
+          try {
+            client.createBucket(request -> request.bucket(config.bucket()));
+            return true;
+          } catch (BucketAlreadyExistsException | BucketAlreadyOwnedByYouException _) {
+            return false;
+          }
+        },
+        _ -> Status.UNAVAILABLE,
+        callback);
+  }
+
+  @Override
+  public void readRange(
+      String key, long position, int length, Consumer<StoreResult<byte[]>> callback) {
+    submitRead(key, () -> length == 0 ? new byte[0] : getRange(key, position, length), callback);
+  }
+
+  private byte[] getRange(String key, long position, int length) {
+    try {
+      ResponseBytes<GetObjectResponse> bytes =
+          getObject(key, "bytes=" + position + "-" + (position + length - 1), length);
+      String range = bytes.response().contentRange();
+      // The bytes of another range would look like a corrupt object.
+      if (range == null || !range.startsWith("bytes " + position + "-")) {
+        throw new IllegalStateException(
+            "Content-Range is " + range + "; expected the bytes from " + position);
+      }
+      return bytes.asByteArrayUnsafe();
+    } catch (S3Exception e) {
+      if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
+        return new byte[0];
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void readObject(String key, Consumer<StoreResult<VersionedObject>> callback) {
+    submitRead(
+        key,
+        () -> {
+          ResponseBytes<GetObjectResponse> bytes = getObject(key, null, 0);
+          return new VersionedObject(
+              bytes.asByteArrayUnsafe(),
+              Objects.requireNonNull(bytes.response().eTag(), "no ETag"));
+        },
+        callback);
+  }
+
+  private ResponseBytes<GetObjectResponse> getObject(
+      String key, @Nullable String range, int byteCount) {
+    return client.getObjectAsBytes(request ->
+        request
+            .bucket(config.bucket())
+            .key(keyPrefix + key)
+            .range(range)
+            .overrideConfiguration(createTimeout(READ_TIMEOUT, byteCount)));
+  }
+
+  @Override
+  public void writeObject(String key, List<byte[]> parts, Consumer<StoreResult<String>> callback) {
+    submitRequest(
+        "PUT " + key,
+        () -> putObject(PutObjectRequest.builder(), key, parts),
+        _ -> Status.UNAVAILABLE,
+        callback);
+  }
+
+  @Override
+  public void replaceObject(
+      String key,
+      byte[] content,
+      @Nullable String expectedVersion,
+      Consumer<StoreResult<String>> callback) {
+    PutObjectRequest.Builder request =
+        PutObjectRequest.builder()
+            .ifMatch(expectedVersion)
+            .ifNoneMatch(expectedVersion == null ? "*" : null);
+    submitRequest(
+        "conditional PUT " + key,
+        () -> putObject(request, key, List.of(content)),
+        error ->
+            error.statusCode() == PRECONDITION_FAILED
+                    || error.statusCode() == CONCURRENT_CONDITIONAL_WRITE
+                    || error instanceof NoSuchKeyException
+                ? Status.CONFLICT
+                : Status.UNAVAILABLE,
+        callback);
+  }
+
+  private String putObject(PutObjectRequest.Builder request, String key, List<byte[]> parts)
+      throws NoSuchAlgorithmException {
+    MessageDigest digest = MessageDigest.getInstance("MD5");
+    parts.forEach(digest::update);
+    long byteCount = parts.stream().mapToLong(part -> part.length).sum();
+    request
+        .bucket(config.bucket())
+        .key(keyPrefix + key)
+        .contentMD5(Base64.getEncoder().encodeToString(digest.digest()))
+        .overrideConfiguration(createTimeout(OTHER_TIMEOUT, byteCount));
+    RequestBody body =
+        RequestBody.fromContentProvider(
+            () ->
+                new SequenceInputStream(
+                    Collections.enumeration(
+                        parts.stream().map(ByteArrayInputStream::new).toList())),
+            byteCount,
+            "application/octet-stream");
+    return Objects.requireNonNullElse(client.putObject(request.build(), body).eTag(), "");
+  }
+
+  @Override
+  public void listObjects(
+      String prefix, int maxCount, Consumer<StoreResult<List<ListedObject>>> callback) {
+    submitRequest(
+        "LIST " + prefix,
+        () -> {
+          List<ListedObject> objects = new ArrayList<>();
+          for (ListObjectsV2Response page : listPages(prefix, null)) {
+            page.contents()
+                .forEach(object ->
+                    objects.add(new ListedObject(removePrefix(object.key()), object.size())));
+            if (objects.size() >= maxCount) {
+              break;
+            }
+          }
+          return objects;
+        },
+        _ -> Status.UNAVAILABLE,
+        callback);
+  }
+
+  @Override
+  public void listPrefixes(Consumer<StoreResult<List<String>>> callback) {
+    submitRequest(
+        "LIST",
+        () -> {
+          List<String> prefixes = new ArrayList<>();
+          for (ListObjectsV2Response page : listPages("", "/")) {
+            page.commonPrefixes().forEach(common -> prefixes.add(removePrefix(common.prefix())));
+          }
+          return prefixes;
+        },
+        _ -> Status.UNAVAILABLE,
+        callback);
+  }
+
+  private Iterable<ListObjectsV2Response> listPages(String prefix, @Nullable String delimiter) {
+    return client.listObjectsV2Paginator(
+        ListObjectsV2Request.builder()
+            .bucket(config.bucket())
+            .prefix(keyPrefix + prefix)
+            .delimiter(delimiter)
+            .overrideConfiguration(createTimeout(OTHER_TIMEOUT, 0))
+            .build());
+  }
+
+  private String removePrefix(String key) {
+    return key.substring(keyPrefix.length());
+  }
+
+  @Override
+  public void deleteObjects(List<String> keys, Consumer<StoreResult<Integer>> callback) {
+    submitRequest(
+        "DELETE of " + keys.size() + " objects",
+        () -> {
+          keys.stream()
+              .gather(Gatherers.windowFixed(MAX_DELETED_KEY_COUNT))
+              .forEach(this::deleteKeys);
+          return keys.size();
+        },
+        _ -> Status.UNAVAILABLE,
+        callback);
+  }
+
+  private void deleteKeys(List<String> keys) {
+    List<ObjectIdentifier> objects =
+        keys.stream().map(key -> ObjectIdentifier.builder().key(keyPrefix + key).build()).toList();
+    DeleteObjectsResponse response =
+        client.deleteObjects(request ->
+            request
+                .bucket(config.bucket())
+                .delete(delete -> delete.objects(objects).quiet(true))
+                .overrideConfiguration(createTimeout(OTHER_TIMEOUT, 0)));
+    if (!response.errors().isEmpty()) {
+      throw new IllegalStateException(response.errors().getFirst().toString());
+    }
+  }
+
+  private static AwsRequestOverrideConfiguration createTimeout(Duration base, long byteCount) {
+    return AwsRequestOverrideConfiguration.builder()
+        .apiCallTimeout(base.plusSeconds(byteCount / MIN_BYTES_PER_SECOND))
+        .build();
+  }
+
+  /** A missing bucket has the same HTTP status as a missing key, but another error code. */
+  private <T> void submitRead(String key, Callable<T> request, Consumer<StoreResult<T>> callback) {
+    submitRequest(
+        "GET " + key,
+        request,
+        error -> error instanceof NoSuchKeyException ? Status.MISSING_KEY : Status.UNAVAILABLE,
+        callback);
+  }
+
+  private <T> void submitRequest(
+      String description,
+      Callable<T> request,
+      Function<S3Exception, Status> classifyError,
+      Consumer<StoreResult<T>> callback) {
+    executor.execute(() -> {
+      StoreResult<T> result;
+      try {
+        result = StoreResult.createSuccess(request.call());
+      } catch (S3Exception e) {
+        result =
+            StoreResult.createFailure(
+                classifyError.apply(e), description + ": " + describeError(e));
+      } catch (Exception e) {
+        result = StoreResult.createFailure(Status.UNAVAILABLE, description + ": " + e.getMessage());
+      }
+      callback.accept(result);
+    });
+  }
+
+  private String describeError(S3Exception error) {
+    String code = error.awsErrorDetails().errorCode();
+    String advice =
+        error.statusCode() == 401 || error.statusCode() == 403
+            ? "; check the keys in " + config.credentialsFile() + " and their permissions"
+            : "";
+    return "HTTP %d %s (%s)%s"
+        .formatted(error.statusCode(), code, error.awsErrorDetails().errorMessage(), advice);
+  }
+
+  /** Ends the running requests. No request may follow. */
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    client.close();
+  }
+
+  @Override
+  public String toString() {
+    return "s3://" + config.bucket() + "/" + keyPrefix + " at " + config.endpoint();
+  }
+}
