@@ -5,6 +5,7 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [a-region-has-one-vote](a-region-has-one-vote.md): A region has one vote: the controller and its gate
 - [admin-tools](admin-tools.md): Kafka's admin tools and the region-local view
 - [apply-time-offsets](apply-time-offsets.md): Offsets and producer checks are decided at apply time
+- [audit-trail](audit-trail.md): The audit trail
 - [backfill-pacing](backfill-pacing.md): Pacing backfill
 - [baseline](baseline.md): The baseline
 - [batching](batching.md): Batching by pacing, and the collector

@@ -147,6 +147,12 @@ public final class AdminClient implements AutoCloseable {
     return send("GET", GroupList.PATH + "/" + encode(name), null, GroupInfo.class);
   }
 
+  /** Returns the newest page of the audit events that precede {@code endSequence}, if given. */
+  public EventList listEvents(@Nullable Long endSequence) throws IOException {
+    String suffix = endSequence == null ? "" : "/before/" + endSequence;
+    return send("GET", EventList.PATH + suffix, null, EventList.class);
+  }
+
   public LiveSettingList listSettings() throws IOException {
     return send("GET", LiveSettingList.PATH, null, LiveSettingList.class);
   }

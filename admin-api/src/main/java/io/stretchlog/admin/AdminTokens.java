@@ -5,6 +5,9 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +16,31 @@ import org.jspecify.annotations.Nullable;
 public final class AdminTokens {
   private static final String ALGORITHM = "HmacSHA256";
 
+  private static final Pattern OPERATOR_NAME = Pattern.compile("[A-Za-z0-9._@-]{1,64}");
+  private static final Pattern NAMED_TOKEN =
+      Pattern.compile("(" + OPERATOR_NAME + "):[0-9a-f]{64}");
+
   private AdminTokens() {}
+
+  /**
+   * Returns a token with the rights of {@code adminToken} that identifies its holder as {@code
+   * name}. It reveals neither {@code adminToken} nor another name's token.
+   *
+   * @throws IllegalArgumentException if {@code name} is not allowed
+   */
+  public static String deriveOperatorToken(String adminToken, String name) {
+    if (!OPERATOR_NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "the name '" + name + "' must have 1 to 64 letters, digits or the characters . _ @ -");
+    }
+    return name + ":" + deriveToken(adminToken, "operator/" + name);
+  }
+
+  /** Returns the name that {@code token} states, unverified, if it has a named token's syntax. */
+  public static Optional<String> parseOperatorName(String token) {
+    Matcher matcher = NAMED_TOKEN.matcher(token);
+    return matcher.matches() ? Optional.of(matcher.group(1)) : Optional.empty();
+  }
 
   /**
    * Returns the token of a region's scheduler. It can read, and act on that region's nodes only,
@@ -23,9 +50,10 @@ public final class AdminTokens {
     return deriveToken(adminToken, "scheduler/" + region);
   }
 
-  /** Returns the token that can only read, for the status page. */
+  /** Returns the token that can only read, for the status page. It keeps an operator's name. */
   public static String deriveViewerToken(String adminToken) {
-    return deriveToken(adminToken, "viewer");
+    return parseOperatorName(adminToken).map(name -> name + ":").orElse("")
+        + deriveToken(adminToken, "viewer");
   }
 
   /** Returns the page's URL. The viewer token is in the fragment, which browsers do not send. */

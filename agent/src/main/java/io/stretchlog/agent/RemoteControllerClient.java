@@ -1,53 +1,56 @@
 package io.stretchlog.agent;
 
 import io.stretchlog.metadata.ControllerClient;
-import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataCodec;
 import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.NewTopic;
+import io.stretchlog.metadata.audit.Actor;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.transport.EventLoop;
-import io.stretchlog.transport.Timer;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Implements {@link ControllerClient} on the peer protocol. */
 final class RemoteControllerClient implements ControllerClient {
   private static final long REQUEST_TIMEOUT_MILLIS = 10_000;
-  private static final long IMAGE_TIMEOUT_MILLIS = 5_000;
-  private static final int MAX_PENDING_REQUESTS = 20_000;
-  private static final int MAX_REQUEST_BYTES = 4 << 20;
 
-  private final EventLoop loop;
-  private final ControllerChannel controllers;
-  private final MetadataSource metadata;
-
-  /** Successful requests whose change has not reached the local image. */
-  private final Set<ImageWaiter> waiters = new LinkedHashSet<>();
-
-  private int pendingRequestCount;
+  private final ControllerRequests requests;
+  private final AuditEventSender eventSender;
+  private final @Nullable Actor actor;
 
   RemoteControllerClient(EventLoop loop, ControllerChannel controllers, MetadataSource metadata) {
-    this.loop = loop;
-    this.controllers = controllers;
-    this.metadata = metadata;
-    metadata.addListener((previous, image, delta) -> {
-      if (!waiters.isEmpty()) {
-        // A later task, so that the other listeners have seen the image before any callback runs.
-        loop.execute(this::completeWaiters);
-      }
-    });
+    this(
+        new ControllerRequests(loop, controllers, metadata),
+        new AuditEventSender(loop, controllers::callLeader, metadata::getImage),
+        null);
+  }
+
+  private RemoteControllerClient(
+      ControllerRequests requests, AuditEventSender eventSender, @Nullable Actor actor) {
+    this.requests = requests;
+    this.eventSender = eventSender;
+    this.actor = actor;
+  }
+
+  @Override
+  public ControllerClient onBehalfOf(Actor newActor) {
+    return new RemoteControllerClient(requests, eventSender, newActor);
+  }
+
+  @Override
+  public void recordEvent(Wire.AuditEvent.Builder event) {
+    eventSender.addEvent(event);
   }
 
   @Override
   public void refreshMetadata(long timeoutMillis, Consumer<ControllerResult> callback) {
-    send(createRequest().setConfirmStop(true).setValidateOnly(true), timeoutMillis, callback);
+    requests.send(
+        createRequest().setConfirmStop(true).setValidateOnly(true), timeoutMillis, callback);
   }
 
   @Override
@@ -144,8 +147,9 @@ final class RemoteControllerClient implements ControllerClient {
     send(createRequest().setElectLeader(encodeName(topic, partitionIndex)), callback);
   }
 
-  private static Wire.ControllerRequest.Builder createRequest() {
-    return Wire.ControllerRequest.newBuilder();
+  private Wire.ControllerRequest.Builder createRequest() {
+    Wire.ControllerRequest.Builder request = Wire.ControllerRequest.newBuilder();
+    return actor == null ? request : request.setActor(actor.encode());
   }
 
   private static Wire.PartitionName encodeName(String topic, int partitionIndex) {
@@ -162,78 +166,6 @@ final class RemoteControllerClient implements ControllerClient {
   }
 
   private void send(Wire.ControllerRequest.Builder builder, Consumer<ControllerResult> callback) {
-    send(builder, REQUEST_TIMEOUT_MILLIS, callback);
-  }
-
-  private void send(
-      Wire.ControllerRequest.Builder builder,
-      long timeoutMillis,
-      Consumer<ControllerResult> callback) {
-    Wire.ControllerRequest request = builder.build();
-    if (request.getSerializedSize() > MAX_REQUEST_BYTES) {
-      callback.accept(
-          new ControllerResult(
-              ControllerError.LIMIT_EXCEEDED,
-              "the request has "
-                  + request.getSerializedSize()
-                  + " bytes; the limit is "
-                  + MAX_REQUEST_BYTES));
-      return;
-    }
-    if (pendingRequestCount + waiters.size() >= MAX_PENDING_REQUESTS) {
-      callback.accept(
-          new ControllerResult(
-              ControllerError.UNAVAILABLE,
-              MAX_PENDING_REQUESTS + " controller requests are pending on this broker"));
-      return;
-    }
-    pendingRequestCount++;
-    controllers.callLeader(
-        request,
-        timeoutMillis,
-        response -> {
-          pendingRequestCount--;
-          ControllerResult result = MetadataCodec.decodeResult(response);
-          if (!result.isSuccess() || metadata.getImage().getVersion() >= response.getVersion()) {
-            callback.accept(result);
-          } else {
-            waiters.add(new ImageWaiter(response.getVersion(), callback));
-          }
-        });
-  }
-
-  private void completeWaiters() {
-    long version = metadata.getImage().getVersion();
-    waiters.stream()
-        .filter(waiter -> waiter.version <= version)
-        .toList()
-        .forEach(waiter -> waiter.complete(ControllerResult.SUCCESS));
-  }
-
-  private final class ImageWaiter {
-    private final long version;
-    private final Consumer<ControllerResult> callback;
-    private final Timer timer;
-
-    ImageWaiter(long version, Consumer<ControllerResult> callback) {
-      this.version = version;
-      this.callback = callback;
-      this.timer =
-          loop.scheduleMillis(
-              IMAGE_TIMEOUT_MILLIS,
-              () ->
-                  complete(
-                      new ControllerResult(
-                          ControllerError.UNAVAILABLE,
-                          "the controller accepted the request, but metadata version "
-                              + version
-                              + " has not reached this broker")));
-    }
-
-    void complete(ControllerResult result) {
-      timer.cancel();
-      waiters.remove(this);
-      callback.accept(result);
-    }
+    requests.send(builder, REQUEST_TIMEOUT_MILLIS, callback);
   }
 }

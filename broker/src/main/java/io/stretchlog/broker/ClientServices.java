@@ -4,6 +4,7 @@ import io.stretchlog.agent.BrokerAgent;
 import io.stretchlog.coordinator.GroupService;
 import io.stretchlog.health.HealthView;
 import io.stretchlog.kafka.KafkaService;
+import io.stretchlog.kafka.audit.DataChangeAuditor;
 import io.stretchlog.kafka.network.ConnectionSet;
 import io.stretchlog.kafka.network.PeerGateways;
 import io.stretchlog.kafka.pinning.PeerPinExchange;
@@ -78,6 +79,8 @@ public final class ClientServices {
             tuning,
             security.isEnforcing() ? new AuthorizerAdapter(security) : null);
     groups.registerHandlers(kafka.getRegistry());
+    new DataChangeAuditor(loop, kafka.getView(), agent.getControllerClient()::recordEvent)
+        .decorateHandlers(kafka.getRegistry());
     new InspectionHandler(node, groups, kafka.getTrafficSampler()).registerService(transport);
     node.setOffsetsHost(groups);
     node.getPartitionNode().setTransactionCoordinator(groups.getTransactionClient());

@@ -9,7 +9,7 @@ import picocli.CommandLine;
 /** Parses and formats the durations on the command line, such as {@code 500ms} or {@code 20s}. */
 final class Durations {
   private static final Pattern SYNTAX =
-      Pattern.compile("([0-9]{1,6}(?:\\.[0-9]+)?) ?(ms|s|m|min|h|)");
+      Pattern.compile("([0-9]{1,6}(?:\\.[0-9]+)?) ?(ms|s|m|min|h|d|)");
 
   private Durations() {}
 
@@ -25,6 +25,7 @@ final class Durations {
           case "ms" -> 1;
           case "m", "min" -> 60_000;
           case "h" -> 3_600_000;
+          case "d" -> 86_400_000;
           default -> 1000;
         };
     return Duration.ofMillis(Math.round(Double.parseDouble(matcher.group(1)) * unitMs));

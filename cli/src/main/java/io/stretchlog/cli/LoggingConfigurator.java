@@ -9,6 +9,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.encoder.Encoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import io.stretchlog.metadata.audit.AuditEvents;
 import java.nio.charset.StandardCharsets;
 import org.slf4j.Logger;
 
@@ -41,6 +42,7 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     appender.start();
     context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(appender);
     context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
+    context.getLogger(AuditEvents.LOGGER_NAME).setLevel(Level.INFO);
     context
         .getLogger("io.stretchlog")
         .setLevel(Level.toLevel(System.getenv("STRETCHLOG_LOG_LEVEL"), Level.INFO));

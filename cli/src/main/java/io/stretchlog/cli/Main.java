@@ -40,6 +40,7 @@ public final class Main {
           TopicCommand.class,
           GroupCommand.class,
           TopCommand.class,
+          EventsCommand.class,
           BrokerCommand.class,
           RollingRestartCommand.class,
           StopClusterCommand.class,
@@ -56,6 +57,7 @@ public final class Main {
           RestoreCommand.class,
           RemoteStorageCommand.class,
           CertificatesCommand.class,
+          TokenCommand.class,
           CheckConfigCommand.class,
           LoadBalancerConfigCommand.class,
           SettingsCommand.class);

@@ -5,6 +5,7 @@ import io.stretchlog.controller.admin.ControllerRecovery;
 import io.stretchlog.controller.admin.InspectionRoutes;
 import io.stretchlog.controller.admin.StatusBuilder;
 import io.stretchlog.controller.admin.UpgradeFinalizer;
+import io.stretchlog.controller.audit.AuditTrail;
 import io.stretchlog.controller.gate.PermitChanges;
 import io.stretchlog.controller.gate.PermitCoordinator;
 import io.stretchlog.controller.gate.Prober;
@@ -31,6 +32,7 @@ import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Topic;
+import io.stretchlog.metadata.audit.Actor;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
@@ -63,6 +65,8 @@ final class ControllerLeader {
   private final AdminRouter admin;
   private final ClusterFormation formation;
   private final ControllerRecovery recovery;
+  private final RequestAuditor auditor;
+  private final StateRecorder stateRecorder;
   private long lastRegistrationNanos;
 
   ControllerLeader(
@@ -71,6 +75,7 @@ final class ControllerLeader {
       Release release,
       MetadataWriter writer,
       NodeReports reports,
+      AuditTrail auditTrail,
       Prober prober,
       LeaseSurveyor surveyor,
       InspectionRoutes inspection,
@@ -92,6 +97,8 @@ final class ControllerLeader {
     rebalancer = new Rebalancer(loop, writer, reports, tuning);
     elections = new LeaderElection(writer, prober);
     changes = new ChangeConfirmer(surveyor, writer::getCommittedImage);
+    auditor = new RequestAuditor(loop, writer);
+    stateRecorder = new StateRecorder(loop, writer, reports, auditTrail);
     admin =
         new AdminRouter(
             loop,
@@ -119,19 +126,28 @@ final class ControllerLeader {
     permits.start();
     moves.start();
     rebalancer.start();
+    stateRecorder.start();
   }
 
   void close() {
     writer.close();
   }
 
-  AdminRouter getAdminRouter() {
-    return admin;
+  void handleAdminRequest(
+      Wire.AdminRequest request, Consumer<Wire.ControllerResponse.Builder> responder) {
+    admin.routeRequest(
+        request,
+        response -> {
+          auditor.recordAdminResult(request, MetadataCodec.decodeResult(response.build()));
+          responder.accept(response);
+        });
   }
 
   /** Executes a node's request, other than an admin request. */
   void handleRequest(
-      NodeInfo peer, Wire.ControllerRequest request, Consumer<ControllerResult> callback) {
+      NodeInfo peer, Wire.ControllerRequest request, Consumer<ControllerResult> responder) {
+    Consumer<ControllerResult> callback =
+        responder.andThen(result -> auditor.recordClientResult(request, result));
     if (request.hasCreateTopic()) {
       deletedTopics.awaitRelease(
           request.getCreateTopic().getName(), () -> executeRequest(peer, request, callback));
@@ -156,8 +172,12 @@ final class ControllerLeader {
         case ELECT_LEADER ->
             elections.electPreferredLeader(
                 requirePartition(writer.getCommittedImage(), request.getElectLeader()), callback);
+        case RECORD_EVENTS ->
+            writer.appendEvents(
+                request.getRecordEvents().toBuilder().getEventsBuilderList(), callback);
         default ->
             writer.update(
+                request.hasActor() ? Actor.decode(request.getActor()) : Actor.ofNode(peer),
                 (image, delta) ->
                     computeChange(
                         image,

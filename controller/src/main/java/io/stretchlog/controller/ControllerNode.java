@@ -15,6 +15,7 @@ import io.stretchlog.controller.admin.AdminRouter;
 import io.stretchlog.controller.admin.ClusterStop;
 import io.stretchlog.controller.admin.CoalescedRead;
 import io.stretchlog.controller.admin.ControllerRecovery;
+import io.stretchlog.controller.admin.EventRoutes;
 import io.stretchlog.controller.admin.InspectionRoutes;
 import io.stretchlog.controller.admin.NewPartitions;
 import io.stretchlog.controller.admin.StatusBuilder;
@@ -73,6 +74,7 @@ public final class ControllerNode {
   private final NodeReports reports;
   private final StatusBuilder status;
   private final InspectionRoutes inspection;
+  private final EventRoutes events;
   private final CoalescedRead staleStatusRead;
   private final ControllerChannel controllers;
   private final NodeAgent agent;
@@ -124,6 +126,7 @@ public final class ControllerNode {
         new CoalescedRead(loop, () -> status.buildStatus(Groups.NO_NODE, true, _ -> List.of()));
     controllers = NodeAgent.createChannel(loop, transport, options.agent());
     controllers.setHandler(this::handleRequest);
+    events = new EventRoutes(state, controllers);
     agent =
         new NodeAgent(
             loop,
@@ -234,7 +237,7 @@ public final class ControllerNode {
     }
     if (request.getMethod().equals("POST") && request.getPath().equals(ClusterStopInfo.PATH)) {
       new ClusterStop(agent.getAgentRpc(), self.nodeId(), request, callback)
-          .stopNodes(state.getImage());
+          .stopNodes(state.getImage(), loop.currentTimeMillis());
       return;
     }
     boolean isRead = request.getMethod().equals("GET");
@@ -243,6 +246,10 @@ public final class ControllerNode {
       callback.accept(
           AdminCall.encodeSuccess(UpgradeFinalizer.describeUpgrade(state.getImage(), reports))
               .build());
+      return;
+    }
+    if (isRead && EventRoutes.matchesPath(request.getPath())) {
+      events.listEvents(request, callback);
       return;
     }
     boolean isStatus = isRead && request.getPath().equals(AdminRouter.STATUS_PATH);
@@ -296,11 +303,22 @@ public final class ControllerNode {
                 if (isConfirmed
                     && currentLeader.equals(leader)
                     && state.getImage().getVersion() > 0) {
-                  currentLeader.getAdminRouter().routeRequest(request.getAdmin(), respond);
+                  executeAsLeader(currentLeader, request.getAdmin(), respond);
                 } else {
                   respond.accept(createNotLeaderResponse());
                 }
               }));
+    }
+  }
+
+  private void executeAsLeader(
+      ControllerLeader currentLeader,
+      Wire.AdminRequest request,
+      Consumer<Wire.ControllerResponse.Builder> respond) {
+    if (request.getMethod().equals("GET") && EventRoutes.matchesPath(request.getPath())) {
+      respond.accept(events.listLocalEvents(request, false));
+    } else {
+      currentLeader.handleAdminRequest(request, respond);
     }
   }
 
@@ -370,6 +388,7 @@ public final class ControllerNode {
               release,
               new MetadataWriter(loop, groups, state, term),
               reports,
+              state.getAuditTrail(),
               new Prober(loop, agent.getAgentRpc()),
               new LeaseSurveyor(loop, agent.getAgentRpc()),
               inspection,

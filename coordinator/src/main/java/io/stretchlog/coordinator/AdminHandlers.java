@@ -274,7 +274,7 @@ final class AdminHandlers {
   private static ListGroupsResponseData mergeListings(
       KafkaRequest client, List<ListGroupsResponseData> listings) {
     boolean maySeeAll =
-        client.isAuthorized(AclOperation.DESCRIBE, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
+        client.hasPermission(AclOperation.DESCRIBE, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
     ListGroupsResponseData merged = new ListGroupsResponseData();
     for (ListGroupsResponseData listing : listings) {
       if (listing.errorCode() != Errors.NONE.code()) {
@@ -283,7 +283,7 @@ final class AdminHandlers {
       listing.groups().stream()
           .filter(group ->
               maySeeAll
-                  || client.isAuthorized(
+                  || client.hasPermission(
                       AclOperation.DESCRIBE, ResourceType.GROUP, group.groupId()))
           .forEach(merged.groups()::add);
     }
@@ -313,7 +313,7 @@ final class AdminHandlers {
   private static int getAuthorizedOperations(KafkaRequest client, String groupId) {
     return Utils.to32BitField(
         GROUP_OPERATIONS.stream()
-            .filter(operation -> client.isAuthorized(operation, ResourceType.GROUP, groupId))
+            .filter(operation -> client.hasPermission(operation, ResourceType.GROUP, groupId))
             .map(AclOperation::code)
             .collect(Collectors.toSet()));
   }

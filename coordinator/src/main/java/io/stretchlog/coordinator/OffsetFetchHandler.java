@@ -234,7 +234,7 @@ final class OffsetFetchHandler implements RequestHandler {
   /** Removes the topics that the client may not see or that its version cannot name. */
   private void keepVisibleTopics(KafkaRequest client, List<OffsetFetchResponseTopics> topics) {
     topics.removeIf(
-        topic -> !client.isAuthorized(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name()));
+        topic -> !client.hasPermission(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name()));
     if (OffsetFetchRequest.useTopicIds(client.getVersion())) {
       topics.forEach(topic -> topic.setTopicId(gateway.getCatalog().getTopicId(topic.name())));
       topics.removeIf(topic -> topic.topicId().equals(Uuid.ZERO_UUID));

@@ -127,7 +127,7 @@ record TransactionAdminHandlers(TransactionGateway gateway, ListedShards listedS
   }
 
   private static boolean mayDescribe(KafkaRequest client, ResourceType type, String name) {
-    return client.isAuthorized(AclOperation.DESCRIBE, type, name);
+    return client.hasPermission(AclOperation.DESCRIBE, type, name);
   }
 
   private static DescribeTransactionsResponseData createFailure(List<String> ids, Errors error) {

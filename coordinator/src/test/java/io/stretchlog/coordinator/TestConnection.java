@@ -295,7 +295,7 @@ final class TestConnection implements Connection {
     }
 
     @Override
-    public boolean isAuthorized(AclOperation operation, ResourceType type, String name) {
+    public boolean hasPermission(AclOperation operation, ResourceType type, String name) {
       return !deniedResources.contains(name);
     }
 

@@ -13,6 +13,8 @@ import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.TopicConfig;
+import io.stretchlog.metadata.audit.Actor;
+import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.PeerAddress;
@@ -88,6 +90,14 @@ final class FakeController implements MetadataSource, ControllerClient {
       listeners.forEach(listener -> listener.onImageChanged(previous, brokerImage, delta));
     }
   }
+
+  @Override
+  public ControllerClient onBehalfOf(Actor actor) {
+    return this;
+  }
+
+  @Override
+  public void recordEvent(Wire.AuditEvent.Builder event) {}
 
   @Override
   public void refreshMetadata(long timeoutMillis, Consumer<ControllerResult> callback) {

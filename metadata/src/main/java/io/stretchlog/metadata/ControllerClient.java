@@ -1,5 +1,7 @@
 package io.stretchlog.metadata;
 
+import io.stretchlog.metadata.audit.Actor;
+import io.stretchlog.metadata.wire.Wire;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -11,6 +13,15 @@ import java.util.function.Consumer;
  * MetadataSource} already shows the change.
  */
 public interface ControllerClient {
+  /** Returns a client whose changes the audit trail attributes to {@code actor}. */
+  ControllerClient onBehalfOf(Actor actor);
+
+  /**
+   * Logs a change that this broker has executed, and adds it to the audit trail once a controller
+   * leader is reachable. It sets the event's time.
+   */
+  void recordEvent(Wire.AuditEvent.Builder event);
+
   /**
    * Succeeds once the broker's image has every change that was committed before this call.
    *

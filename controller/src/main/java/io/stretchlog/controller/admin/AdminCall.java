@@ -12,6 +12,7 @@ import io.stretchlog.controller.state.RequestException;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataCodec;
+import io.stretchlog.metadata.audit.Actor;
 import io.stretchlog.metadata.wire.Wire;
 import java.util.List;
 import java.util.function.Consumer;
@@ -54,6 +55,10 @@ public final class AdminCall {
     } catch (JsonProcessingException e) {
       throw new IllegalStateException("cannot serialize " + body.getClass().getName(), e);
     }
+  }
+
+  Actor getActor() {
+    return Actor.decode(request.getActor());
   }
 
   String getText(int parameterIndex) {

@@ -6,17 +6,17 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
-import io.stretchlog.admin.AdminTokens;
 import io.stretchlog.admin.ErrorResponse;
+import io.stretchlog.controller.admin.AdminAuthenticator.Caller;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataCodec;
+import io.stretchlog.metadata.audit.Actor;
+import io.stretchlog.metadata.audit.DenialLog;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.transport.tls.HttpsContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,10 +34,6 @@ public final class AdminHttpServer implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 1 << 20;
   private static final int MAX_CONCURRENT_REQUESTS = 256;
   private static final long RESPONSE_TIMEOUT_SECONDS = 25;
-  private static final String BEARER_PREFIX = "Bearer ";
-
-  /** No region can have this name, so a viewer has authority over none. */
-  private static final String VIEWER_REGION = "(viewer)";
 
   /** Executes a request; may be called on any thread. */
   @FunctionalInterface
@@ -50,7 +46,7 @@ public final class AdminHttpServer implements AutoCloseable {
   private final Semaphore requestSlots = new Semaphore(MAX_CONCURRENT_REQUESTS);
   private final @Nullable HttpsContext tls;
   private final String region;
-  private final @Nullable String adminToken;
+  private final AdminAuthenticator authenticator;
   private final Backend backend;
   private final Map<String, byte[]> constantsByPath = new HashMap<>();
 
@@ -64,7 +60,7 @@ public final class AdminHttpServer implements AutoCloseable {
       throws IOException {
     this.tls = tls;
     this.region = region;
-    this.adminToken = adminToken;
+    authenticator = new AdminAuthenticator(region, adminToken);
     this.backend = backend;
     try {
       server =
@@ -116,11 +112,15 @@ public final class AdminHttpServer implements AutoCloseable {
 
   private void handleExchange(HttpExchange exchange) throws IOException {
     try (exchange) {
-      String schedulerRegion =
-          authenticate(
+      Caller caller =
+          authenticator.findCaller(
               exchange.getRequestMethod(), exchange.getRequestHeaders().getFirst("Authorization"));
       byte[] constant = constantsByPath.get(exchange.getRequestURI().getPath());
-      if (schedulerRegion == null) {
+      if (caller == null) {
+        DenialLog.logAuthenticationFailure(
+            new Actor("", getClientAddress(exchange)),
+            "admin API",
+            exchange.getRequestMethod() + " " + exchange.getRequestURI().getRawPath());
         exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
         sendJson(
             exchange,
@@ -145,7 +145,7 @@ public final class AdminHttpServer implements AutoCloseable {
                 MAX_CONCURRENT_REQUESTS + " admin requests are in progress"));
       } else {
         try {
-          forwardRequest(exchange, schedulerRegion);
+          forwardRequest(exchange, caller);
         } finally {
           requestSlots.release();
         }
@@ -153,34 +153,7 @@ public final class AdminHttpServer implements AutoCloseable {
     }
   }
 
-  /**
-   * Returns "" for an operator, this region for its scheduler, {@link #VIEWER_REGION} for a
-   * viewer's GET, and null for anyone else.
-   */
-  private @Nullable String authenticate(String method, @Nullable String header) {
-    if (adminToken == null) {
-      return "";
-    }
-    if (header == null
-        || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
-      return null;
-    }
-    byte[] token =
-        header.substring(BEARER_PREFIX.length()).strip().getBytes(StandardCharsets.UTF_8);
-    if (isEqual(token, adminToken)) {
-      return "";
-    }
-    if (method.equals("GET") && isEqual(token, AdminTokens.deriveViewerToken(adminToken))) {
-      return VIEWER_REGION;
-    }
-    return isEqual(token, AdminTokens.deriveSchedulerToken(adminToken, region)) ? region : null;
-  }
-
-  private static boolean isEqual(byte[] token, String expected) {
-    return MessageDigest.isEqual(token, expected.getBytes(StandardCharsets.UTF_8));
-  }
-
-  private void forwardRequest(HttpExchange exchange, String schedulerRegion) throws IOException {
+  private void forwardRequest(HttpExchange exchange, Caller caller) throws IOException {
     byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
     if (body.length > MAX_BODY_BYTES) {
       sendError(
@@ -196,7 +169,8 @@ public final class AdminHttpServer implements AutoCloseable {
             .setMethod(exchange.getRequestMethod())
             .setPath(exchange.getRequestURI().getPath())
             .setBody(ByteString.copyFrom(body))
-            .setSchedulerRegion(schedulerRegion)
+            .setSchedulerRegion(caller.schedulerRegion())
+            .setActor(new Actor(caller.principal(), getClientAddress(exchange)).encode())
             .build(),
         future::complete);
     Wire.ControllerResponse timeout =
@@ -212,6 +186,10 @@ public final class AdminHttpServer implements AutoCloseable {
     } else {
       sendError(exchange, result);
     }
+  }
+
+  private static String getClientAddress(HttpExchange exchange) {
+    return exchange.getRemoteAddress().getAddress().getHostAddress();
   }
 
   private static void sendError(HttpExchange exchange, ControllerResult result) throws IOException {

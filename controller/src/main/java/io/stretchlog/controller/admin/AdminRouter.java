@@ -189,7 +189,8 @@ public final class AdminRouter {
         "/v1/permits/ID/confirm",
         call -> {
           long permitId = authorizePermit(call);
-          permits.confirmPermit(permitId, call.respondAfterCommit(() -> describePermit(permitId)));
+          permits.confirmPermit(
+              call.getActor(), permitId, call.respondAfterCommit(() -> describePermit(permitId)));
         });
     addRoute(
         "DELETE",
@@ -197,6 +198,7 @@ public final class AdminRouter {
         call -> {
           long permitId = authorizePermit(call);
           writer.update(
+              call.getActor(),
               (image, delta) -> PermitChanges.withdrawPermit(image, delta, permitId),
               call.respondAfterCommit(() -> describePermit(permitId)));
         });
@@ -206,7 +208,8 @@ public final class AdminRouter {
         call -> {
           call.requireAuthority(null);
           long permitId = call.getNumber(0);
-          permits.revokePermit(permitId, call.respondAfterCommit(() -> describePermit(permitId)));
+          permits.revokePermit(
+              call.getActor(), permitId, call.respondAfterCommit(() -> describePermit(permitId)));
         });
     addRouteWithBody("POST", "/v1/rolling-restarts", this::startRollingRestart);
     addRoute(
@@ -221,6 +224,7 @@ public final class AdminRouter {
           PermitChanges.requireRollingRestart(getImage(), id)
               .forEach(permit -> call.requireAuthority(permit.region()));
           writer.update(
+              call.getActor(),
               (image, delta) -> PermitChanges.cancelRollingRestart(image, delta, id),
               call.respondAfterCommit(() -> describeRollingRestart(id)));
         });
@@ -265,6 +269,7 @@ public final class AdminRouter {
         call -> {
           int brokerId = authorizeNode(call, call.getNumber(0));
           writer.update(
+              call.getActor(),
               (image, delta) -> NodeChanges.decommissionBroker(image, delta, brokerId),
               call.respondAfterCommit(Map::of));
         });
@@ -274,6 +279,7 @@ public final class AdminRouter {
         call -> {
           int brokerId = authorizeNode(call, call.getNumber(0));
           writer.update(
+              call.getActor(),
               (image, delta) -> {
                 permits.requireNoRemoval(image, brokerId);
                 NodeChanges.recommissionBroker(image, delta, brokerId);
@@ -297,6 +303,7 @@ public final class AdminRouter {
         call -> {
           call.requireAuthority(null);
           recovery.recoverPartitions(
+              call.getActor(),
               call.parseBody(RecoveryInfo.Request.class, "survivorBrokerId"),
               call::respond,
               call::fail);
@@ -318,6 +325,7 @@ public final class AdminRouter {
         request.name(),
         () ->
             writer.update(
+                call.getActor(),
                 (image, delta) -> topics.createTopic(image, delta, topic),
                 call.respondAfterCommit(() -> summarizeTopic(request.name()))));
   }
@@ -354,6 +362,7 @@ public final class AdminRouter {
             .build();
     Consumer<ControllerResult> callback = call.respondAfterCommit(() -> summarizeTopic(name));
     writer.update(
+        call.getActor(),
         (image, delta) -> {
           topics.alterConfig(image, delta, configChange);
           if (request.partitionCount() != 0) {
@@ -377,6 +386,7 @@ public final class AdminRouter {
     authorizeNode(call, request.nodeId());
     AtomicLong permitId = new AtomicLong();
     writer.update(
+        call.getActor(),
         (image, delta) -> permitId.set(permits.requestPermit(image, delta, request)),
         call.respondAfterCommit(() -> {
           Permit permit = PermitChanges.requirePermit(getImage(), permitId.get());
@@ -399,6 +409,7 @@ public final class AdminRouter {
     call.requireAuthority(region);
     AtomicLong id = new AtomicLong();
     writer.update(
+        call.getActor(),
         (image, delta) ->
             id.set(
                 PermitChanges.startRollingRestart(image, delta, region, loop.currentTimeMillis())),
@@ -408,7 +419,7 @@ public final class AdminRouter {
   private void updateAsOperator(
       AdminCall call, BiConsumer<MetadataImage, MetadataDelta.Builder> change) {
     call.requireAuthority(null);
-    writer.update(change, call.respondAfterCommit(Map::of));
+    writer.update(call.getActor(), change, call.respondAfterCommit(Map::of));
   }
 
   private int authorizeNode(AdminCall call, int nodeId) {

@@ -6,7 +6,9 @@ import io.stretchlog.controller.state.RequestException;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
+import io.stretchlog.metadata.audit.AuditEvents;
 import io.stretchlog.metadata.wire.Wire;
+import io.stretchlog.metadata.wire.Wire.AuditEvent.Category;
 import io.stretchlog.transport.FeatureLevel;
 import java.util.HashSet;
 import java.util.List;
@@ -45,7 +47,7 @@ public final class ClusterStop {
   }
 
   /** Stops this controller last, because it must outlive the calls to the other nodes. */
-  public void stopNodes(MetadataImage image) {
+  public void stopNodes(MetadataImage image, long nowMillis) {
     call.runGuarded(() -> {
       call.requireAuthority(null);
       call.requireEmptyBody();
@@ -56,6 +58,10 @@ public final class ClusterStop {
                 .formatted(image.getFeatureLevel()));
       }
       LOGGER.warn("An operator stops the whole cluster");
+      AuditEvents.logEvent(
+          AuditEvents.create(Category.CHANGE, call.getActor(), "cluster.stop", "cluster", "")
+              .setTimeMillis(nowMillis)
+              .build());
       for (Node node : image.getNodes()) {
         stopOtherNode(node.nodeId(), node.state() != Node.State.DECOMMISSIONED);
       }

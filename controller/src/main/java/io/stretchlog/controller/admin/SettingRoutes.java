@@ -33,6 +33,7 @@ final class SettingRoutes {
     LiveSettingList.ChangeRequest request = call.parseBody(LiveSettingList.ChangeRequest.class);
     call.requireAuthority(request.region());
     writer.update(
+        call.getActor(),
         (image, delta) -> {
           if (image.getFeatureLevel() < FeatureLevel.LEVEL_2) {
             throw new RequestException(

@@ -76,6 +76,7 @@ public final class UpgradeFinalizer {
 
   private void advanceUpgrade(AdminCall call, long deadlineNanos) {
     writer.update(
+        call.getActor(),
         (image, delta) -> computeNextStep(image, delta, deadlineNanos),
         result -> {
           UpgradeStatus status = describeUpgrade(writer.getCommittedImage(), reports);

@@ -12,6 +12,7 @@ import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Permit;
+import io.stretchlog.metadata.audit.Actor;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.metadata.wire.Wire;
@@ -112,8 +113,9 @@ public final class PermitCoordinator {
   }
 
   /** See {@link PermitChanges#revokePermit}. */
-  public void revokePermit(long permitId, Consumer<ControllerResult> callback) {
+  public void revokePermit(Actor actor, long permitId, Consumer<ControllerResult> callback) {
     writer.update(
+        actor,
         (image, delta) -> {
           Permit permit = PermitChanges.requirePermit(image, permitId);
           PermitChanges.revokePermit(image, delta, permit, reports);
@@ -139,7 +141,7 @@ public final class PermitCoordinator {
           && permit.needsLastCheck()) {
         leases.renewLease(permit);
         // A process that has received SIGTERM never acknowledges a withdrawal.
-        runLastCheck(permit, true, callback);
+        runLastCheck(Actor.ofNode(process), permit, true, callback);
       } else if (!SignalledStops.needsPermit(image, process)) {
         callback.accept(result);
       } else if (SignalledStops.findRegionReservation(image, process.region()) != null) {
@@ -153,6 +155,7 @@ public final class PermitCoordinator {
   /** Records or renews the request of {@code process}, and answers with what it waits for. */
   private void requestOwnPermit(NodeInfo process, Consumer<ControllerResult> callback) {
     writer.update(
+        Actor.ofNode(process),
         (image, delta) -> requestPermit(image, delta, SignalledStops.createRequest(image, process)),
         result -> {
           Permit permit = writer.getCommittedImage().findOpenPermit(process.nodeId());
@@ -175,6 +178,7 @@ public final class PermitCoordinator {
         process.nodeId(),
         evidence ->
             writer.update(
+                Actor.ofNode(process),
                 (image, _) ->
                     decideLastCheck(image, SignalledStops.derivePermit(image, process), evidence),
                 callback));
@@ -184,20 +188,24 @@ public final class PermitCoordinator {
    * Runs the last check of a granted permit, and makes it {@code STOPPING}. Success tells the
    * caller to stop the node now, so every call is decided on new evidence.
    */
-  public void confirmPermit(long permitId, Consumer<ControllerResult> callback) {
+  public void confirmPermit(Actor actor, long permitId, Consumer<ControllerResult> callback) {
     Permit permit = PermitChanges.requirePermit(writer.getCommittedImage(), permitId);
     leases.renewLease(permit);
     requireGrant(permit, false);
-    runLastCheck(permit, false, callback);
+    runLastCheck(actor, permit, false, callback);
   }
 
   private void runLastCheck(
-      Permit granted, boolean overridesWithdrawal, Consumer<ControllerResult> callback) {
+      Actor actor,
+      Permit granted,
+      boolean overridesWithdrawal,
+      Consumer<ControllerResult> callback) {
     probeNode(
         writer.getCommittedImage(),
         granted.nodeId(),
         evidence ->
             writer.update(
+                actor,
                 (image, delta) -> {
                   Permit permit = PermitChanges.requirePermit(image, granted.permitId());
                   requireGrant(permit, overridesWithdrawal);

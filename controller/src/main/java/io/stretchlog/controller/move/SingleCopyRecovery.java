@@ -16,6 +16,7 @@ import io.stretchlog.metadata.MetadataCodec;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
+import io.stretchlog.metadata.audit.Actor;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
 import java.nio.charset.StandardCharsets;
@@ -61,6 +62,7 @@ public final class SingleCopyRecovery {
    * throw {@link RequestException}.
    */
   public void recoverPartitions(
+      Actor actor,
       RecoveryInfo.Request request,
       Consumer<RecoveryInfo> onSuccess,
       Consumer<ControllerResult> onFailure) {
@@ -108,11 +110,12 @@ public final class SingleCopyRecovery {
                         + " has gaps, which its release cannot recover; upgrade it first"));
             return;
           }
-          processPlan(request, image, candidates, onSuccess, onFailure);
+          processPlan(actor, request, image, candidates, onSuccess, onFailure);
         });
   }
 
   private void processPlan(
+      Actor actor,
       RecoveryInfo.Request request,
       MetadataImage image,
       List<RecoveryCandidate> candidates,
@@ -152,7 +155,7 @@ public final class SingleCopyRecovery {
                 status,
                 () ->
                     executeRecovery(
-                        broker, candidates, scope, () -> onSuccess.accept(info), onFailure),
+                        actor, broker, candidates, scope, () -> onSuccess.accept(info), onFailure),
                 onFailure);
           } else {
             onSuccess.accept(info);
@@ -212,6 +215,7 @@ public final class SingleCopyRecovery {
   }
 
   private void executeRecovery(
+      Actor actor,
       Node broker,
       List<RecoveryCandidate> candidates,
       RecoveryFence.Scope scope,
@@ -219,6 +223,7 @@ public final class SingleCopyRecovery {
       Consumer<ControllerResult> onFailure) {
     List<Wire.GroupCommand> commands = new ArrayList<>();
     writer.update(
+        actor,
         (image, delta) -> {
           BrokerLoads loads = new BrokerLoads(image, groupId -> 1);
           for (RecoveryCandidate candidate : candidates) {

@@ -2,6 +2,7 @@ package io.stretchlog.controller.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.stretchlog.controller.audit.AuditTrail;
 import io.stretchlog.metadata.MetadataCodec;
 import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
@@ -41,6 +42,8 @@ public final class MetadataStateMachine implements StateMachine, MetadataSource 
   /** The latest deltas, by base version. */
   private final TreeMap<Long, ByteString> recentDeltas = new TreeMap<>();
 
+  private final AuditTrail auditTrail = new AuditTrail();
+
   private long recentDeltaBytes;
   private MetadataImage image = MetadataImage.EMPTY;
   private long lastEntryId;
@@ -71,6 +74,10 @@ public final class MetadataStateMachine implements StateMachine, MetadataSource 
     return deltas.build();
   }
 
+  public AuditTrail getAuditTrail() {
+    return auditTrail;
+  }
+
   long getLastEntryId() {
     return lastEntryId;
   }
@@ -80,6 +87,11 @@ public final class MetadataStateMachine implements StateMachine, MetadataSource 
     Wire.ControllerEntry entry = parseEntry(index, command);
     if (entry.getBaseEntryId() != lastEntryId) {
       return REJECTED;
+    }
+    auditTrail.appendEvents(entry.getEventsList());
+    if (entry.getDelta().isEmpty()) {
+      lastEntryId = entry.getEntryId();
+      return APPLIED;
     }
     MetadataDelta delta = MetadataCodec.decodeDelta(entry.getDelta());
     recentDeltas.put(delta.baseVersion(), entry.getDelta());
@@ -103,7 +115,8 @@ public final class MetadataStateMachine implements StateMachine, MetadataSource 
 
   @Override
   public byte[] takeSnapshot() {
-    return Wire.ControllerEntry.newBuilder()
+    return auditTrail
+        .addToSnapshot(Wire.ControllerEntry.newBuilder())
         .setEntryId(lastEntryId)
         .setDelta(getSnapshot())
         .build()
@@ -118,6 +131,7 @@ public final class MetadataStateMachine implements StateMachine, MetadataSource 
   @Override
   public void installSnapshot(long appliedIndex, long snapshotIndex, byte[] snapshot) {
     Wire.ControllerEntry entry = parseEntry(snapshotIndex, snapshot);
+    auditTrail.restoreSnapshot(entry);
     recentDeltas.clear();
     recentDeltaBytes = 0;
     MetadataDelta delta = MetadataCodec.decodeDelta(entry.getDelta());

@@ -1,5 +1,6 @@
 package io.stretchlog.controller.state;
 
+import io.stretchlog.controller.audit.DeltaEvents;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.LeaseVersion;
@@ -7,11 +8,13 @@ import io.stretchlog.metadata.MetadataCodec;
 import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Partition;
+import io.stretchlog.metadata.audit.Actor;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.replication.api.ProposalCallback;
 import io.stretchlog.replication.api.ProposalFailure;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -80,33 +83,51 @@ public final class MetadataWriter {
             callback.accept(isConfirmed && !isClosed ? ControllerResult.SUCCESS : NOT_LEADER));
   }
 
-  /** Like {@link #update(BiConsumer, Consumer)}, for a change that is recomputed if it fails. */
+  /** Commits a decision of the controller, which is recomputed if it fails. */
   public void update(BiConsumer<MetadataImage, MetadataDelta.Builder> change) {
-    update(change, result -> {});
+    update(Actor.CONTROLLER, change, result -> {});
+  }
+
+  /**
+   * Commits {@code events}, which have their times, without a change of the metadata. Below feature
+   * level 2 they are discarded.
+   *
+   * @param callback runs in a later task
+   */
+  public void appendEvents(
+      List<Wire.AuditEvent.Builder> events, Consumer<ControllerResult> callback) {
+    MetadataImage image = getPendingImage();
+    try {
+      checkCapacity();
+    } catch (RequestException e) {
+      loop.execute(() -> callback.accept(e.toResult()));
+      return;
+    }
+    if (events.isEmpty() || !hasAuditTrail(image)) {
+      loop.execute(() -> callback.accept(ControllerResult.SUCCESS));
+    } else {
+      Wire.ControllerEntry.Builder entry = Wire.ControllerEntry.newBuilder();
+      events.forEach(entry::addEvents);
+      propose(entry, image, callback);
+    }
   }
 
   /**
    * Runs {@code change} on the pending image at once, and commits what it built. If it built
    * nothing, success is still reported only once the image that it saw is committed.
    *
+   * @param actor to whom the audit trail attributes the change, in the same log entry
    * @param change may throw {@link RequestException}
    * @param callback runs in a later task
    */
   public void update(
+      Actor actor,
       BiConsumer<MetadataImage, MetadataDelta.Builder> change,
       Consumer<ControllerResult> callback) {
     MetadataImage image = getPendingImage();
     MetadataDelta.Builder builder = new MetadataDelta.Builder(image);
     try {
-      if (isClosed) {
-        throw new RequestException(NOT_LEADER.error(), NOT_LEADER.message());
-      }
-      if (pendingWrites.size() >= MAX_PENDING_WRITES || pendingBytes >= MAX_PENDING_BYTES) {
-        throw new RequestException(
-            ControllerError.UNAVAILABLE,
-            "%d metadata changes of %d bytes are pending"
-                .formatted(pendingWrites.size(), pendingBytes));
-      }
+      checkCapacity();
       change.accept(image, builder);
     } catch (RequestException e) {
       loop.execute(() -> callback.accept(e.toResult()));
@@ -116,7 +137,7 @@ public final class MetadataWriter {
       if (image.getHistory().getBranchId() != branchId) {
         builder.startBranch(branchId);
       }
-      propose(image, LeaseVersion.buildDelta(image, builder), callback);
+      proposeDelta(actor, image, LeaseVersion.buildDelta(image, builder), callback);
     } else if (pendingWrites.isEmpty()) {
       loop.execute(() -> callback.accept(ControllerResult.SUCCESS));
     } else {
@@ -124,21 +145,46 @@ public final class MetadataWriter {
     }
   }
 
+  private void checkCapacity() {
+    if (isClosed) {
+      throw new RequestException(NOT_LEADER.error(), NOT_LEADER.message());
+    }
+    if (pendingWrites.size() >= MAX_PENDING_WRITES || pendingBytes >= MAX_PENDING_BYTES) {
+      throw new RequestException(
+          ControllerError.UNAVAILABLE,
+          "%d metadata changes of %d bytes are pending"
+              .formatted(pendingWrites.size(), pendingBytes));
+    }
+  }
+
+  private static boolean hasAuditTrail(MetadataImage image) {
+    return image.getFeatureLevel() >= FeatureLevel.LEVEL_2;
+  }
+
+  private void proposeDelta(
+      Actor actor, MetadataImage base, MetadataDelta delta, Consumer<ControllerResult> callback) {
+    MetadataImage image = base.apply(delta);
+    Wire.ControllerEntry.Builder entry =
+        Wire.ControllerEntry.newBuilder().setDelta(MetadataCodec.encodeDelta(delta));
+    if (hasAuditTrail(image)) {
+      DeltaEvents.describeDelta(base, delta, image, actor)
+          .forEach(event -> entry.addEvents(event.setTimeMillis(loop.currentTimeMillis())));
+    }
+    propose(entry, image, callback);
+  }
+
   private void propose(
-      MetadataImage base, MetadataDelta delta, Consumer<ControllerResult> callback) {
+      Wire.ControllerEntry.Builder entry,
+      MetadataImage resultingImage,
+      Consumer<ControllerResult> callback) {
     long baseEntryId = pendingWrites.isEmpty() ? state.getLastEntryId() : pendingEntryId;
-    pendingImage = base.apply(delta);
+    pendingImage = resultingImage;
     pendingEntryId = loop.getRandom().nextLong();
     Write write = new Write();
     write.callbacks.add(callback);
     pendingWrites.add(write);
     byte[] command =
-        Wire.ControllerEntry.newBuilder()
-            .setBaseEntryId(baseEntryId)
-            .setEntryId(pendingEntryId)
-            .setDelta(MetadataCodec.encodeDelta(delta))
-            .build()
-            .toByteArray();
+        entry.setBaseEntryId(baseEntryId).setEntryId(pendingEntryId).build().toByteArray();
     write.sizeBytes = command.length;
     pendingBytes += command.length;
     groups.proposeAsLeader(

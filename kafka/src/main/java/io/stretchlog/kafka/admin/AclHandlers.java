@@ -96,7 +96,10 @@ public final class AclHandlers {
     ResponseAssembler assembler = ResponseAssembler.createForController(request, response);
     if (!updates.isEmpty()) {
       assembler.addControllerCall(
-          callback -> controller.updateSettings(updates, List.of(), callback),
+          callback ->
+              controller
+                  .onBehalfOf(request.getActor())
+                  .updateSettings(updates, List.of(), callback),
           error ->
               validResults.forEach(result ->
                   result.setErrorCode(error.error().code()).setErrorMessage(error.message())));
@@ -152,7 +155,10 @@ public final class AclHandlers {
     }
     ResponseAssembler assembler = ResponseAssembler.createForController(request, response);
     assembler.addControllerCall(
-        callback -> controller.updateSettings(Map.of(), List.copyOf(removals), callback),
+        callback ->
+            controller
+                .onBehalfOf(request.getActor())
+                .updateSettings(Map.of(), List.copyOf(removals), callback),
         error ->
             response
                 .filterResults()

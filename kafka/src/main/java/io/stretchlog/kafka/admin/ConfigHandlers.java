@@ -178,8 +178,16 @@ public final class ConfigHandlers {
             resource
                 .configs()
                 .forEach(config -> putSetting(updates, config.name(), config.value()));
-            controller.alterTopicConfig(
-                topic.name(), updates, List.of(), Map.of(), true, body.validateOnly(), callback);
+            controller
+                .onBehalfOf(request.getActor())
+                .alterTopicConfig(
+                    topic.name(),
+                    updates,
+                    List.of(),
+                    Map.of(),
+                    true,
+                    body.validateOnly(),
+                    callback);
           },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
@@ -232,23 +240,25 @@ public final class ConfigHandlers {
         expectedValues.put(config.name(), topic.config().getString(TopicConfigKey.CLEANUP_POLICY));
       }
     }
-    controller.alterTopicConfig(
-        topic.name(),
-        updates,
-        removals,
-        expectedValues,
-        false,
-        ((IncrementalAlterConfigsRequest) request.getBody()).data().validateOnly(),
-        result -> {
-          // Each conflict means that another change has succeeded.
-          if (result.error() == ControllerError.CONFLICT
-              && !expectedValues.isEmpty()
-              && request.isConnected()) {
-            repeatAfterRefresh(() -> alterIncrementally(request, resource, callback), callback);
-          } else {
-            callback.accept(result);
-          }
-        });
+    controller
+        .onBehalfOf(request.getActor())
+        .alterTopicConfig(
+            topic.name(),
+            updates,
+            removals,
+            expectedValues,
+            false,
+            ((IncrementalAlterConfigsRequest) request.getBody()).data().validateOnly(),
+            result -> {
+              // Each conflict means that another change has succeeded.
+              if (result.error() == ControllerError.CONFLICT
+                  && !expectedValues.isEmpty()
+                  && request.isConnected()) {
+                repeatAfterRefresh(() -> alterIncrementally(request, resource, callback), callback);
+              } else {
+                callback.accept(result);
+              }
+            });
   }
 
   private void repeatAfterRefresh(Runnable call, Consumer<ControllerResult> onFailure) {

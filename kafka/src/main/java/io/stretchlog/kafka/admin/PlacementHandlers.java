@@ -79,13 +79,15 @@ public final class PlacementHandlers {
               if (replicas != null && replicas.isEmpty()) {
                 throw new InvalidReplicaAssignmentException("The replica list is empty");
               }
-              controller.reassignPartition(
-                  topic.name(),
-                  partition.partitionIndex(),
-                  replicas == null
-                      ? List.of()
-                      : convertToRaftOrder(request, topic.name(), partition),
-                  callback);
+              controller
+                  .onBehalfOf(request.getActor())
+                  .reassignPartition(
+                      topic.name(),
+                      partition.partitionIndex(),
+                      replicas == null
+                          ? List.of()
+                          : convertToRaftOrder(request, topic.name(), partition),
+                      callback);
             },
             error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
       }
@@ -167,7 +169,10 @@ public final class PlacementHandlers {
       response.replicaElectionResults().add(topicResult);
       for (int index : topic.partitions()) {
         assembler.addControllerCall(
-            callback -> controller.electPreferredLeader(topic.topic(), index, callback),
+            callback ->
+                controller
+                    .onBehalfOf(request.getActor())
+                    .electPreferredLeader(topic.topic(), index, callback),
             error -> {
               if (!isForAllPartitions || !error.is(Errors.ELECTION_NOT_NEEDED)) {
                 topicResult

@@ -128,13 +128,14 @@ public final class QuotaHandlers {
       }
       response.entries().add(result);
       assembler.addControllerCall(
-          callback -> alterQuotas(entry, body.validateOnly(), callback),
+          callback -> alterQuotas(request, entry, body.validateOnly(), callback),
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
     assembler.startParts();
   }
 
   private void alterQuotas(
+      KafkaRequest request,
       AlterClientQuotasRequestData.EntryData entry,
       boolean validateOnly,
       Consumer<ControllerResult> callback) {
@@ -168,7 +169,7 @@ public final class QuotaHandlers {
     if (validateOnly) {
       callback.accept(ControllerResult.SUCCESS);
     } else {
-      controller.updateSettings(updates, removals, callback);
+      controller.onBehalfOf(request.getActor()).updateSettings(updates, removals, callback);
     }
   }
 

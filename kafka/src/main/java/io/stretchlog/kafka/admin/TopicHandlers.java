@@ -81,7 +81,9 @@ public final class TopicHandlers {
             if (entries.size() > 1) {
               throw new InvalidRequestException("The request names the topic more than once");
             }
-            controller.createTopic(convertTopic(topic), body.validateOnly(), callback);
+            controller
+                .onBehalfOf(request.getActor())
+                .createTopic(convertTopic(topic), body.validateOnly(), callback);
           },
           error -> {
             result.setErrorCode(error.error().code()).setErrorMessage(error.message());
@@ -121,7 +123,7 @@ public final class TopicHandlers {
     if (route != null) {
       result.setTopicId(route.getTopicId()).setNumPartitions(route.getTopic().getPartitionCount());
     }
-    if (!request.isAuthorized(AclOperation.DESCRIBE_CONFIGS, ResourceType.TOPIC, topic.name())) {
+    if (!request.hasPermission(AclOperation.DESCRIBE_CONFIGS, ResourceType.TOPIC, topic.name())) {
       result.setTopicConfigErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
       return;
     }
@@ -159,7 +161,7 @@ public final class TopicHandlers {
               throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
             }
             result.setName(route.getName()).setTopicId(route.getTopicId());
-            controller.deleteTopic(route.getTopic().id(), callback);
+            controller.onBehalfOf(request.getActor()).deleteTopic(route.getTopic().id(), callback);
           },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
@@ -197,8 +199,10 @@ public final class TopicHandlers {
       assembler.addControllerCall(
           callback -> {
             AuthorizedOperations.requireTopicOperation(request, AclOperation.ALTER, topic.name());
-            controller.createPartitions(
-                topic.name(), topic.count(), assignments, body.validateOnly(), callback);
+            controller
+                .onBehalfOf(request.getActor())
+                .createPartitions(
+                    topic.name(), topic.count(), assignments, body.validateOnly(), callback);
           },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }

@@ -113,6 +113,7 @@ public final class UserHandlers {
       assembler.addControllerCall(
           callback ->
               alterUser(
+                  request,
                   name,
                   upsertions.getOrDefault(name, List.of()),
                   deletions.getOrDefault(name, List.of()),
@@ -123,6 +124,7 @@ public final class UserHandlers {
   }
 
   private void alterUser(
+      KafkaRequest request,
       String name,
       List<ScramCredentialUpsertion> upsertions,
       List<ScramCredentialDeletion> deletions,
@@ -159,7 +161,7 @@ public final class UserHandlers {
       }
       removals.add(ScramCredentials.formatKey(name, mechanism));
     }
-    controller.updateSettings(updates, removals, callback);
+    controller.onBehalfOf(request.getActor()).updateSettings(updates, removals, callback);
   }
 
   private static String formatCredential(

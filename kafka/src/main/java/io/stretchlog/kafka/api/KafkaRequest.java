@@ -1,5 +1,7 @@
 package io.stretchlog.kafka.api;
 
+import io.stretchlog.metadata.audit.Actor;
+import io.stretchlog.metadata.audit.DenialLog;
 import java.net.InetAddress;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -28,8 +30,23 @@ public interface KafkaRequest {
   /** Returns the region whose {@code client_cidrs} match the client, otherwise this broker's. */
   String getClientRegion();
 
+  /** Returns the client as the audit trail names it. */
+  default Actor getActor() {
+    return new Actor(getPrincipal().toString(), getClientAddress().getHostAddress());
+  }
+
   /** Returns whether the ACLs allow this request's principal the operation on the resource. */
-  boolean isAuthorized(AclOperation operation, ResourceType resourceType, String resourceName);
+  boolean hasPermission(AclOperation operation, ResourceType resourceType, String resourceName);
+
+  /** Like {@link #hasPermission}, for a check that refuses the request: a denial is logged. */
+  default boolean isAuthorized(AclOperation operation, ResourceType type, String resourceName) {
+    boolean isAllowed = hasPermission(operation, type, resourceName);
+    if (!isAllowed) {
+      DenialLog.logAuthorizationFailure(
+          getActor(), type + " " + resourceName, operation + " in " + getHeader().apiKey());
+    }
+    return isAllowed;
+  }
 
   /** Returns false once the connection has closed, so that a long wait can end early. */
   boolean isConnected();

@@ -98,7 +98,7 @@ final class ClientRequest implements KafkaRequest {
   }
 
   @Override
-  public boolean isAuthorized(
+  public boolean hasPermission(
       AclOperation operation, ResourceType resourceType, String resourceName) {
     return connection.isAuthorized(getPrincipal(), operation, resourceType, resourceName);
   }

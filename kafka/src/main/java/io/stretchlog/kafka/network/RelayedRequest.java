@@ -113,7 +113,7 @@ final class RelayedRequest implements KafkaRequest {
   }
 
   @Override
-  public boolean isAuthorized(AclOperation operation, ResourceType type, String name) {
+  public boolean hasPermission(AclOperation operation, ResourceType type, String name) {
     return connection.getOrigin().isAuthorized(principal, operation, type, name);
   }
 

@@ -2,6 +2,7 @@ package io.stretchlog.kafka.network;
 
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.security.Authentication;
+import io.stretchlog.metadata.audit.DenialLog;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
@@ -41,6 +42,8 @@ final class SaslHandlers {
 
   private static void handleFailure(KafkaRequest request, Throwable error) {
     if (error instanceof AuthenticationException) {
+      DenialLog.logAuthenticationFailure(
+          request.getActor(), "SASL", String.valueOf(error.getMessage()));
       request.runWhenSent(() -> request.getConnection().close("authentication failed"));
       request.respond(
           new SaslAuthenticateResponseData()

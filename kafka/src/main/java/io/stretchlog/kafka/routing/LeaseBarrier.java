@@ -150,7 +150,7 @@ public final class LeaseBarrier {
             ? ResourceType.TRANSACTIONAL_ID
             : ResourceType.GROUP;
     return (body.coordinatorKeys().isEmpty() ? List.of(body.key()) : body.coordinatorKeys())
-        .stream().allMatch(key -> request.isAuthorized(AclOperation.DESCRIBE, type, key));
+        .stream().allMatch(key -> request.hasPermission(AclOperation.DESCRIBE, type, key));
   }
 
   /** Every client retries after a disconnection, while many APIs have no error that all retry. */

@@ -180,7 +180,7 @@ public final class MetadataHandlers {
   }
 
   private Errors checkTopic(KafkaRequest request, String name, @Nullable TopicRoute route) {
-    if (!canDescribe(request, name)) {
+    if (!request.isAuthorized(AclOperation.DESCRIBE, ResourceType.TOPIC, name)) {
       return Errors.TOPIC_AUTHORIZATION_FAILED;
     }
     if (route != null) {
@@ -193,7 +193,7 @@ public final class MetadataHandlers {
   }
 
   private static boolean canDescribe(KafkaRequest request, String topicName) {
-    return request.isAuthorized(AclOperation.DESCRIBE, ResourceType.TOPIC, topicName);
+    return request.hasPermission(AclOperation.DESCRIBE, ResourceType.TOPIC, topicName);
   }
 
   private void handleDescribeCluster(KafkaRequest request) {

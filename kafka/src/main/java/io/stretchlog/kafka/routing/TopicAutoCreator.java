@@ -6,6 +6,7 @@ import io.stretchlog.metadata.ControllerClient;
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.TopicConfigKey;
+import io.stretchlog.metadata.audit.Actor;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.transport.EventLoop;
@@ -67,7 +68,9 @@ public final class TopicAutoCreator {
     }
     if (tryAddPendingName(name)) {
       NewTopic topic = new NewTopic(name, -1, -1, List.of(), configs);
-      loop.execute(() -> controller.createTopic(topic, false, _ -> removePendingName(name)));
+      Actor actor = request.getActor();
+      loop.execute(() ->
+          controller.onBehalfOf(actor).createTopic(topic, false, _ -> removePendingName(name)));
     }
     return Errors.LEADER_NOT_AVAILABLE;
   }

@@ -47,7 +47,7 @@ public final class AuthorizedOperations {
   }
 
   public static boolean canCreateTopic(KafkaRequest request, String topicName) {
-    return request.isAuthorized(CREATE, ResourceType.CLUSTER, Resource.CLUSTER_NAME)
+    return request.hasPermission(CREATE, ResourceType.CLUSTER, Resource.CLUSTER_NAME)
         || request.isAuthorized(CREATE, ResourceType.TOPIC, topicName);
   }
 
@@ -71,7 +71,7 @@ public final class AuthorizedOperations {
   private static int encodeOperations(
       KafkaRequest request, List<AclOperation> operations, ResourceType type, String name) {
     return operations.stream()
-        .filter(operation -> request.isAuthorized(operation, type, name))
+        .filter(operation -> request.hasPermission(operation, type, name))
         .mapToInt(operation -> 1 << operation.code())
         .sum();
   }

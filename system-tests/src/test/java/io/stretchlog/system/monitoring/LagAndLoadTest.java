@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import io.stretchlog.admin.AdminClient;
+import io.stretchlog.admin.AdminException;
+import io.stretchlog.admin.EventList;
 import io.stretchlog.admin.GroupInfo;
 import io.stretchlog.admin.GroupInfo.PartitionLag;
 import io.stretchlog.admin.GroupList;
@@ -14,6 +16,7 @@ import io.stretchlog.admin.TrafficInfo;
 import io.stretchlog.local.ClusterAdmin;
 import io.stretchlog.local.LocalCluster;
 import io.stretchlog.local.LocalOptions;
+import io.stretchlog.metadata.audit.AuditEvent;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -23,6 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -38,7 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Consumer lag and traffic on real processes, with region c cut off. */
+/** Consumer lag, traffic and the audit trail on real processes, with region c cut off. */
 class LagAndLoadTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String STALLED_GROUP = "<img src=x> a/b+c?%20\n\"größe\"";
@@ -97,6 +103,54 @@ class LagAndLoadTest {
     });
     assertThatThrownBy(() -> admin.call(client -> client.getGroup("missing")))
         .hasMessageContaining("does not exist");
+  }
+
+  @Test
+  void auditTrailNamesTheChangesAndTheLostRegion() throws Exception {
+    TopicPartition partition = new TopicPartition("audited", 0);
+    try (var client = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers("b")))) {
+      client.createTopics(List.of(new NewTopic("audited", 1, (short) 3))).all().get();
+      client.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(0))).all().get();
+      client
+          .alterConsumerGroupOffsets("audited", Map.of(partition, new OffsetAndMetadata(0)))
+          .all()
+          .get();
+      client.deleteConsumerGroups(List.of("audited")).all().get();
+    }
+    admin.deleteTopic("audited");
+    assertThatThrownBy(() -> admin.run(client -> client.decommissionBroker(99)))
+        .isInstanceOf(AdminException.class);
+
+    waitUntilAsserted(() -> {
+      EventList list = admin.call(client -> client.listEvents(null));
+      assertThat(list.events())
+          .filteredOn(event -> event.subject().equals("audited"))
+          .allMatch(event -> event.address().startsWith("127."))
+          .extracting(AuditEvent::action, event -> event.principal().split(":", -1)[0])
+          .contains(
+              tuple("topic.create", "User"),
+              tuple("records.delete", "User"),
+              tuple("offsets.set", "User"),
+              tuple("group.delete", "User"),
+              tuple("topic.delete", "admin"));
+      assertThat(list.events())
+          .extracting(AuditEvent::subject, AuditEvent::outcome)
+          .contains(
+              tuple("orders", "ok"),
+              tuple(STALLED_GROUP, "ok"),
+              tuple("POST /v1/brokers/99/decommission", "NOT_FOUND"));
+      assertThat(list.states())
+          .extracting(AuditEvent::subject, AuditEvent::action)
+          .contains(tuple("region a", "region.up"), tuple("region c", "region.down"));
+    });
+    try (AdminClient isolated = AdminClient.createForOperator(cluster.readConfig(), "c")) {
+      EventList list = isolated.listEvents(null);
+      assertThat(list.isStale()).isTrue();
+      assertThat(list.events())
+          .map(AuditEvent::subject)
+          .contains("orders")
+          .doesNotContain("audited");
+    }
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@
 
 import { HISTORY_MILLIS, drawChart, drawTopology } from "./charts.js";
 import { createBadge, setContent } from "./dom.js";
+import { createEvents, createStates } from "./events.js";
 import { formatCount, formatMillis } from "./format.js";
 import { TRAFFIC_LISTS, createGroups, createTraffic } from "./load.js";
 import { computeLatencyMillis, computeVerdict, listBrokers, sumCounter } from "./model.js";
@@ -83,7 +84,9 @@ function renderStatus(status, moves) {
   setContent("brokers", panels.createBrokers(status));
 }
 
-function renderLoad(groups, traffic) {
+function renderLoad(groups, traffic, events) {
+  setContent("events", createEvents(events));
+  setContent("states", createStates(events, Date.now()));
   setContent("groups", createGroups(groups));
   for (const listName of TRAFFIC_LISTS) {
     setContent(`busiest-${listName}`, createTraffic(traffic, listName));
@@ -94,7 +97,7 @@ function renderLoad(groups, traffic) {
 async function pollLoad() {
   if (performance.now() >= nextLoadPollMillis && !document.hidden) {
     nextLoadPollMillis = performance.now() + LOAD_POLL_INTERVAL_MILLIS;
-    renderLoad(...await Promise.all(["v1/groups", "v1/traffic"].map((path) => fetchJson(path).catch(() => null))));
+    renderLoad(...await Promise.all(["v1/groups", "v1/traffic", "v1/events"].map((path) => fetchJson(path).catch(() => null))));
   }
 }
 
@@ -107,7 +110,7 @@ function renderFailure(error) {
   for (const panel of ["permits", "risks", "moves"]) {
     setContent(panel, panels.createStaleNote());
   }
-  renderLoad(null, null);
+  renderLoad(null, null, null);
   const age = lastAnswerTime ? `The figures below are from ${lastAnswerTime.toLocaleTimeString()}. ` : "";
   renderVerdict({
     tone: "unknown",

@@ -1,0 +1,39 @@
+// The panels of the audit trail. Each takes null if the controller could not answer.
+
+import { createNote, createTable } from "./dom.js";
+import { formatSeconds } from "./format.js";
+
+const MAX_ROW_COUNT = 50;
+
+function formatTime(event) {
+  return new Date(event.time).toLocaleString();
+}
+
+export function createEvents(list) {
+  if (!list) {
+    return createNote("Unknown. This needs a finalized upgrade.");
+  }
+  return createTable(list.events.slice(0, MAX_ROW_COUNT), [
+    ["Time", formatTime],
+    ["Action", (event) => event.action],
+    ["Subject", (event) => event.subject, "text"],
+    ["Principal", (event) => event.principal, "text"],
+    ["Address", (event) => event.address],
+    ["Outcome", (event) => event.outcome],
+    ["Details", (event) => event.details, "text"],
+  ]);
+}
+
+/** Says since when each region, and each node that is not up, has had its state. */
+export function createStates(list, nowMillis) {
+  if (!list || list.isStale) {
+    return createNote("Unknown. This needs a controller leader and a finalized upgrade.");
+  }
+  const isRegion = (state) => state.action.startsWith("region.");
+  return createTable([...list.states.filter(isRegion), ...list.states.filter((state) => !isRegion(state) && !["node.up", "node.removed"].includes(state.action))], [
+    ["Subject", (state) => state.subject, "text"],
+    ["State", (state) => state.action.split(".")[1]],
+    ["Since", formatTime],
+    ["For", (state) => formatSeconds((nowMillis - Date.parse(state.time)) / 1000), "number"],
+  ]);
+}

@@ -1,0 +1,41 @@
+package io.stretchlog.metadata.audit;
+
+import io.stretchlog.metadata.wire.Wire;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** Bounds the rate of events about refused requests, which any client can cause. Thread-safe. */
+public final class RefusalThrottle {
+  static final int MAX_EVENTS_PER_WINDOW = 100;
+  private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Set<List<Object>> admittedKeys = new HashSet<>();
+  private long windowStartNanos;
+  private long omittedCount;
+
+  /**
+   * Returns {@code event}, with the number of omitted ones in its details, or nothing if the
+   * current window is full or has an event with the same actor, action, subject and error.
+   */
+  public synchronized Optional<Wire.AuditEvent.Builder> admitEvent(
+      Wire.AuditEvent.Builder event, long nowNanos) {
+    if (admittedKeys.isEmpty() || nowNanos - windowStartNanos >= WINDOW_NANOS) {
+      admittedKeys.clear();
+      windowStartNanos = nowNanos;
+    }
+    if (admittedKeys.size() == MAX_EVENTS_PER_WINDOW
+        || !admittedKeys.add(
+            List.of(event.getActor(), event.getAction(), event.getSubject(), event.getError()))) {
+      omittedCount++;
+      return Optional.empty();
+    }
+    if (omittedCount > 0) {
+      event.setDetails(event.getDetails() + " (" + omittedCount + " earlier refusals omitted)");
+      omittedCount = 0;
+    }
+    return Optional.of(event);
+  }
+}
