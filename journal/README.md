@@ -46,6 +46,7 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [kubernetes-webhook](kubernetes-webhook.md): The admission webhook
 - [lag-and-load](lag-and-load.md): Consumer lag and the busiest clients
 - [lagging-consumers](lagging-consumers.md): Consumers that were behind without a fault
+- [latency-stages](latency-stages.md): Splitting produce latency
 - [leader-placement](leader-placement.md): Where leaders go
 - [link-compression](link-compression.md): Compression of peer links
 - [live-settings](live-settings.md): Live settings

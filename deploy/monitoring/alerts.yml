@@ -87,6 +87,18 @@ groups:
           summary: 'Traffic from region {{ $labels.from_region }} to {{ $labels.to_region }} runs through the third region'
           description: 'The direct link is cut. Latency is higher, and both other links carry its traffic.'
 
+      - alert: StretchlogLinkStalling
+        expr: |
+          histogram_quantile(0.99, sum by (region, to_region, le) (rate(stretchlog_link_probe_duration_seconds_bucket[5m])))
+            > 4 * histogram_quantile(0.5, sum by (region, to_region, le) (rate(stretchlog_link_probe_duration_seconds_bucket[5m])))
+            > 0.1
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: 'The link from region {{ $labels.region }} to {{ $labels.to_region }} stalls replication'
+          description: 'Its p99 round trip is over 4 times its median, as with packet loss. Run "stretchlog latency".'
+
       - alert: StretchlogPermitStuck
         expr: max(stretchlog_cluster_oldest_permit_age_seconds) > 1800
         for: 1m

@@ -158,6 +158,35 @@ tests:
               summary: 'Traffic from region a to b runs through the third region'
               description: 'The direct link is cut. Latency is higher, and both other links carry its traffic.'
 
+  - name: StretchlogLinkStalling
+    interval: 10s
+    input_series:
+      - series: stretchlog_link_probe_duration_seconds_bucket{role="broker",region="a",node_id="1",to_region="b",le="0.025"}
+        values: 0+95x120
+      - series: stretchlog_link_probe_duration_seconds_bucket{role="broker",region="a",node_id="1",to_region="b",le="0.2"}
+        values: 0+95x120
+      - series: stretchlog_link_probe_duration_seconds_bucket{role="broker",region="a",node_id="1",to_region="b",le="0.25"}
+        values: 0+100x120
+      - series: stretchlog_link_probe_duration_seconds_bucket{role="broker",region="a",node_id="1",to_region="b",le="+Inf"}
+        values: 0+100x120
+      - series: stretchlog_link_probe_duration_seconds_bucket{role="broker",region="a",node_id="1",to_region="c",le="0.025"}
+        values: 0+100x120
+      - series: stretchlog_link_probe_duration_seconds_bucket{role="broker",region="a",node_id="1",to_region="c",le="0.2"}
+        values: 0+100x120
+      - series: stretchlog_link_probe_duration_seconds_bucket{role="broker",region="a",node_id="1",to_region="c",le="0.25"}
+        values: 0+100x120
+      - series: stretchlog_link_probe_duration_seconds_bucket{role="broker",region="a",node_id="1",to_region="c",le="+Inf"}
+        values: 0+100x120
+    alert_rule_test:
+      - { alertname: StretchlogLinkStalling, eval_time: 300s, exp_alerts: [] }
+      - alertname: StretchlogLinkStalling
+        eval_time: 900s
+        exp_alerts:
+          - exp_labels: { severity: "warning", region: "a", to_region: "b" }
+            exp_annotations:
+              summary: 'The link from region a to b stalls replication'
+              description: 'Its p99 round trip is over 4 times its median, as with packet loss. Run "stretchlog latency".'
+
   - name: StretchlogPermitStuck
     interval: 10s
     input_series:

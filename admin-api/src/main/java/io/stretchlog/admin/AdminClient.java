@@ -153,6 +153,16 @@ public final class AdminClient implements AutoCloseable {
     return send("GET", EventList.PATH + suffix, null, EventList.class);
   }
 
+  /** Returns this controller's own view, which needs no leader. */
+  public LatencyInfo getLatency() throws IOException {
+    return send("GET", LatencyInfo.PATH, null, LatencyInfo.class);
+  }
+
+  /** Returns this controller's own view, which needs no leader. */
+  public StatusHistory getHistory() throws IOException {
+    return send("GET", StatusHistory.PATH, null, StatusHistory.class);
+  }
+
   public LiveSettingList listSettings() throws IOException {
     return send("GET", LiveSettingList.PATH, null, LiveSettingList.class);
   }

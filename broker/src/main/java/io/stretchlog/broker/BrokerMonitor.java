@@ -11,23 +11,17 @@ import io.stretchlog.monitoring.NodeMetrics;
 import io.stretchlog.partition.PartitionStats;
 import io.stretchlog.partition.backfill.BackfillStats;
 import io.stretchlog.transport.CompressionStats;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A broker's metrics and readiness, and the traffic figures in its reports to the controllers.
  * Create and use it on the loop.
  */
 final class BrokerMonitor implements MonitoringEndpoints.Source {
-  /** Dense around the round trips between regions, where a healthy cluster's percentiles lie. */
-  private static final int[] PRODUCE_BOUNDS_MILLIS = {
-    2, 5, 10, 15, 20, 22, 25, 27, 30, 32, 35, 37, 40, 42, 45, 47, 50, 52, 55, 60, 65, 70, 75, 85,
-    100, 125, 150, 200, 250, 350, 500, 750, 1000, 2500, 5000
-  };
-
   /** Followed by a bucket's lower and upper bound in milliseconds, as in {@code 20-25}. */
   private static final String LATENCY_COUNTER_PREFIX = "produceLatencyMillis.";
 
@@ -45,11 +39,7 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
   private final GroupService groups;
   private final NodeMetrics nodeMetrics;
   private final TrafficWindow traffic = new TrafficWindow();
-  private final LatencyHistogram produceLatency =
-      new LatencyHistogram(
-          "produce_duration_seconds",
-          "Time from the start of a successful Produce request to its acknowledgement.",
-          Arrays.stream(PRODUCE_BOUNDS_MILLIS).asDoubleStream().toArray());
+  private final LatencyMonitor latency;
   private volatile boolean isListening;
 
   /** The bytes that backfill had copied when the broker last had no gap. */
@@ -62,7 +52,12 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
     this.groups = groups;
     nodeMetrics =
         new NodeMetrics(runtime.getStorage(), runtime.getTransport(), node.getReplication());
-    kafka.setProduceLatencyObserver(produceLatency::recordNanos);
+    latency = new LatencyMonitor(runtime.getTransport(), nodeMetrics.getWalLatency());
+    kafka.setProduceLatencyObserver(latency.getCommitLatency()::recordNanos);
+    kafka.getListener().setQueueTimeObserver(latency.getQueueLatency()::recordNanos);
+    node.getGroups().getHealth().setRoundTripObserver(latency::recordRoundTrip);
+    node.getAgent()
+        .addReportSource(report -> latency.extendReport(report, runtime.getLoop().nanoTime()));
     node.getAgent().addCounterSource(this::addTraffic);
     node.getAgent().addCounterSource(this::addBackfillProgress);
   }
@@ -104,7 +99,7 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
 
   private void writeClients(MetricWriter writer, KafkaService.Stats stats) {
     ProduceHandler.Stats produce = stats.produce();
-    writer.addHistogram(produceLatency);
+    latency.writeMetrics(writer);
     writer.addCounter(
         "produced_records", "Acknowledged records.", produce.acknowledgedRecordCount());
     writer.addCounter(
@@ -205,7 +200,7 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
         runtime.getTransport().getStats().crossRegionSentBytes()
             - compression.inputBytes()
             + compression.outputBytes());
-    long[] bucketCounts = produceLatency.copyCounts();
+    long[] bucketCounts = latency.getCommitLatency().copyCounts();
     for (int index = 0; index < bucketCounts.length; index++) {
       totals.put(formatBucketName(index), bucketCounts[index]);
     }
@@ -222,11 +217,12 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
   }
 
   /** The bucket without an upper bound is named by its lower bound twice. */
-  private static String formatBucketName(int index) {
+  private String formatBucketName(int index) {
+    LatencyHistogram histogram = latency.getCommitLatency();
     return LATENCY_COUNTER_PREFIX
-        + (index == 0 ? 0 : PRODUCE_BOUNDS_MILLIS[index - 1])
+        + (index == 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(histogram.getBoundNanos(index - 1)))
         + "-"
-        + PRODUCE_BOUNDS_MILLIS[Math.min(index, PRODUCE_BOUNDS_MILLIS.length - 1)];
+        + TimeUnit.NANOSECONDS.toMillis(histogram.getBoundNanos(index));
   }
 
   private void addBackfillProgress(Map<String, Long> counters) {

@@ -20,7 +20,11 @@ final class TrafficWindow {
     }
 
     long computeRatePerSecond(String name) {
-      return durationNanos == 0 ? 0 : Math.round(getAmount(name) * 1e9 / durationNanos);
+      return Math.round(computeExactRatePerSecond(name));
+    }
+
+    double computeExactRatePerSecond(String name) {
+      return durationNanos == 0 ? 0 : getAmount(name) * 1e9 / durationNanos;
     }
   }
 

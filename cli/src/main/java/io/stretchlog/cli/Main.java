@@ -40,6 +40,7 @@ public final class Main {
           TopicCommand.class,
           GroupCommand.class,
           TopCommand.class,
+          LatencyCommand.class,
           EventsCommand.class,
           BrokerCommand.class,
           RollingRestartCommand.class,

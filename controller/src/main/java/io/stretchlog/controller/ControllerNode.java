@@ -3,6 +3,8 @@ package io.stretchlog.controller;
 import io.stretchlog.admin.ClusterStatus;
 import io.stretchlog.admin.ClusterStopInfo;
 import io.stretchlog.admin.ControllerRecoveryInfo;
+import io.stretchlog.admin.LatencyInfo;
+import io.stretchlog.admin.StatusHistory;
 import io.stretchlog.admin.UpgradeStatus;
 import io.stretchlog.agent.ControllerChannel;
 import io.stretchlog.agent.FeatureLevelTracker;
@@ -21,6 +23,8 @@ import io.stretchlog.controller.admin.NewPartitions;
 import io.stretchlog.controller.admin.StatusBuilder;
 import io.stretchlog.controller.admin.UpgradeFinalizer;
 import io.stretchlog.controller.gate.Prober;
+import io.stretchlog.controller.inspection.HistorySampler;
+import io.stretchlog.controller.inspection.StageLatencies;
 import io.stretchlog.controller.lease.LeaseSurveyor;
 import io.stretchlog.controller.lease.StoredLeaseVersion;
 import io.stretchlog.controller.state.MetadataPublisher;
@@ -75,6 +79,7 @@ public final class ControllerNode {
   private final StatusBuilder status;
   private final InspectionRoutes inspection;
   private final EventRoutes events;
+  private final HistorySampler history;
   private final CoalescedRead staleStatusRead;
   private final ControllerChannel controllers;
   private final NodeAgent agent;
@@ -122,6 +127,7 @@ public final class ControllerNode {
         new StatusBuilder(
             options.clusterId(), local.nodeId(), state, reports, new NewPartitions(loop, state));
     inspection = new InspectionRoutes(loop, transport, state, reports);
+    history = new HistorySampler(loop, state::getImage, reports::getReports);
     staleStatusRead =
         new CoalescedRead(loop, () -> status.buildStatus(Groups.NO_NODE, true, _ -> List.of()));
     controllers = NodeAgent.createChannel(loop, transport, options.agent());
@@ -173,6 +179,7 @@ public final class ControllerNode {
     // the gate.
     groups.setPreferredLeader(GROUP_ID, Groups.NO_NODE);
     agent.start();
+    history.start();
   }
 
   /** May be called on any thread. */
@@ -241,11 +248,9 @@ public final class ControllerNode {
       return;
     }
     boolean isRead = request.getMethod().equals("GET");
-    if (isRead && request.getPath().equals(UpgradeStatus.PATH)) {
-      // Answered locally, because the leader may run the previous release.
-      callback.accept(
-          AdminCall.encodeSuccess(UpgradeFinalizer.describeUpgrade(state.getImage(), reports))
-              .build());
+    Object localView = isRead ? findLocalView(request.getPath()) : null;
+    if (localView != null) {
+      callback.accept(AdminCall.encodeSuccess(localView).build());
       return;
     }
     if (isRead && EventRoutes.matchesPath(request.getPath())) {
@@ -263,6 +268,17 @@ public final class ControllerNode {
             callback.accept(response);
           }
         });
+  }
+
+  /** Every controller gets the nodes' reports, and the leader may run the previous release. */
+  private @Nullable Object findLocalView(String path) {
+    return switch (path) {
+      case UpgradeStatus.PATH -> UpgradeFinalizer.describeUpgrade(state.getImage(), reports);
+      case LatencyInfo.PATH ->
+          StageLatencies.describeLatency(state.getImage(), reports.getReports());
+      case StatusHistory.PATH -> history.getHistory();
+      default -> null;
+    };
   }
 
   private void handleRequest(

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -373,6 +374,11 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
   private int getUsualLoopLevel() {
     return Math.max(
         peers.getPeerLevel(PeerFlags.LOOP_LATENCY), peers.getNeighborLevel(PeerFlags.LOOP_LATENCY));
+  }
+
+  /** Passes each probe's round trip in nanoseconds. Probes queue behind replicated data. */
+  public void setRoundTripObserver(ObjLongConsumer<NodeInfo> observer) {
+    prober.setRoundTripObserver(observer);
   }
 
   private boolean isIsolated(long nowNanos) {

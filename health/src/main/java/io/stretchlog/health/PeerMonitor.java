@@ -187,9 +187,12 @@ final class PeerMonitor {
     load.recordProbe(sentBytes);
   }
 
-  void onProbeResponse(long nowNanos) {
+  /** Returns the probe's round trip, or -1 if none was outstanding. */
+  long onProbeResponse(long nowNanos) {
+    long roundTripNanos = probes.getPendingAgeNanos(nowNanos);
     probes.recordResponse(getPathNanos(), nowNanos);
     load.recordResponse();
+    return roundTripNanos;
   }
 
   /** Updates the suspicion of a peer in this region, whose other faults the other regions judge. */

@@ -34,6 +34,11 @@ final class ProbeHistory {
     unansweredSendNanos.addLong(nowNanos);
   }
 
+  /** Returns the age of the oldest unanswered probe, or -1. */
+  long getPendingAgeNanos(long nowNanos) {
+    return unansweredSendNanos.isEmpty() ? -1 : nowNanos - unansweredSendNanos.peekLong();
+  }
+
   void recordResponse(long baselineNanos, long nowNanos) {
     if (!unansweredSendNanos.isEmpty()) {
       lastLagNanos = getPendingLagNanos(baselineNanos, nowNanos);

@@ -6,6 +6,7 @@ import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 
 /** Sends and answers the probes, which take the path of writes. Confined to the core loop. */
 final class Prober {
@@ -18,6 +19,7 @@ final class Prober {
   private final LoopWatcher otherLoops;
   private final LongSupplier clock;
   private long lastRingProbeNanos;
+  private ObjLongConsumer<NodeInfo> roundTripObserver = (_, _) -> {};
 
   /** {@code clock} returns the time that the peers' monitors use, in nanoseconds. */
   Prober(
@@ -32,6 +34,10 @@ final class Prober {
     this.otherLoops = otherLoops;
     this.clock = clock;
     transport.registerHandler(Service.HEALTH_PROBE, HealthProbe.parser(), this::handleProbe);
+  }
+
+  void setRoundTripObserver(ObjLongConsumer<NodeInfo> observer) {
+    roundTripObserver = observer;
   }
 
   /** Call it once per tick. Only a broker that serves clients probes its own region. */
@@ -55,7 +61,10 @@ final class Prober {
 
   private void handleProbe(NodeInfo peer, HealthProbe probe) {
     if (probe.getIsResponse()) {
-      peers.getOrCreate(peer).onProbeResponse(clock.getAsLong());
+      long roundTripNanos = peers.getOrCreate(peer).onProbeResponse(clock.getAsLong());
+      if (roundTripNanos >= 0) {
+        roundTripObserver.accept(peer, roundTripNanos);
+      }
     } else {
       otherLoops.respondWhenCaughtUp(
           peer.nodeId(),

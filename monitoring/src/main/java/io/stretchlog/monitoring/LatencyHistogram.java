@@ -1,10 +1,11 @@
 package io.stretchlog.monitoring;
 
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
-import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.Arrays;
+import java.util.concurrent.atomic.DoubleAdder;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Counts durations in fixed buckets. Thread-safe. */
 public final class LatencyHistogram {
@@ -13,9 +14,9 @@ public final class LatencyHistogram {
   private final long[] upperBoundsNanos;
 
   /** Not cumulative. The last element counts the durations above every bound. */
-  private final long[] counts;
+  private final LongAdder[] counts;
 
-  private double totalNanos;
+  private final DoubleAdder totalNanos = new DoubleAdder();
 
   /** {@code upperBoundsMillis} are inclusive and ascending. */
   public LatencyHistogram(String name, String help, double... upperBoundsMillis) {
@@ -23,21 +24,35 @@ public final class LatencyHistogram {
     this.help = help;
     upperBoundsNanos =
         Arrays.stream(upperBoundsMillis).mapToLong(millis -> Math.round(millis * 1e6)).toArray();
-    counts = new long[upperBoundsNanos.length + 1];
+    counts = new LongAdder[upperBoundsNanos.length + 1];
+    Arrays.setAll(counts, _ -> new LongAdder());
   }
 
-  public synchronized void recordNanos(long durationNanos) {
+  public void recordNanos(long durationNanos) {
     int index = Arrays.binarySearch(upperBoundsNanos, durationNanos);
-    counts[index < 0 ? -index - 1 : index]++;
-    totalNanos += (double) durationNanos;
+    counts[index < 0 ? -index - 1 : index].increment();
+    totalNanos.add((double) durationNanos);
   }
 
   /** Returns one count per bound, and a last one for the longer durations. */
-  public synchronized long[] copyCounts() {
-    return counts.clone();
+  public long[] copyCounts() {
+    return Arrays.stream(counts).mapToLong(LongAdder::sum).toArray();
   }
 
-  synchronized HistogramSnapshot createSnapshot(Labels labels) {
+  /** Returns the upper bound of bucket {@code index}; for the last bucket, its lower bound. */
+  public long getBoundNanos(int index) {
+    return upperBoundsNanos[Math.min(index, upperBoundsNanos.length - 1)];
+  }
+
+  String getName() {
+    return name;
+  }
+
+  String getHelp() {
+    return help;
+  }
+
+  HistogramDataPointSnapshot createDataPoint(Labels labels) {
     double[] upperBoundsSeconds = new double[counts.length];
     Arrays.setAll(
         upperBoundsSeconds,
@@ -45,15 +60,10 @@ public final class LatencyHistogram {
             index < upperBoundsNanos.length
                 ? upperBoundsNanos[index] / 1e9
                 : Double.POSITIVE_INFINITY);
-    return HistogramSnapshot.builder()
-        .name(MetricWriter.PREFIX + name)
-        .help(help)
-        .dataPoint(
-            HistogramDataPointSnapshot.builder()
-                .classicHistogramBuckets(ClassicHistogramBuckets.of(upperBoundsSeconds, counts))
-                .sum(totalNanos / 1e9)
-                .labels(labels)
-                .build())
+    return HistogramDataPointSnapshot.builder()
+        .classicHistogramBuckets(ClassicHistogramBuckets.of(upperBoundsSeconds, copyCounts()))
+        .sum(totalNanos.sum() / 1e9)
+        .labels(labels)
         .build();
   }
 }

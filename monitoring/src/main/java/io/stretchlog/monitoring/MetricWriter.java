@@ -4,6 +4,7 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ public final class MetricWriter {
   private final Labels nodeLabels;
   private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
   private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
+  private final Map<String, HistogramSnapshot.Builder> histograms = new HashMap<>();
   private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
 
   MetricWriter(Labels nodeLabels) {
@@ -51,13 +53,18 @@ public final class MetricWriter {
                 .build());
   }
 
-  public void addHistogram(LatencyHistogram histogram) {
-    snapshots.metricSnapshot(histogram.createSnapshot(nodeLabels));
+  public void addHistogram(LatencyHistogram histogram, String... labels) {
+    histograms
+        .computeIfAbsent(
+            histogram.getName(),
+            name -> HistogramSnapshot.builder().name(PREFIX + name).help(histogram.getHelp()))
+        .dataPoint(histogram.createDataPoint(nodeLabels.merge(Labels.of(labels))));
   }
 
   MetricSnapshots buildSnapshots() {
     gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
     counters.values().forEach(counter -> snapshots.metricSnapshot(counter.build()));
+    histograms.values().forEach(histogram -> snapshots.metricSnapshot(histogram.build()));
     return snapshots.build();
   }
 }

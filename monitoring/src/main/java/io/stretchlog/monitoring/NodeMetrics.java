@@ -37,6 +37,10 @@ public final class NodeMetrics {
     storage.setWalWriteObserver(walLatency::recordNanos);
   }
 
+  public LatencyHistogram getWalLatency() {
+    return walLatency;
+  }
+
   public void writeMetrics(MetricWriter writer) {
     writeLeadership(writer);
     writeReplication(writer, groups.getStats());

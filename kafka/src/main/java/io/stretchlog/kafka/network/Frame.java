@@ -22,7 +22,12 @@ sealed interface Frame {
   }
 
   /** A request of a served API and version. */
-  record Request(RequestHeader header, AbstractRequest body, ApiRegistry.Api api, int chargedBytes)
+  record Request(
+      RequestHeader header,
+      AbstractRequest body,
+      ApiRegistry.Api api,
+      int chargedBytes,
+      long receivedNanos)
       implements Frame {
     boolean isProduce() {
       return header.apiKey() == ApiKeys.PRODUCE;

@@ -174,7 +174,10 @@ final class FrameCodec extends ChannelDuplexHandler {
         connection.expectsSaslToken()
             ? new Frame.SaslToken(ByteBufUtil.getBytes(input, input.readerIndex(), size), charge)
             : RequestParser.parseRequest(
-                input.nioBuffer(input.readerIndex(), size), listener.registry(), charge);
+                input.nioBuffer(input.readerIndex(), size),
+                listener.registry(),
+                charge,
+                listener.loop().nanoTime());
     input.skipBytes(size);
     frameSize = NO_FRAME;
     chargeParsedSize(frame.chargedBytes() - charge);

@@ -30,6 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.agrona.collections.MutableBoolean;
 import org.agrona.collections.MutableInteger;
@@ -52,6 +53,7 @@ public final class KafkaListener {
 
   private final EventLoop loop;
   private final OtherGateways otherGateways;
+  private volatile LongConsumer queueTimeObserver = _ -> {};
   private final MemoryBudget requestBudget;
   private final MemoryBudget responseBudget;
   private final SharedProduceWindow produceWindow;
@@ -246,6 +248,15 @@ public final class KafkaListener {
 
   public MemoryBudget getRequestBudget() {
     return requestBudget;
+  }
+
+  /** Passes, on any loop, the nanoseconds from each Produce request's arrival to its start. */
+  public void setQueueTimeObserver(LongConsumer observer) {
+    queueTimeObserver = observer;
+  }
+
+  void recordQueueTime(long durationNanos) {
+    queueTimeObserver.accept(durationNanos);
   }
 
   OtherGateways getOtherGateways() {

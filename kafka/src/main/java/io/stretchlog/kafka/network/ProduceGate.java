@@ -11,6 +11,7 @@ final class ProduceGate {
 
   private final ClientConnection connection;
   private final ListenerContext context;
+  private final KafkaListener listener;
   private final OtherGateways otherGateways;
   private final Iterable<Frame> waitingFrames;
   private final SharedProduceWindow.Flow flow;
@@ -25,6 +26,7 @@ final class ProduceGate {
       Iterable<Frame> waitingFrames) {
     this.connection = connection;
     this.context = context;
+    this.listener = listener;
     this.waitingFrames = waitingFrames;
     otherGateways = listener.getOtherGateways();
     flow =
@@ -35,7 +37,11 @@ final class ProduceGate {
 
   /** Returns whether {@code produce} may start. If not, the connection is advanced later. */
   boolean tryAdmitRequest(Frame.Request produce) {
-    return passesWriteOrderBarrier(produce) && flow.tryAcquireBytes(produce.chargedBytes());
+    if (!passesWriteOrderBarrier(produce) || !flow.tryAcquireBytes(produce.chargedBytes())) {
+      return false;
+    }
+    listener.recordQueueTime(context.loop().nanoTime() - produce.receivedNanos());
+    return true;
   }
 
   private int sumTurnBytes() {

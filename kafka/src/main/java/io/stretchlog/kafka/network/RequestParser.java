@@ -26,7 +26,8 @@ final class RequestParser {
    *
    * @throws RuntimeException if they are malformed, or the API or version is not served
    */
-  static Frame parseRequest(ByteBuffer bytes, ApiRegistry registry, int chargedBytes) {
+  static Frame parseRequest(
+      ByteBuffer bytes, ApiRegistry registry, int chargedBytes, long nowNanos) {
     RequestHeader header = RequestHeader.parse(bytes);
     ApiRegistry.Api api = registry.findApi(header.apiKey());
     if (api == null || !api.supportsVersion(header.apiVersion())) {
@@ -42,7 +43,7 @@ final class RequestParser {
         AbstractRequest.parseRequest(header.apiKey(), header.apiVersion(), reader).request;
     int fieldCount = reader.fieldCount + header.data().unknownTaggedFields().size();
     return new Frame.Request(
-        header, body, api, Math.max(chargedBytes, fieldCount * HEAP_BYTES_PER_FIELD));
+        header, body, api, Math.max(chargedBytes, fieldCount * HEAP_BYTES_PER_FIELD), nowNanos);
   }
 
   private static final class Reader extends ByteBufferAccessor {

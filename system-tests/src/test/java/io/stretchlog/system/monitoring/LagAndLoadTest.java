@@ -12,6 +12,8 @@ import io.stretchlog.admin.GroupInfo;
 import io.stretchlog.admin.GroupInfo.PartitionLag;
 import io.stretchlog.admin.GroupList;
 import io.stretchlog.admin.GroupList.Summary;
+import io.stretchlog.admin.LatencyInfo;
+import io.stretchlog.admin.StatusHistory;
 import io.stretchlog.admin.TrafficInfo;
 import io.stretchlog.local.ClusterAdmin;
 import io.stretchlog.local.LocalCluster;
@@ -150,6 +152,22 @@ class LagAndLoadTest {
           .map(AuditEvent::subject)
           .contains("orders")
           .doesNotContain("audited");
+    }
+  }
+
+  @Test
+  void latencyHasEveryStageAndAHistory() throws IOException {
+    try (var producer = createProducer("timed")) {
+      waitUntilAsserted(() -> {
+        producer.send(new ProducerRecord<>("scans", 0, "key", "value")).get();
+        assertThat(admin.call(AdminClient::getLatency).stages())
+            .filteredOn(stage -> stage.sampleCount() > 0)
+            .extracting(LatencyInfo.Stage::stage)
+            .contains("queue", "commit", "link", "disk");
+        assertThat(admin.call(AdminClient::getHistory).samples())
+            .flatMap(StatusHistory.Sample::regions)
+            .anyMatch(region -> region.latencyMillis() != null);
+      });
     }
   }
 

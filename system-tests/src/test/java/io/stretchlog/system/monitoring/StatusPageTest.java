@@ -10,8 +10,12 @@ import io.stretchlog.admin.ClusterStatus.LinkStatus;
 import io.stretchlog.admin.ClusterStatus.NodeStatus;
 import io.stretchlog.admin.ClusterStatus.PartitionRisk;
 import io.stretchlog.admin.ClusterStatus.RegionStatus;
+import io.stretchlog.admin.EventList;
+import io.stretchlog.admin.LatencyInfo;
 import io.stretchlog.admin.MoveInfo;
 import io.stretchlog.admin.PermitInfo;
+import io.stretchlog.admin.StatusHistory;
+import io.stretchlog.admin.StatusHistory.RegionSample;
 import io.stretchlog.controller.admin.AdminCall;
 import io.stretchlog.controller.admin.AdminHttpServer;
 import io.stretchlog.controller.admin.StatusPage;
@@ -21,11 +25,14 @@ import io.stretchlog.metadata.MetadataCodec;
 import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit;
+import io.stretchlog.metadata.audit.AuditEvent;
 import io.stretchlog.metadata.wire.Wire;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -103,6 +110,10 @@ class StatusPageTest {
     browser.waitForText("#throughput", "us-east 132,000");
     // 98% of the requests are in the bucket from 20 to 25 ms, and the rest in that from 40 to 50.
     browser.waitForText("#latency", "us-east 45 ms");
+    browser.waitForText("#latency", "50 min ago");
+    browser.waitForText("#stages", "250.0 ms");
+    browser.waitForText("#states", "20 min");
+    browser.waitForText("#events", "<img src=x>");
     assertThat(browser.countElements("#brokers tbody tr")).isEqualTo(90);
     assertThat(browser.countElements("*")).isLessThan(5_000);
     System.out.println("Render time in ms: " + browser.getAttribute("main", "data-render-millis"));
@@ -185,8 +196,30 @@ class StatusPageTest {
     return switch (path) {
       case "/v1/moves" -> AdminCall.encodeSuccess(createMoves());
       case "/v1/status" -> AdminCall.encodeSuccess(createStatus());
+      case StatusHistory.PATH -> AdminCall.encodeSuccess(createHistory());
+      case EventList.PATH -> AdminCall.encodeSuccess(createEvents());
+      case LatencyInfo.PATH ->
+          AdminCall.encodeSuccess(
+              new LatencyInfo(
+                  List.of(
+                      new LatencyInfo.Stage("us-east", "link", "us-west", 9, 3.0, 250.0, 4, 1.5))));
       default -> MetadataCodec.encodeResult(new ControllerResult(ControllerError.NOT_FOUND, path));
     };
+  }
+
+  private static StatusHistory createHistory() {
+    var regions = REGIONS.stream().map(name -> new RegionSample(name, 1_000L, 30.0)).toList();
+    return new StatusHistory(
+        Duration.ofMinutes(50).toMillis(), List.of(new StatusHistory.Sample(30_000, regions)));
+  }
+
+  private static EventList createEvents() {
+    String time = Instant.now().minus(Duration.ofMinutes(20)).toString();
+    return new EventList(
+        List.of(new AuditEvent(2, time, "group.delete", "<img src=x>", "", "User:ann", "", "ok")),
+        false,
+        false,
+        List.of(new AuditEvent(1, time, "region.down", "region us-west", "", "", "", "ok")));
   }
 
   private void openPage() {

@@ -1,6 +1,7 @@
 package io.stretchlog.transport.netty;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -56,6 +57,17 @@ public final class NettyChannels {
     return channel instanceof EpollSocketChannel socket
         && socket.isOpen()
         && socket.tcpInfo().state() != TCP_ESTABLISHED;
+  }
+
+  /** Returns the socket's resent segments; 0 if it is closed, or the platform does not tell. */
+  static long getRetransmissionCount(Channel channel) {
+    try {
+      return channel instanceof EpollSocketChannel socket && socket.isOpen()
+          ? socket.tcpInfo().totalRetrans()
+          : 0;
+    } catch (ChannelException closedByOtherThread) {
+      return 0;
+    }
   }
 
   /** Returns the message of the innermost cause, which names the problem best. */

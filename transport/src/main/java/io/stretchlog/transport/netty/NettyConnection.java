@@ -49,6 +49,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final ArrayDeque<Output> unflushedBuffers = new ArrayDeque<>();
   private final CRC32C checksum = new CRC32C();
   private @Nullable ConnectionHandler handler;
+  private long polledRetransmissionCount;
   private boolean writable;
   private boolean closed;
 
@@ -141,6 +142,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
       });
     }
+  }
+
+  @Override
+  public long pollRetransmissionCount() {
+    long newCount =
+        Math.max(0, NettyChannels.getRetransmissionCount(channel) - polledRetransmissionCount);
+    polledRetransmissionCount += newCount;
+    return newCount;
   }
 
   @Override

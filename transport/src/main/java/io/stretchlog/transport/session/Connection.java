@@ -39,6 +39,11 @@ public interface Connection {
   /** Returns the bytes received, including those of incomplete frames. Thread-safe. */
   long getReceivedBytes();
 
+  /** Returns the TCP segments resent since the last call; 0 if the platform does not tell. */
+  default long pollRetransmissionCount() {
+    return 0;
+  }
+
   /** Returns whether the first hop has answered the TCP handshake. */
   boolean isConnected();
 

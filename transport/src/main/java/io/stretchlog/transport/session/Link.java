@@ -139,6 +139,10 @@ final class Link {
     flush();
   }
 
+  long pollRetransmissionCount() {
+    return writer == null ? 0 : writer.pollRetransmissionCount();
+  }
+
   long getQueuedBytes() {
     return writer == null ? unsentBytes : writer.getQueuedBytes();
   }

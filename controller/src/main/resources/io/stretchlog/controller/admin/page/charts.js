@@ -3,9 +3,9 @@
 import { createElement, createSvg } from "./dom.js";
 import { computeHealthTone, describeLink } from "./model.js";
 
-export const HISTORY_MILLIS = 300_000;
+export const HISTORY_MILLIS = 3_600_000;
 const MIN_SPAN_MILLIS = 60_000;
-const MAX_SAMPLE_GAP_MILLIS = 10_000;
+const MAX_SAMPLE_GAP_MILLIS = 12_000;
 const PLOT = { left: 58, top: 6, height: 96, axisHeight: 20 };
 const REGION_POINTS = [[140, 28], [40, 166], [240, 166]];
 const MAX_CIRCLE_NAME_LENGTH = 5;

@@ -1,7 +1,7 @@
-// The panels of consumer lag and traffic. Each takes null if the controller could not answer.
+// The panels of consumer lag, traffic and latency. Each takes null if the controller could not answer.
 
 import { createNote, createTable } from "./dom.js";
-import { formatByteRate, formatCount, formatList, formatQuantity, formatSeconds } from "./format.js";
+import { MISSING, formatByteRate, formatCount, formatList, formatQuantity, formatSeconds } from "./format.js";
 
 const MAX_ROW_COUNT = 20;
 const RATE_COLUMNS = [
@@ -53,4 +53,19 @@ export function createTraffic(traffic, listName) {
     traffic.unavailableBrokerIds.length > 0 && createNote(`Brokers without an answer: ${formatList(traffic.unavailableBrokerIds)}.`),
     rows.length === 0 ? createNote("No traffic in the sampled second.") : createTable(rows, [...NAME_COLUMNS[listName], ...RATE_COLUMNS]),
   ].filter(Boolean);
+}
+
+export function createStages(latency) {
+  if (!latency) {
+    return createNote("Unknown.");
+  }
+  const formatDecimal = (value, unit = "") => (value == null ? MISSING : value.toFixed(1) + unit);
+  return createTable(latency.stages, [
+    ["Region", (row) => row.region, "text"],
+    ["Stage", (row) => (row.peerRegion ? `link to ${row.peerRegion}` : row.stage), "text"],
+    ["p50", (row) => formatDecimal(row.p50Millis, " ms"), "number"],
+    ["p99", (row) => formatDecimal(row.p99Millis, " ms"), "number"],
+    ["Slowest broker", (row) => String(row.slowestBrokerId ?? MISSING), "number"],
+    ["Retransmissions/s", (row) => formatDecimal(row.retransmissionsPerSecond), "number"],
+  ]);
 }

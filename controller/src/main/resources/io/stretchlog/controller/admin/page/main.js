@@ -4,7 +4,7 @@ import { HISTORY_MILLIS, drawChart, drawTopology } from "./charts.js";
 import { createBadge, setContent } from "./dom.js";
 import { createEvents, createStates } from "./events.js";
 import { formatCount, formatMillis } from "./format.js";
-import { TRAFFIC_LISTS, createGroups, createTraffic } from "./load.js";
+import { TRAFFIC_LISTS, createGroups, createStages, createTraffic } from "./load.js";
 import { computeLatencyMillis, computeVerdict, listBrokers, sumCounter } from "./model.js";
 import * as panels from "./panels.js";
 
@@ -47,6 +47,13 @@ async function fetchJson(path) {
   return response.json();
 }
 
+/** Starts the charts with the controller's samples, moved to this browser's clock. */
+async function loadHistory() {
+  const { nowMillis, samples: stored } = await fetchJson("v1/history").catch(() => ({ samples: [] }));
+  const offsetMillis = Date.now() - nowMillis;
+  samples = stored.map((sample) => ({ ...sample, timeMillis: sample.timeMillis + offsetMillis }));
+}
+
 function recordSample(status, timeMillis) {
   const regions = status.regions.map(({ name }) => {
     const brokers = listBrokers(status, name);
@@ -84,7 +91,8 @@ function renderStatus(status, moves) {
   setContent("brokers", panels.createBrokers(status));
 }
 
-function renderLoad(groups, traffic, events) {
+function renderLoad(groups, traffic, events, latency) {
+  setContent("stages", createStages(latency));
   setContent("events", createEvents(events));
   setContent("states", createStates(events, Date.now()));
   setContent("groups", createGroups(groups));
@@ -97,7 +105,7 @@ function renderLoad(groups, traffic, events) {
 async function pollLoad() {
   if (performance.now() >= nextLoadPollMillis && !document.hidden) {
     nextLoadPollMillis = performance.now() + LOAD_POLL_INTERVAL_MILLIS;
-    renderLoad(...await Promise.all(["v1/groups", "v1/traffic", "v1/events"].map((path) => fetchJson(path).catch(() => null))));
+    renderLoad(...await Promise.all(["v1/groups", "v1/traffic", "v1/events", "v1/latency"].map((path) => fetchJson(path).catch(() => null))));
   }
 }
 
@@ -110,7 +118,7 @@ function renderFailure(error) {
   for (const panel of ["permits", "risks", "moves"]) {
     setContent(panel, panels.createStaleNote());
   }
-  renderLoad(null, null, null);
+  renderLoad(null, null, null, null);
   const age = lastAnswerTime ? `The figures below are from ${lastAnswerTime.toLocaleTimeString()}. ` : "";
   renderVerdict({
     tone: "unknown",
@@ -133,6 +141,9 @@ async function pollStatus() {
     pageLinks ??= await fetchJson("v1/status-pages");
     setContent("pages", panels.createPageLinks(pageLinks));
     const status = await fetchJson("v1/status");
+    if (samples.length === 0) {
+      await loadHistory();
+    }
     const moves = status.moveCount > 0 && !status.isStale ? await fetchJson("v1/moves").catch(() => []) : [];
     const startMillis = performance.now();
     renderStatus(status, moves);
