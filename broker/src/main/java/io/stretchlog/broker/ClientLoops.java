@@ -11,16 +11,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Starts a broker's client loops, and connects them to its partitions. Used on the core loop. */
 final class ClientLoops {
-  private static final int MAX_LOOP_COUNT = 32;
-
   private ClientLoops() {}
-
-  static int getLoopCount(Tuning tuning) {
-    int networkThreadCount = tuning.get(Settings.KAFKA_NETWORK_THREADS);
-    return networkThreadCount > 0
-        ? Math.min(networkThreadCount, MAX_LOOP_COUNT)
-        : tuning.get(Settings.BROKER_CLIENT_LOOPS);
-  }
 
   /** Returns the loops that serve connections: the core loop if no client loop is configured. */
   static List<LoopBackend> startLoops(
@@ -29,7 +20,8 @@ final class ClientLoops {
     long pollIntervalNanos =
         TimeUnit.MICROSECONDS.toNanos(tuning.get(Settings.TRANSPORT_POLL_INTERVAL_MICROS));
     List<LoopBackend> backends = new ArrayList<>();
-    for (int number = 1; number <= getLoopCount(tuning); number++) {
+    int loopCount = LoopCounts.readFrom(tuning).clientLoopCount();
+    for (int number = 1; number <= loopCount; number++) {
       EventLoop loop =
           coreLoop.startChildLoop("client-" + nodeId + "-" + number, pollIntervalNanos);
       node.getReplication().getHealth().watchClientLoop(loop);

@@ -98,7 +98,8 @@ class StockClientsTest {
 
   @Test
   void recordsAndOffsetsCrossRegionsAndSurviveKillingEveryProcess() throws Exception {
-    try (LocalCluster cluster = LocalCluster.start(directory, new LocalOptions())) {
+    try (LocalCluster cluster =
+        LocalCluster.start(directory, LoopOptions.addLoops(new LocalOptions()))) {
       try (Admin admin = Admin.create(configure(cluster, "a", Map.of()))) {
         admin.createTopics(List.of(new NewTopic(TOPIC, 6, (short) 3))).all().get();
       }

@@ -61,20 +61,18 @@ public final class Settings {
               "Least time between two polls of the sockets. A write waits for up to three; a longer"
                   + " interval batches more and needs less CPU."));
 
-  /**
-   * Lets a broker's partitions use several cores, for more latency and CPU at a low rate. Off until
-   * it has run under faults for longer; set it for a broker whose core loop is saturated. See
-   * journal/replica-loops.md.
-   */
+  /** The value of a loop count with which each broker derives it from its processors. */
+  public static final int AUTOMATIC_LOOP_COUNT = -1;
+
   public static final Setting<Integer> BROKER_REPLICA_LOOPS =
       register(
           Setting.ofInt(
               "broker.replica_loops",
-              0,
-              0,
+              AUTOMATIC_LOOP_COUNT,
+              AUTOMATIC_LOOP_COUNT,
               16,
               "Event loops for the replication and the logs of partitions; 0 runs them on the core"
-                  + " event loop."));
+                  + " event loop, and -1 starts up to 4, by the number of processors."));
 
   /** Saves CPU at the cost of latency; the measurements are in journal/cpu-per-message.md. */
   public static final Setting<Boolean> TRANSPORT_DEFER_COMPLETIONS =
@@ -151,20 +149,15 @@ public final class Settings {
 
   // Section: kafka
 
-  /**
-   * Three loops raised the rate with a p99 under 100 ms from 10,000 to 40,000 messages/s (medians),
-   * for about half more CPU. Off until the promise check has passed with them; set it for a broker
-   * whose core loop is saturated. See journal/client-loops.md.
-   */
   public static final Setting<Integer> BROKER_CLIENT_LOOPS =
       register(
           Setting.ofInt(
               "broker.client_loops",
-              0,
-              0,
+              AUTOMATIC_LOOP_COUNT,
+              AUTOMATIC_LOOP_COUNT,
               32,
               "Event loops for client connections, Produce and Fetch; 0 serves them on the core"
-                  + " event loop."));
+                  + " event loop, and -1 starts up to 4, by the number of processors."));
 
   /** Kept so that the configuration files of 0.2 still load. */
   public static final Setting<Integer> KAFKA_NETWORK_THREADS =

@@ -20,6 +20,7 @@ import io.stretchlog.local.LocalOptions;
 import io.stretchlog.metadata.config.ClientSecurityConfig;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.RegionConfig;
+import io.stretchlog.system.LoopOptions;
 import io.stretchlog.system.compatibility.TimedClient.Definition;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -82,7 +83,9 @@ class GatewayChangeTest {
     cluster =
         LocalCluster.start(
             directory,
-            options.setBrokersPerRegion(3).changeConfig(GatewayChangeTest::shrinkOtherRegions));
+            LoopOptions.addLoops(options)
+                .setBrokersPerRegion(3)
+                .changeConfig(GatewayChangeTest::shrinkOtherRegions));
     load = new TimedLoad(cluster);
     load.startClients(clients);
   }

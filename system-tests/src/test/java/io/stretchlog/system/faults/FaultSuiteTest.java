@@ -12,6 +12,7 @@ import io.stretchlog.local.LocalOptions;
 import io.stretchlog.supervisor.Disruption;
 import io.stretchlog.supervisor.Request;
 import io.stretchlog.supervisor.Task;
+import io.stretchlog.system.LoopOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,7 +51,7 @@ class FaultSuiteTest {
   static void startCluster() throws Exception {
     // The options save CPU, so that ten JVMs and the clients fit on two cores.
     LocalOptions options =
-        new LocalOptions()
+        LoopOptions.addLoops(new LocalOptions())
             .setBrokersPerRegion(1)
             .setPeerTls(false)
             .setJvmOptions(
