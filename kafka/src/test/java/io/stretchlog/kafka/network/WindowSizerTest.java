@@ -131,6 +131,26 @@ class WindowSizerTest {
   }
 
   @Test
+  void burstsOfASteadyLoadAboveTheInitialWindowDoNotWait() {
+    List<Long> latenciesMillis = new ArrayList<>();
+    for (int millis = 0; millis < 10_000; millis++) {
+      // 70 MB/s, and every second the requests of 20 ms at once.
+      for (int count = millis % 1_000 == 0 ? 20 : 1; count > 0; count--) {
+        long startMillis = scheduler.getNowMillis();
+        gatewayA.submitRequest(
+            List.of(gatewayA),
+            70_000,
+            () -> latenciesMillis.add(scheduler.getNowMillis() - startMillis));
+      }
+      scheduler.runForMillis(1);
+      if (millis == 5_000) {
+        latenciesMillis.clear();
+      }
+    }
+    assertThat(Collections.max(latenciesMillis)).isEqualTo(40);
+  }
+
+  @Test
   void theWindowIsBounded() {
     measureRates();
     scheduler.runForMillis(5_000);
