@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +27,7 @@ class SeveralLoopsTest {
   private final Map<Long, List<Entry>> unappliedEntries = new TreeMap<>();
   private byte[] snapshot = new byte[0];
   private long fillerIndex;
+  private int captureCount;
 
   @BeforeEach
   void openStorage() throws IOException {
@@ -76,6 +78,19 @@ class SeveralLoopsTest {
 
     assertThat(node.getLoop(1).durableSequence).isEqualTo(3);
     assertThat(node.wal.getDurablePosition()).isEqualTo(3);
+  }
+
+  @Test
+  void loopZeroCapturesFewGroupsAtATimeWhileOtherLoopsOwnMost() {
+    IntStream.rangeClosed(1, 15).forEach(index -> appendEntry(3 * index));
+    IntStream.rangeClosed(1, 100).forEach(index -> appendEntry(3 * index + 1));
+    node.getWal(1).flush();
+    node.isBackgroundHeld = true;
+
+    node.storage.getLoopStorage(0).checkpoint(() -> {});
+    node.runUntilIdle();
+
+    assertThat(captureCount).isEqualTo(6);
   }
 
   @Test
@@ -236,6 +251,7 @@ class SeveralLoopsTest {
   }
 
   private GroupState captureGroup(long groupId) {
+    captureCount++;
     List<Entry> entries = unappliedEntries.getOrDefault(groupId, List.of());
     long appliedIndex = groupId < node.loopCount ? 0 : fillerIndex;
     return new GroupState(1, null, appliedIndex, snapshot, List.copyOf(entries), appliedIndex);
@@ -244,7 +260,7 @@ class SeveralLoopsTest {
   private long appendEntry(int groupId) {
     List<Entry> entries = unappliedEntries.computeIfAbsent((long) groupId, id -> new ArrayList<>());
     entries.add(new Entry(entries.size() + 1, 1, Entry.Type.COMMAND, null, new byte[10]));
-    return node.getWal(groupId).appendEntry(groupId, entries.getLast());
+    return node.getWal(groupId % node.loopCount).appendEntry(groupId, entries.getLast());
   }
 
   /** Grows the WAL with applied entries of another group of the loop. */

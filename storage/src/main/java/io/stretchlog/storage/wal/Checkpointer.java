@@ -38,6 +38,12 @@ public final class Checkpointer {
   private static final int MAX_SLICE_GROUP_COUNT = 256;
   private static final int MAX_SLICE_SNAPSHOT_BYTES = 2 << 20;
 
+  /**
+   * For loop 0 while other loops own most groups. Its own have large snapshots, and all peer
+   * traffic waits while it captures them.
+   */
+  private static final int CORE_SLICE_GROUP_COUNT = 6;
+
   /** A slice ends once its unapplied entries take this fraction of {@code checkpointWalBytes}. */
   private static final int SLICE_ENTRY_BYTES_DIVISOR = 32;
 
@@ -165,6 +171,9 @@ public final class Checkpointer {
   }
 
   private int getSliceGroupCount() {
+    if (io.loopIndex() == 0 && dirty.getNodeGroupCount() > 4L * dirty.getGroupCount()) {
+      return CORE_SLICE_GROUP_COUNT;
+    }
     return Math.clamp(
         dirty.getNodeGroupCount() / TARGET_SLICE_COUNT,
         MIN_SLICE_GROUP_COUNT,
