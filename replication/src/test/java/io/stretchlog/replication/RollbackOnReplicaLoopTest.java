@@ -1,44 +1,30 @@
 package io.stretchlog.replication;
 
-import org.junit.jupiter.api.Test;
+import io.stretchlog.replication.api.ReplicationOptions;
 
 /**
- * Schedules of {@link RollbackTest} with the groups on a replica loop, which writes and
+ * The schedules of {@link RollbackTest} with the groups on a replica loop, which writes and
  * acknowledges entries while the core loop records and sends the positions.
  */
-class RollbackOnReplicaLoopTest {
-  private final RollbackTest schedules =
-      new RollbackTest() {
-        @Override
-        TestCluster createCluster() {
-          TestCluster cluster = super.createCluster();
-          cluster.hasReplicaLoop = true;
-          return cluster;
-        }
-      };
+class RollbackOnReplicaLoopTest extends RollbackTest {
+  private static final long CONNECTION_MILLIS = 250;
 
-  @Test
-  void acknowledgementCarriesAPositionThatTheNextWriteMakesDurable() {
-    schedules.firstWriteAfterAnAcknowledgementMakesItsPositionDurable();
+  @Override
+  TestCluster createCluster() {
+    TestCluster cluster = super.createCluster();
+    cluster.hasReplicaLoop = true;
+    return cluster;
   }
 
-  @Test
-  void writesOfTheReplicaLoopAreAnnouncedToIdlePeers() {
-    schedules.peerThatSharesNoGroupDetectsARollbackWhileTheLeaderIsDown();
-  }
-
-  @Test
-  void writeSurvivesARollbackThatNoPeerCanDetect() {
-    schedules.writeSurvivesARollbackThatNoPeerCanDetect(1000);
-  }
-
-  @Test
-  void copyIsConfirmedOnlyWhenTheReplicaLoopHasCaughtUp() {
-    schedules.copiedDirectoryElectsNoLeaderUntilTheOnlyWitnessReturns();
-  }
-
-  @Test
-  void divergedReplicaStaysStoppedAfterARestart() {
-    schedules.replicaWithAConflictingCommittedEntryStopsForGoodAndKeepsItsData(1);
+  /**
+   * The bound for any random timeouts: the node's disk check, the replica's guard, and up to two
+   * election timeouts, each of which lasts up to twice its setting.
+   */
+  @Override
+  long getRestartElectionMillis() {
+    ReplicationOptions options = ReplicationOptions.SIMULATION;
+    return CONNECTION_MILLIS
+        + 2 * options.diskCheckTimeoutMillis()
+        + 4 * options.raft().electionTimeoutMillis();
   }
 }

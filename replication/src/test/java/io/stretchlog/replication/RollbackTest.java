@@ -29,6 +29,10 @@ class RollbackTest {
     return new TestCluster(1, 4);
   }
 
+  long getRestartElectionMillis() {
+    return 4000;
+  }
+
   /** Node 2 commits as a follower, and its acknowledgement never reaches the leader. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1000, 2500})
@@ -287,7 +291,7 @@ class RollbackTest {
     list.proposeAndWait(1, 1);
     List.of(1, 2, 3).forEach(cluster::powerOff);
     List.of(2, 3).forEach(cluster::start);
-    list.scheduler.runForMillis(4000);
+    list.scheduler.runForMillis(getRestartElectionMillis());
     list.assertAcknowledgedWithin(list.runLoad(100, 2, 3), 200);
   }
 
