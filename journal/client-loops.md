@@ -100,7 +100,17 @@ millisecond, and a saturated loop batches more.
 
 ## The default
 
-It stays 0. The promise check's short schedule needs 12 cores. With two client loops on four cores of a busy machine it
-found no broken promise about records, but failed for 172 sends and one other call that timed out. Nothing shows yet that the missing cores
-were the only cause. The system tests with two loops passed, except that `GatewayChangeTest` saw one duplicate of kafka-python after a pause
-behind the load balancer. That run had no control either. Once both pass, a default from the number of cores, with 0 on two, is the next step.
+It was 0 at first, for two failures. The promise check had timeouts with two client loops, but on four of the twelve cores that it needs.
+And `GatewayChangeTest` saw one duplicate of kafka-python behind the load balancer.
+
+That duplicate had nothing to do with the loops. The run's data directory had both copies, with their creation times:
+
+| Second | Event |
+| --- | --- |
+| 43.89 | HAProxy closes the connections to the paused broker. The producer reconnects, and reaches a backup. |
+| 46.96 | The broker resumes. It has no peer session until 47.43, so it cannot store anything. |
+| 47.214 | The record is sent, and the backup stores it. |
+| 47.318 | HAProxy marks the broker up, and closes the backup's connection before the response. |
+| 47.429 | The application sends the record again. |
+
+[proxy-closes.md](proxy-closes.md) has the fix, and [several-cores.md](several-cores.md#defaults) the present default.

@@ -18,6 +18,7 @@ broker id, one WAL, and the same disk format and peer protocol.
 | Who opens replicas? | One `ReplicaManager`, which sends slices and waits for all loops | One per loop, each with its own image. Leases, reports and purges would each have had to combine their states. |
 | Which image does a replica loop read? | The newest, from a volatile field | A copy in order with its commands. The image already ran ahead of the replicas by slices, so every reader tolerates that. |
 | Is the broker drained? | An atomic count of the groups that it leads | A numbered confirmation by every loop. The count is the same point-in-time test as before, and a permit's safety rests on the probes. |
+| Compaction and producer states | One permit, queued on the core loop, and one fair share over the counts that each loop's last sweep published | A pass and an equal part per loop, as at first: four key indexes of 40 MB at once, and a hot partition evicted at a quarter of the limit. |
 | Memory limits | Shared counters, read only by a loop above half of its share | Equal parts: one hot partition would get a fraction of the retained entries, and its follower a snapshot sooner. An exact sum: a cache miss per proposal. |
 
 ## Wrong guesses
@@ -40,8 +41,9 @@ simulator itself:
   with one large batch, so the simulated cache now grows with the number of loops.
 - An accepted connection got its handler through the loop's inbox, which now has a delay, while its bytes did not.
 
-Two schedules of `RollbackTest` failed on a replica loop. Over 60 seeds they fail as often without it (15 and 24 times) as with it
-(18 and 21), because they depend on who wins an election and when. They run only without it.
+Two schedules of `RollbackTest` failed on a replica loop, and with other seeds also without one. One assumes who wins an election. The other
+allows 4 s for an election that takes 3.7 to 4.3 s with one loop and 3.7 to 4.6 s with a replica loop (24 seeds each): two waits of 1.5 s and up to two
+random timeouts. All schedules now run on a replica loop, that one with the bound of this sum.
 
 ## Real processes
 
@@ -53,16 +55,26 @@ Two schedules of `RollbackTest` failed on a replica loop. Over 60 seeds they fai
 In that check, three brokers took their clients 90 to 100 s after their start. The likely cause: the wait for leaders counted 150 polls
 of 20 ms, and each poll had become a round trip to starved loops. It now has a deadline, and a test; the check was not repeated.
 
-## Why the default is 0
+## Overload was judged a fault
 
-The promise check has not passed with these loops. And with `-Dstretchlog.replicaLoops=2`, two simulated scenarios miss their bounds:
+With replica loops, a broker whose CPU was overloaded judged itself slow, and 18 leaderships moved in `NodeOverloadTest`. That test
+throttled only the core loop. A second case, which throttles the replica loops, showed three more causes.
 
-| Scenario | Miss |
+| Cause | Fix |
 | --- | --- |
-| `NodeOverloadTest`, with the CPU of one broker overloaded | 18 elections, where none is allowed |
-| `DegradationTest`, seed 0, with slow tasks on a core loop | A producer waits 3,012 ms, against a bound of 3,000 |
+| The surge detector counted sent bytes once a probe had confirmed them. They lag by the link's queue, so the surge showed later than the 450 ms that a verdict takes. One loop won that race narrowly. | It counts them when they are sent, which is when they cost CPU time. |
+| A late replica loop counted toward the verdict, but not as the delay that starts a surge. | It counts for both. |
+| An unanswered ping was sampled at every tick, so one pause of 200 ms looked like four, and moved leaderships. | A ping is one sample, when it is answered, less the core loop's own lateness. |
+| An inbox could hold 1/32 of the heap, which is seconds of work. The ping waits behind it, so a busy loop looked stalled. | Reading stops at 256 KiB once an inbox is 30 ms behind. The queue then stands in the sockets, as with one loop. |
 
-Both pass without replica loops. Their causes have not been examined.
+**Wrong model:** the first throttle paused a loop once per millisecond. A simulated loop empties its inbox in no time, so the pauses grew to
+seconds. It now pauses after the task that exhausts its time.
+
+The core loop's case passed with 4 of 4 seeds. The replica loops' case passes with 5 of 6. In the other, the usual throughput had absorbed the 250 ms of
+surge before the first delay.
+
+`DegradationTest` once had a wait of 3,012 ms against a bound of 3,000, with replica loops but no client loops. The slow broker was judged
+degraded after 0.7 s, and the Java client left it 2.2 s later. That is the known issue of slow tasks, which one loop shows with other seeds.
 
 ## Rate
 
