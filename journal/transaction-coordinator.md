@@ -74,16 +74,6 @@ The first Flink scenario passed without proving much, because the last checkpoin
 
 librdkafka's tests 0098, 0103 and 0129 (`a0b50d36e`) pass against a local cluster with `kafka.auto_create_topics`; 0103 needs that setting. Their runner then aborts in `munmap_chunk` while it exits, also when its only test was skipped.
 
-## Withdrawn
+## Withdrawn once
 
-Transactions were enabled once the simulator's checker and seven applications had passed. Within the hour, an independent model tester lost committed records with stock clients of protocol
-version 1. The simulated clients do not pipeline batches, and the design had excepted "a client that reuses sequences without an epoch bump" without noticing that librdkafka is one.
-So brokers refuse transactions again. The commit "Refuse transactions until aborted sequences are safe" removed the manual, the metric, the alert and the migration changes; revert it to enable them.
-
-| Script in `system-tests/exactly-once` | Kind | Cause |
-| --- | --- | --- |
-| `reused-sequence-tears-transaction.py` | Loss, 3 of 3 runs | After an abort librdkafka reuses a stored batch's sequence. `TransactionIndex.admitBatch` refuses that batch but accepts its successor, and the client takes that for the success of both. |
-| `delayed-batch-joins-next-transaction.py` | Loss, 2 of 2 | The first stamped write clears `needsStamp`, so a delayed later batch of the aborted transaction is stored, and the real one passes for its duplicate. |
-| `kafkajs-fails-after-abort.py` | Duplicates and failed sends, 2 of 2 | The stamp's refusal covers only some partitions of a request. KafkaJS rolls back all sequences, and partitions the records again. |
-
-Each control passes. None was compared with Apache Kafka. These scripts and `run` need `JAVA_TOOL_OPTIONS=-Dstretchlog.transactions=true`, as does `check_promises.py --transactions`.
+The first version lost records after aborts; see [transaction-aborts.md](transaction-aborts.md).

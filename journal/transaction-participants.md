@@ -19,7 +19,7 @@ transactional command, so other batches pay a bit test and a null check. That co
 | A batch of a higher epoch than the open transaction is refused, retriably | It joins the previous transaction |
 | So is such a marker | The next abort ends a committed transaction |
 | A marker whose number is not above the last has no effect | A duplicate ends the next transaction of a version 1 producer |
-| After an abort that keeps the epoch, a batch needs a later transaction's number as a stamp | A delayed batch of the aborted transaction is committed by the next |
+| After an abort that keeps the epoch, every batch needs a later transaction's number as a [stamp](transaction-aborts.md) | A delayed batch of the aborted transaction is committed by the next |
 | An orphan's abort names its first offset | It ends a newer transaction |
 
 A duplicate succeeds only inside the open transaction. Otherwise a client would be told that aborted records are stored.
@@ -52,13 +52,27 @@ aborted ranges before it reads the log, since a range is removed once every memb
 
 ## Evidence
 
-`simulator/run-seeds --transactions 1 416` passed at the first attempt. The model clients send one request at a time, so only
-`ParticipantWriterTest` and the real clients pipeline batches.
+`simulator/run-seeds --transactions 1 416` passed at the first attempt. Its clients then sent one request at a time, and
+missed [two losses](transaction-aborts.md).
 
 The history checker's librdkafka jobs ran for 55 s against a local cluster, with a region cut and a broker kill: 199 commits, 28
 fences, no violation. The one `check_promises.py --transactions` run had four shared cores. It had 7,405 elections and no commit,
 and so shows nothing.
 
-## Not built
+## A bound for the broker
 
-The limits are per partition. Nothing bounds the indexes of a whole broker, and no metric shows the number of aborted ranges.
+Each partition's limits allowed 98,304 entries, so a few hundred partitions could fill a heap. Entries cannot be evicted like
+idempotent producers: an aborted range is needed until its records are deleted.
+
+| Option | Verdict |
+| --- | --- |
+| The gateway refuses when its own broker is full | Does not protect a follower whose region has no producers |
+| A lower constant per partition | Too low for one busy partition, and still no bound |
+| A full broker proposes a limit to its largest indexes, and renews it at each sweep | Chosen. The leader removes a limit after 30 s without a renewal, so a lost broker leaves none behind. |
+
+The budget is about 4% of the heap. It is soft: an index keeps the entries that it has, every index may have 64, and no limit refuses
+a marker, which can add a producer. No metric shows the entries; a full broker logs a warning.
+
+## Orphans of an earlier epoch
+
+An orphan refused its producer's next epoch until two sweeps had seen it, up to 10 s. The first refused batch now starts the check.

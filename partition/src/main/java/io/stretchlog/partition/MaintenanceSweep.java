@@ -19,7 +19,9 @@ import java.util.function.ToLongFunction;
 final class MaintenanceSweep {
   /** One loop's access to the limits that all loops of the broker share. */
   record SharedLimits(
-      CompactionPermit.Client compactionPermit, ToLongFunction<int[]> producerBudget) {}
+      CompactionPermit.Client compactionPermit,
+      ToLongFunction<int[]> producerBudget,
+      ToLongFunction<int[]> transactionBudget) {}
 
   private static final long TICK_MILLIS = 250;
   private static final int TICKS_PER_SWEEP = 20;
@@ -68,7 +70,8 @@ final class MaintenanceSweep {
         new Compactor(loop, groups, worker, confirmer, isDiskFull, limits.compactionPermit());
     horizon = new TombstoneHorizon(clock, groups, locator, client, confirmer);
     evictor = new ProducerEvictor(groups, featureLevels, limits.producerBudget());
-    transactionMaintenance = new TransactionMaintenance(loop, groups, transactions);
+    transactionMaintenance =
+        new TransactionMaintenance(loop, groups, transactions, limits.transactionBudget());
     loop.scheduleAligned(TICK_MILLIS, this::runTick);
   }
 

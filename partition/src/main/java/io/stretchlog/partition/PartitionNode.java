@@ -64,6 +64,9 @@ public final class PartitionNode {
       MaintenanceSweep.SharedLimits maintenanceLimits,
       BiFunction<SourceGenerations, Map<Long, BackfillReplica>, Backfill> backfillFactory) {}
 
+  /** The ratio of the two budgets. The transaction indexes get about 4% of the heap. */
+  static final int PRODUCERS_PER_TRANSACTION_ENTRY = 8;
+
   private final OwnerLoops loops;
   private final Transport transport;
   private final TransferService transfers;
@@ -109,7 +112,13 @@ public final class PartitionNode {
     ClusterClock clock = new ClusterClock(coreLoop, transport);
     new ClockSkewStore(coreLoop, clock, storage).startStoring();
     CompactionPermit compactionPermit = new CompactionPermit();
-    ProducerBudget producerBudget = new ProducerBudget(maxProducerCount, loops.getCount());
+    ProducerBudget producerBudget =
+        new ProducerBudget("producer states", maxProducerCount, loops.getCount());
+    ProducerBudget transactionBudget =
+        new ProducerBudget(
+            "transaction index entries",
+            maxProducerCount / PRODUCERS_PER_TRANSACTION_ENTRY,
+            loops.getCount());
     for (int index = 0; index < loops.getCount(); index++) {
       int loopIndex = index;
       LoopBridge bridge = loops.getBridge(loopIndex);
@@ -128,7 +137,8 @@ public final class PartitionNode {
               callback -> bridge.callOnCore(settingsSource::refreshSettings, callback),
               new MaintenanceSweep.SharedLimits(
                   compactionPermit.createClient(bridge),
-                  counts -> producerBudget.updateCounts(loopIndex, counts)),
+                  counts -> producerBudget.updateCounts(loopIndex, counts),
+                  counts -> transactionBudget.updateCounts(loopIndex, counts)),
               (generations, logs) ->
                   transfers.createBackfill(loopIndex, sessions, generations, logs));
       hosts.add(

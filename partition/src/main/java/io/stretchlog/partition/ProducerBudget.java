@@ -7,7 +7,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Divides a broker's limit on producer states among the partitions of all its loops. Thread-safe.
+ * Divides a broker's limit on producer states, or on transaction index entries, among the
+ * partitions of all its loops. Thread-safe.
  */
 final class ProducerBudget {
   static final long UNLIMITED = Long.MAX_VALUE;
@@ -17,12 +18,15 @@ final class ProducerBudget {
 
   private static final Logger LOG = LoggerFactory.getLogger(ProducerBudget.class);
 
+  private final String entryName;
   private final long maxProducerCount;
 
   /** By loop index, the number of producers in each partition at that loop's last sweep. */
   private final AtomicReferenceArray<int[]> countsByLoop;
 
-  ProducerBudget(long maxProducerCount, int loopCount) {
+  /** {@code entryName} is the plural for what is counted. */
+  ProducerBudget(String entryName, long maxProducerCount, int loopCount) {
+    this.entryName = entryName;
     this.maxProducerCount = maxProducerCount;
     int[][] emptyCounts = new int[loopCount][0];
     countsByLoop = new AtomicReferenceArray<>(emptyCounts);
@@ -45,9 +49,9 @@ final class ProducerBudget {
     long fairShare = computeFairShare(counts, maxProducerCount * TARGET_PERCENT / 100);
     if (Arrays.stream(partitionCounts).anyMatch(count -> count > fairShare)) {
       LOG.warn(
-          "{} producer states exceed this heap's limit of {}; keeping the newest {} of each"
-              + " partition",
+          "{} {} exceed this heap's limit of {}; limiting each partition to {}",
           producerCount,
+          entryName,
           maxProducerCount,
           fairShare);
     }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 
 /**
  * The sweep's work for transactions. A leader checks whether those that were already open at the
@@ -38,16 +39,20 @@ final class TransactionMaintenance {
   private final EventLoop loop;
   private final Groups groups;
   private final ParticipantHost transactions;
+  private final TransactionIndexLimiter limiter;
   private Map<TransactionKey, Observation> previousObservations = Map.of();
   private Map<TransactionKey, Observation> observations = new HashMap<>();
 
-  TransactionMaintenance(EventLoop loop, Groups groups, ParticipantHost transactions) {
+  TransactionMaintenance(
+      EventLoop loop, Groups groups, ParticipantHost transactions, ToLongFunction<int[]> budget) {
     this.loop = loop;
     this.groups = groups;
     this.transactions = transactions;
+    limiter = new TransactionIndexLimiter(groups, budget);
   }
 
   void finishSweep() {
+    limiter.finishSweep();
     previousObservations = observations;
     observations = new HashMap<>();
   }
@@ -68,6 +73,7 @@ final class TransactionMaintenance {
         checkTransaction(key, seen);
       }
     }
+    limiter.updateLimit(groupId, index, isLeader, confirmedTimeMillis);
     if (isLeader) {
       expireIfNeeded(groupId, index, confirmedTimeMillis);
     }

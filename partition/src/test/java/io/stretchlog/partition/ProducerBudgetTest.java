@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class ProducerBudgetTest {
-  private final ProducerBudget budget = new ProducerBudget(1_000, 3);
+  private final ProducerBudget budget = new ProducerBudget("producers", 1_000, 3);
 
   @Test
   void oneLoopMayUseTheWholeLimit() {

@@ -227,6 +227,22 @@ class TransactionStateTest {
   }
 
   @Test
+  void lowestEntryLimitRefusesNewTransactionsUntilItIsNotRenewed() {
+    appendBatch(1, 0, 0, "open");
+    appendBatch(2, 0, 0, "aborted");
+    applyMarker(2, 0, 1, 1, false);
+    applyCommand(TransactionCommands.encodeEntryLimit(1, 10));
+    applyCommand(TransactionCommands.encodeEntryLimit(9, 20));
+    applyCommand(TransactionCommands.encodeLimitRemoval(20));
+    assertThat(appendBatch(2, 1, 0, "new")).isEqualTo(TOO_MANY_ABORTS);
+    assertThat(appendBatch(1, 0, 1, "open")).isEqualTo(NONE);
+
+    applyCommand(TransactionCommands.encodeLimitRemoval(21));
+
+    assertThat(appendBatch(2, 1, 0, "new")).isEqualTo(NONE);
+  }
+
+  @Test
   void tooManyAbortsRefuseNewTransactionsButNoMarker() {
     restoresSnapshots = false;
     appendBatch(0, 0, 0, "open");

@@ -39,6 +39,18 @@ public final class TransactionCommands {
     return encodeCommand(TransactionCommand.newBuilder().setExpireBeforeMillis(timeMillis));
   }
 
+  /** Lowers the index's limit to {@code maxCount} entries, and renews it. */
+  public static byte[] encodeEntryLimit(long maxCount, long timeMillis) {
+    TransactionCommand.Builder command = TransactionCommand.newBuilder();
+    command.getSetEntryLimitBuilder().setMaxCount(maxCount).setTimeMillis(timeMillis);
+    return encodeCommand(command);
+  }
+
+  /** Removes the index's limit unless it has been renewed since {@code timeMillis}. */
+  public static byte[] encodeLimitRemoval(long timeMillis) {
+    return encodeCommand(TransactionCommand.newBuilder().setRemoveLimitBeforeMillis(timeMillis));
+  }
+
   /** Returns false if the marker that got the proposal result {@code result} must be sent again. */
   public static boolean isApplied(long result) {
     return result >= 0;

@@ -3,6 +3,7 @@ package io.stretchlog.partition.transaction;
 import com.google.protobuf.ByteString;
 import io.stretchlog.partition.producer.BatchRefusal;
 import io.stretchlog.partition.producer.ProducerTable;
+import io.stretchlog.partition.proto.PartitionProto.EntryLimit;
 import io.stretchlog.partition.proto.PartitionProto.TransactionCommand;
 import io.stretchlog.partition.proto.PartitionProto.TransactionSection;
 import io.stretchlog.partition.proto.PartitionProto.TransactionalProducer;
@@ -48,11 +49,15 @@ public final class TransactionIndex {
 
   private TransactionView view = TransactionView.NONE;
 
+  /** A broker's limit on {@link #getEntryCount}, while its heap is short. */
+  private @Nullable EntryLimit entryLimit;
+
   public TransactionIndex(TransactionSection section) {
     section.getProducersList().stream()
         .sorted(Comparator.comparingLong(TransactionalProducer::getFirstOffset))
         .forEach(this::parseProducer);
     updateView(AbortedRanges.decodeRanges(section.getAbortedRangesList()));
+    entryLimit = section.hasEntryLimit() ? section.getEntryLimit() : null;
   }
 
   private void parseProducer(TransactionalProducer producer) {
@@ -80,7 +85,11 @@ public final class TransactionIndex {
 
   /** Equal indexes give equal bytes. */
   public TransactionSection buildSection() {
-    return TransactionSection.newBuilder()
+    TransactionSection.Builder section = TransactionSection.newBuilder();
+    if (entryLimit != null) {
+      section.setEntryLimit(entryLimit);
+    }
+    return section
         .addAllProducers(listProducers())
         .addAllAbortedRanges(view.abortedRanges().encodeRanges(0, Long.MAX_VALUE))
         .build();
@@ -154,7 +163,8 @@ public final class TransactionIndex {
   }
 
   private @Nullable BatchRefusal findExceededLimit(Entry entry) {
-    if (view.abortedRanges().getRangeCount() >= MAX_ABORTED_RANGE_COUNT) {
+    if (view.abortedRanges().getRangeCount()
+        >= Math.min(MAX_ABORTED_RANGE_COUNT, getMaxEntryCount())) {
       return BatchRefusal.TOO_MANY_ABORTS;
     }
     return isFull() && entry.equals(UNKNOWN_PRODUCER) ? BatchRefusal.TOO_MANY_PRODUCERS : null;
@@ -194,6 +204,17 @@ public final class TransactionIndex {
         }
       }
       case EXPIRE_BEFORE_MILLIS -> removeIdleProducers(command.getExpireBeforeMillis());
+      case SET_ENTRY_LIMIT ->
+          entryLimit =
+              command.getSetEntryLimit().toBuilder()
+                  .setMaxCount(
+                      Math.min(getMaxEntryCount(), command.getSetEntryLimit().getMaxCount()))
+                  .build();
+      case REMOVE_LIMIT_BEFORE_MILLIS -> {
+        if (hasLimitFromBefore(command.getRemoveLimitBeforeMillis())) {
+          entryLimit = null;
+        }
+      }
       case COMMAND_NOT_SET -> throw new IllegalStateException("unknown command: " + command);
     }
     return true;
@@ -283,7 +304,21 @@ public final class TransactionIndex {
 
   /** Returns whether the batches of new producers are refused. */
   public boolean isFull() {
-    return entriesById.size() >= MAX_PRODUCER_COUNT;
+    return entriesById.size() >= MAX_PRODUCER_COUNT || getEntryCount() >= getMaxEntryCount();
+  }
+
+  /** Returns the number of producers and aborted ranges. */
+  public int getEntryCount() {
+    return entriesById.size() + view.abortedRanges().getRangeCount();
+  }
+
+  /** Returns whether the index has a limit that was last set before {@code timeMillis}. */
+  public boolean hasLimitFromBefore(long timeMillis) {
+    return entryLimit != null && entryLimit.getTimeMillis() < timeMillis;
+  }
+
+  private long getMaxEntryCount() {
+    return entryLimit == null ? Long.MAX_VALUE : entryLimit.getMaxCount();
   }
 
   public @Nullable OpenTransaction findOpenTransaction(long producerId) {
