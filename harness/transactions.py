@@ -42,6 +42,7 @@ class Phase:
 PHASES = [
     Phase("java4-500-producers", 500, 0),
     Phase("java4", 60, 300),
+    Phase("java4-no-pause", 6, 0),
     Phase("java3", 60, 300, uses_old_client=True),
 ]
 
