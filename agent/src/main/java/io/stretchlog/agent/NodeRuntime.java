@@ -13,6 +13,7 @@ import io.stretchlog.storage.DataDirectory;
 import io.stretchlog.storage.DirectoryOrigin;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.storage.StorageThreads;
+import io.stretchlog.storage.api.Compression;
 import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.FileSystemDisk;
@@ -58,6 +59,7 @@ public final class NodeRuntime implements AutoCloseable {
     DataDirectory.initialize(
         disk, config.getClusterId(), nodeId, config.getRegionOf(nodeId), random);
     Tuning tuning = config.getTuning(config.getRegionOf(nodeId));
+    boolean hasCodec = Compression.loadLibrary();
     loop =
         NettyEventLoop.startPaced(
             "core-" + nodeId,
@@ -75,6 +77,8 @@ public final class NodeRuntime implements AutoCloseable {
               ownerLoops.createStorageLoops(),
               System::nanoTime,
               random);
+      storage.setCompressionEnabled(
+          hasCodec && !tuning.get(Settings.STORAGE_COMPRESSION).equals("none"));
       DirectoryOrigin origin = new DirectoryOrigin(config.getNode(nodeId).dataDirectory(), disk);
       rollbackCheck =
           new RollbackCheck(

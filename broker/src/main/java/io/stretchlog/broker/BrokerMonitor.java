@@ -88,6 +88,10 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
     writePartitions(writer, partitions);
     BucketReport.writeMetrics(writer, partitions.remote());
     writeBackfill(writer, partitions.backfill(), node.getPartitionNode().getServedBytes());
+    writer.addCounter(
+        "backfill_compression_saved_bytes",
+        "Served bytes that compression has kept off the links.",
+        node.getPartitionNode().getTransferSavedBytes());
     CompressionStats compression = runtime.getCompressionStats();
     writer.addCounter(
         "wan_compression_input_bytes",

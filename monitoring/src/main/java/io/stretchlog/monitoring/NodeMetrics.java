@@ -130,6 +130,18 @@ public final class NodeMetrics {
     writer.addCounter("segment_read_bytes", "Bytes read from segments.", stats.segmentReadBytes());
     writer.addCounter(
         "damaged_ranges", "Segment ranges that were found damaged.", stats.damagedRangeCount());
+    writer.addCounter(
+        "segment_compression_input_bytes",
+        "Segment bytes before compression.",
+        stats.compressionInputBytes());
+    writer.addCounter(
+        "segment_compression_output_bytes",
+        "Segment bytes after compression.",
+        stats.compressionOutputBytes());
+    writer.addCounter(
+        "segment_incompressible_bytes",
+        "Segment bytes left raw because a sample did not shrink.",
+        stats.incompressibleBytes());
     writer.addGauge("disk_free_bytes", "Free space of the data directory.", stats.freeBytes());
     writer.addFlag(
         "disk_full",

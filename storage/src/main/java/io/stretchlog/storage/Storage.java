@@ -275,8 +275,7 @@ public final class Storage implements LoopStorage {
   }
 
   /**
-   * Shrinks closed segments of JSON events to 0.29. Only tests enable it, until the system tests
-   * have run with it; see journal/compression-at-rest.md. Reads do not depend on it. Thread-safe.
+   * Compression is enabled initially. Compressed segments stay readable without it. Thread-safe.
    */
   public void setCompressionEnabled(boolean isEnabled) {
     segments.setCompressionEnabled(isEnabled);

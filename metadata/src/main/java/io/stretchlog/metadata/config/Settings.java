@@ -48,8 +48,8 @@ public final class Settings {
           Setting.ofChoice(
               "transport.compression",
               List.of("auto", "shared", "off"),
-              "Compression of replication between regions: auto keeps topics apart if clients"
-                  + " authenticate, and shared never does."));
+              "Compression of backfill, and of replication between regions: auto keeps topics apart"
+                  + " if clients authenticate, and shared never does."));
 
   public static final Setting<Integer> TRANSPORT_POLL_INTERVAL_MICROS =
       register(
@@ -106,6 +106,14 @@ public final class Settings {
               "The level of a node's log; if set, it overrides STRETCHLOG_LOG_LEVEL."));
 
   // Section: storage
+
+  public static final Setting<String> STORAGE_COMPRESSION =
+      register(
+          Setting.ofChoice(
+              "storage.compression",
+              List.of("zstd", "none"),
+              "How closed segments are stored from feature level 2. With none, compressed"
+                  + " segments stay readable."));
 
   // Section: replication
 

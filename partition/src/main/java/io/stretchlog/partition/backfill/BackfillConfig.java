@@ -13,9 +13,7 @@ import io.stretchlog.metadata.config.Tuning;
  * @param maxBytesPerSecond the operator's cap on what this broker receives, or 0 for none
  * @param scrubBytesPerSecond the least rate at which stored records are verified, or 0 for never
  * @param scrubIntervalMillis the least time between the starts of two passes over all records
- * @param acceptsCompression whether to request compressed transfers, which shrinks JSON events to
- *     0.29; fixed at startup. Only tests enable it, until the system tests have run with it; see
- *     journal/compression-at-rest.md.
+ * @param acceptsCompression whether to request compressed transfers; fixed at startup
  */
 public record BackfillConfig(
     double targetDelayMillis,
@@ -24,7 +22,7 @@ public record BackfillConfig(
     long scrubIntervalMillis,
     boolean acceptsCompression) {
 
-  public static final BackfillConfig DEFAULT = new BackfillConfig(2, 0, 4 << 20, 3_600_000, false);
+  public static final BackfillConfig DEFAULT = new BackfillConfig(2, 0, 4 << 20, 3_600_000, true);
 
   public BackfillConfig {
     if (!(targetDelayMillis >= 0) || maxBytesPerSecond < 0 || scrubBytesPerSecond < 0) {
@@ -41,6 +39,6 @@ public record BackfillConfig(
         tuning.get(Settings.BACKFILL_MAX_BYTES_PER_SECOND),
         tuning.get(Settings.SCRUB_BYTES_PER_SECOND),
         tuning.get(Settings.SCRUB_INTERVAL_MS),
-        /* acceptsCompression= */ false);
+        !tuning.get(Settings.TRANSPORT_COMPRESSION).equals("off"));
   }
 }

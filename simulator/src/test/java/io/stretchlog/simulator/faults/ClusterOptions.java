@@ -86,7 +86,8 @@ record ClusterOptions(
         backfillBytesPerSecond,
         BackfillConfig.DEFAULT.scrubBytesPerSecond(),
         10_000,
-        BackfillConfig.DEFAULT.acceptsCompression());
+        // Compressed, the model's records would pass a cap too fast to leave lasting gaps.
+        backfillBytesPerSecond == 0);
   }
 
   Tuning applyTo(Tuning tuning) {

@@ -26,7 +26,7 @@ final class SegmentTotals {
   final AtomicLong compressionInputBytes = new AtomicLong();
   final AtomicLong compressionOutputBytes = new AtomicLong();
   final AtomicLong incompressibleBytes = new AtomicLong();
-  volatile boolean isCompressionEnabled;
+  volatile boolean isCompressionEnabled = true;
 
   /** No earlier boot may have used ids from {@code firstExtentFileId}: a record could name them. */
   SegmentTotals(int loopCount, long firstExtentFileId, long saltSeed, long blockCacheBytes) {
