@@ -250,7 +250,7 @@ public final class TestCluster {
       return Storage.open(
           getDisk(nodeId),
           storageConfig,
-          new StorageExecutors(loop, io, background, io),
+          new StorageExecutors(loop, io, background, io, io),
           loops.createStorageLoops(),
           loop::nanoTime,
           loop.getRandom());

@@ -157,6 +157,7 @@ public final class Storage implements LoopStorage {
               new SerialQueue(
                   scheduler, executors.background(), () -> loop.execute(this::handleFullDisk)),
               executors.read(),
+              executors.codec(),
               new FreeSpaceMonitor(
                   disk, scheduler, executors.read(), config.minFreeBytes(), freeBytes)));
     }

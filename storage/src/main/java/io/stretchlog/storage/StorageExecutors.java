@@ -11,5 +11,7 @@ import java.util.concurrent.Executor;
  * @param wal WAL writes
  * @param background segment writes, checkpoints and small files
  * @param read segment reads, scrubbing and rewriting
+ * @param codec compression of segment writes, which must not wait behind reads
  */
-public record StorageExecutors(Executor loop, Executor wal, Executor background, Executor read) {}
+public record StorageExecutors(
+    Executor loop, Executor wal, Executor background, Executor read, Executor codec) {}

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Closed segments shrink, and nothing else about the log changes. */
+/** Raw segments shrink once they are closed, and nothing else about the log changes. */
 class CompressionTest {
   private static final int BATCH_BYTES = 256;
   private static final int BLOCK_BATCH_COUNT = 4;
@@ -91,8 +91,10 @@ class CompressionTest {
   void compressesSegmentThatBackfillHasJoinedToTheNext() throws IOException {
     fillLog();
     log = node.openLog(2);
+    node.storage.setCompressionEnabled(false);
     node.awaitCompletion(done -> log.backfill(0, 10, batches.subList(0, 10), done));
     node.awaitCompletion(done -> log.backfill(20, 21, batches.subList(20, 21), done));
+    node.storage.setCompressionEnabled(true);
     node.runMaintenance();
     assertThat(log.getStoredBytes()).isEqualTo(log.getSizeBytes());
 
@@ -341,9 +343,9 @@ class CompressionTest {
             .mapToObj(offset -> new StoredBatch(offset, createBatch.apply(offset)))
             .toList();
     restart();
+    node.storage.setCompressionEnabled(false);
     node.awaitCompletion(done -> log.backfill(0, BATCH_COUNT, batches, done));
     // The first maintenance merges the last segment's extent.
-    node.storage.setCompressionEnabled(false);
     node.runMaintenance();
     restart();
   }

@@ -64,7 +64,7 @@ public final class SimulatedDisk implements Disk {
   /** Returns executors for the current process that run I/O on {@code io}. */
   public StorageExecutors createExecutors(Executor loop, Executor io) {
     Executor guarded = wrapExecutor(io);
-    return new StorageExecutors(loop, guarded, guarded, guarded);
+    return new StorageExecutors(loop, guarded, guarded, guarded, guarded);
   }
 
   /** Returns an executor whose tasks wait during a stall and end with the current process. */

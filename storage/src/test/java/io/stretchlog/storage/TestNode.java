@@ -101,7 +101,8 @@ final class TestNode implements WalListener {
         loops.getFirst(),
         walExecutor,
         task -> (isBackgroundHeld ? held : io).execute(task),
-        task -> (isReadHeld ? held : io).execute(task));
+        task -> (isReadHeld ? held : io).execute(task),
+        io);
   }
 
   void runHeldTask() {

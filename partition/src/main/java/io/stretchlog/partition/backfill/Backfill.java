@@ -1,7 +1,6 @@
 package io.stretchlog.partition.backfill;
 
 import io.stretchlog.partition.backfill.BackfillProto.CopyRequest;
-import io.stretchlog.partition.backfill.BackfillProto.CopyResponse;
 import io.stretchlog.storage.LoopStorage;
 import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.StoredBatch;
@@ -41,7 +40,7 @@ public final class Backfill {
   private final int maxConsumerReadBytes;
   private final SourceGenerations generations;
   private final DiskCongestionMonitor disk;
-  private final Transfers client;
+  private final ChunkClient client;
   private final BackfillScheduler scheduler;
   private final Scrubber scrubber;
   private final ArrayDeque<QueuedRead> queuedReads = new ArrayDeque<>();
@@ -55,7 +54,7 @@ public final class Backfill {
       EventLoop loop,
       int loopCount,
       SessionView transport,
-      Transfers client,
+      ChunkClient client,
       LoopStorage storage,
       BackfillConfig config,
       SourceGenerations generations,
@@ -91,7 +90,7 @@ public final class Backfill {
   }
 
   /** Answers a peer's request, all of whose ranges belong to this loop. */
-  void readLocalRanges(CopyRequest request, int maxBytes, Consumer<CopyResponse> callback) {
+  void readLocalRanges(CopyRequest request, int maxBytes, Consumer<List<CopiedChunk>> callback) {
     new RangeReader(replicas::get, request, maxBytes, callback).readRemainingRanges();
   }
 
@@ -202,18 +201,18 @@ public final class Backfill {
         .setEndOffset(range.toOffset());
     client.copyRanges(
         source.nodeId(),
-        request.build(),
+        request,
         true,
-        response -> {
-          CopyResponse.Chunk chunk =
-              response == null || response.getChunksCount() == 0
-                  ? CopyResponse.Chunk.getDefaultInstance()
-                  : response.getChunks(0);
-          if (chunk.getBatchesCount() > 0) {
-            callback.accept(BatchCodec.decodeBatches(chunk.getBatchesList()));
+        chunks -> {
+          CopiedChunk chunk =
+              chunks == null || chunks.isEmpty()
+                  ? CopiedChunk.createEmpty(0, 0)
+                  : chunks.getFirst();
+          if (!chunk.batches().isEmpty()) {
+            callback.accept(chunk.batches());
           } else {
             // Compaction may have emptied the part of the range that this source holds.
-            long offset = Math.max(range.fromOffset(), chunk.getEndOffset());
+            long offset = Math.max(range.fromOffset(), chunk.endOffset());
             OffsetRange rest = new OffsetRange(offset, range.toOffset());
             readFromSources(groupId, otherNodeIds, rest, maxBytes, callback);
           }

@@ -1,7 +1,6 @@
 package io.stretchlog.partition.backfill;
 
 import io.stretchlog.partition.backfill.BackfillProto.CopyRequest;
-import io.stretchlog.partition.backfill.BackfillProto.CopyResponse;
 import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
@@ -23,9 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 final class BackfillScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(BackfillScheduler.class);
-
-  /** Enough to keep a window full while the next transfers are read from the source's disk. */
-  static final int MAX_TRANSFERS_PER_SOURCE = 4;
 
   /** The wait after which a consumer's read gets an empty result. */
   static final long READER_TIMEOUT_MILLIS = 5_000;
@@ -52,7 +48,7 @@ final class BackfillScheduler {
   /** The loops that share the node-wide limits. */
   private final int loopCount;
 
-  private final Transfers client;
+  private final ChunkClient client;
   private final SourceGenerations generations;
   private final BooleanSupplier isDiskFull;
   private final CopyPlan plan = new CopyPlan();
@@ -71,7 +67,7 @@ final class BackfillScheduler {
   BackfillScheduler(
       EventLoop loop,
       SessionView transport,
-      Transfers client,
+      ChunkClient client,
       SourceGenerations generations,
       BooleanSupplier isDiskFull,
       int loopCount) {
@@ -282,7 +278,8 @@ final class BackfillScheduler {
   }
 
   private boolean isSourceAvailable(NodeInfo source) {
-    return getTransferCount(source) < Math.max(2, MAX_TRANSFERS_PER_SOURCE / loopCount)
+    return getTransferCount(source)
+            < Math.max(2, client.getTransferCount(source.nodeId()) / loopCount)
         && !backedOffNodeIds.contains(source.nodeId());
   }
 
@@ -309,9 +306,9 @@ final class BackfillScheduler {
     watchRequest(pending, tasks);
     client.copyRanges(
         source.nodeId(),
-        request.build(),
+        request,
         !tasks.getFirst().readers.isEmpty(),
-        response -> finishTransfer(pending, tasks, response));
+        chunks -> finishTransfer(pending, tasks, chunks));
   }
 
   private List<CopyTask> takeTasks(CopyTask.Request request, int maxBytes, int shareBytes) {
@@ -352,11 +349,11 @@ final class BackfillScheduler {
   }
 
   private void finishTransfer(
-      CopyTask.Request request, List<CopyTask> tasks, @Nullable CopyResponse response) {
+      CopyTask.Request request, List<CopyTask> tasks, @Nullable List<CopiedChunk> chunks) {
     int nodeId = request.nodeId;
     transferCountByNodeId.merge(nodeId, -1, Integer::sum);
     transferCount--;
-    if (response == null && backedOffNodeIds.add(nodeId)) {
+    if (chunks == null && backedOffNodeIds.add(nodeId)) {
       loop.scheduleMillis(
           SOURCE_BACKOFF_MILLIS,
           () -> {
@@ -373,17 +370,17 @@ final class BackfillScheduler {
       if (task.isCancelled) {
         continue;
       }
-      if (response != null && i < response.getChunksCount()) {
-        receiveChunk(task, nodeId, response.getChunks(i));
+      if (chunks != null && i < chunks.size()) {
+        receiveChunk(task, nodeId, chunks.get(i));
       }
       advanceTask(task);
     }
     scheduleDispatch();
   }
 
-  private void receiveChunk(CopyTask task, int nodeId, CopyResponse.Chunk chunk) {
-    if (chunk.getEndOffset() <= task.nextOffset) {
-      long heldOffset = chunk.getNextHeldOffset();
+  private void receiveChunk(CopyTask task, int nodeId, CopiedChunk chunk) {
+    if (chunk.endOffset() <= task.nextOffset) {
+      long heldOffset = chunk.nextHeldOffset();
       if (heldOffset > task.nextOffset && heldOffset < task.endOffset) {
         advanceTask(plan.splitTask(task, heldOffset));
       }
@@ -399,19 +396,20 @@ final class BackfillScheduler {
     }
   }
 
-  private void storeChunk(CopyTask task, CopyResponse.Chunk chunk) {
-    List<StoredBatch> batches = BatchCodec.decodeBatches(chunk.getBatchesList());
+  private void storeChunk(CopyTask task, CopiedChunk chunk) {
+    List<StoredBatch> batches = chunk.batches();
     long fromOffset = task.nextOffset;
-    long toOffset = Math.min(chunk.getEndOffset(), task.endOffset);
+    long toOffset = Math.min(chunk.endOffset(), task.endOffset);
     if (!batches.isEmpty()) {
       // A split or the log start may lie inside a batch, which is then stored whole.
       fromOffset = Math.min(fromOffset, batches.getFirst().baseOffset());
       toOffset = Math.max(toOffset, batches.getLast().getEndOffset());
     }
-    long sizeBytes = batches.stream().mapToLong(batch -> batch.bytes().length).sum();
+    long sizeBytes = chunk.countBytes();
     task.replica
         .getLog()
-        .backfill(fromOffset, toOffset, batches, () -> finishWrite(task, sizeBytes));
+        .backfill(
+            fromOffset, toOffset, batches, chunk.blocks(), () -> finishWrite(task, sizeBytes));
     readerShares.recordBytes(sizeBytes, loop.nanoTime());
     task.pendingWriteCount++;
     pendingWriteBytes += sizeBytes;

@@ -1,28 +1,33 @@
 package io.stretchlog.partition.backfill;
 
 import io.stretchlog.partition.backfill.BackfillProto.CopyRequest;
-import io.stretchlog.partition.backfill.BackfillProto.CopyResponse;
+import io.stretchlog.storage.api.CompressedBlock;
 import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.PartitionLog;
 import io.stretchlog.storage.api.ReadResult;
-import io.stretchlog.storage.api.StoredBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one {@link CopyRequest} from the local logs, with one disk read at a time. */
 final class RangeReader {
+  /** A smaller read rarely holds a whole block of a segment. */
+  private static final int MIN_BLOCK_READ_BYTES = 576 << 10;
+
   private final LongFunction<@Nullable BackfillReplica> replicas;
   private final CopyRequest request;
-  private final Consumer<CopyResponse> callback;
-  private final CopyResponse.Builder response = CopyResponse.newBuilder();
+  private final Consumer<List<CopiedChunk>> callback;
+  private final List<CopiedChunk> chunks = new ArrayList<>();
   private int remainingBytes;
 
   RangeReader(
       LongFunction<@Nullable BackfillReplica> replicas,
       CopyRequest request,
       int maxBytes,
-      Consumer<CopyResponse> callback) {
+      Consumer<List<CopiedChunk>> callback) {
     this.replicas = replicas;
     this.request = request;
     this.callback = callback;
@@ -30,10 +35,10 @@ final class RangeReader {
   }
 
   void readRemainingRanges() {
-    while (remainingBytes > 0 && response.getChunksCount() < request.getRangesCount()) {
-      CopyRequest.Range range = request.getRanges(response.getChunksCount());
-      CopyResponse.Chunk.Builder chunk =
-          response.addChunksBuilder().setEndOffset(range.getStartOffset());
+    while (remainingBytes > 0 && chunks.size() < request.getRangesCount()) {
+      CopyRequest.Range range = request.getRanges(chunks.size());
+      long offset = range.getStartOffset();
+      chunks.add(CopiedChunk.createEmpty(offset, 0));
       BackfillReplica replica = replicas.apply(range.getGroupId());
       if (replica == null || !replica.canServePeers(range.getMinGeneration())) {
         continue;
@@ -43,20 +48,23 @@ final class RangeReader {
         return;
       }
       PartitionLog log = replica.getLog();
-      if (log.isCovered(range.getStartOffset())) {
+      if (log.isCovered(offset)) {
         int maxBytes = range.getMaxBytes() > 0 ? range.getMaxBytes() : remainingBytes;
-        readChunk(log, range.getEndOffset(), maxBytes, chunk);
+        chunks.set(
+            chunks.size() - 1, new CopiedChunk(offset, 0, new ArrayList<>(), new ArrayList<>()));
+        extendLastChunk(log, range.getEndOffset(), maxBytes);
         return;
       }
-      chunk.setNextHeldOffset(findNextHeldOffset(log, range.getStartOffset()));
+      chunks.set(
+          chunks.size() - 1, CopiedChunk.createEmpty(offset, findNextHeldOffset(log, offset)));
     }
-    callback.accept(response.build());
+    callback.accept(chunks);
   }
 
   /** The replica may have changed during the renewal, so its range is started again. */
   private void continueAfterRenewal(boolean isLeaseHeld) {
     if (isLeaseHeld) {
-      response.removeChunks(response.getChunksCount() - 1);
+      chunks.removeLast();
     }
     readRemainingRanges();
   }
@@ -71,38 +79,38 @@ final class RangeReader {
     return log.isCovered(heldOffset) ? heldOffset : 0;
   }
 
-  private void readChunk(
-      PartitionLog log, long endOffset, int maxBytes, CopyResponse.Chunk.Builder chunk) {
-    long offset = chunk.getEndOffset();
-    log.read(
-        offset,
-        endOffset,
-        Math.min(maxBytes, remainingBytes),
-        result -> {
-          int readBytes = addBatches(result, chunk);
-          // A read that used most of the budget is not followed by a small one.
-          boolean isBudgetUsed = remainingBytes < readBytes / 8;
-          if (isBudgetUsed) {
+  private void extendLastChunk(PartitionLog log, long endOffset, int maxBytes) {
+    long offset = chunks.getLast().endOffset();
+    int readLimitBytes = Math.min(maxBytes, remainingBytes);
+    BiConsumer<ReadResult, List<CompressedBlock>> onRead =
+        (result, blocks) -> {
+          int readBytes = addBatches(result, blocks);
+          boolean hasMore = result.nextOffset() > offset && result.nextOffset() < endOffset;
+          // A read that used most of the budget is not followed by a small one, and whole blocks
+          // not by a part of one.
+          if (remainingBytes < readBytes / 8
+              || (hasMore && !blocks.isEmpty() && remainingBytes < MIN_BLOCK_READ_BYTES)) {
             remainingBytes = 0;
           }
-          if (remainingBytes > 0
-              && maxBytes - readBytes > readBytes / 8
-              && result.nextOffset() > offset
-              && result.nextOffset() < endOffset) {
-            readChunk(log, endOffset, maxBytes - readBytes, chunk);
+          if (remainingBytes > 0 && maxBytes - readBytes > readBytes / 8 && hasMore) {
+            extendLastChunk(log, endOffset, maxBytes - readBytes);
           } else {
             readRemainingRanges();
           }
-        });
+        };
+    if (request.getAcceptsCompression() && readLimitBytes >= MIN_BLOCK_READ_BYTES) {
+      log.readBlocks(offset, endOffset, readLimitBytes, onRead);
+    } else {
+      log.read(offset, endOffset, readLimitBytes, result -> onRead.accept(result, List.of()));
+    }
   }
 
-  private int addBatches(ReadResult result, CopyResponse.Chunk.Builder chunk) {
-    int readBytes = 0;
-    for (StoredBatch batch : result.batches()) {
-      chunk.addBatches(BatchCodec.encodeBatch(batch));
-      readBytes += batch.bytes().length;
-    }
-    chunk.setEndOffset(result.nextOffset());
+  private int addBatches(ReadResult result, List<CompressedBlock> blocks) {
+    CopiedChunk chunk = chunks.removeLast();
+    chunk.batches().addAll(result.batches());
+    chunk.blocks().addAll(blocks);
+    chunks.add(new CopiedChunk(result.nextOffset(), 0, chunk.batches(), chunk.blocks()));
+    int readBytes = result.batches().stream().mapToInt(batch -> batch.bytes().length).sum();
     remainingBytes -= readBytes;
     return readBytes;
   }

@@ -110,7 +110,7 @@ final class TransferClient implements Transfers {
     if (config.maxBytesPerSecond() > 0) {
       bytes = Math.min(bytes, config.maxBytesPerSecond() / 4);
     }
-    return Math.clamp(bytes, MIN_TRANSFER_BYTES, TransferServer.MAX_TRANSFER_BYTES);
+    return Math.clamp(bytes, MIN_TRANSFER_BYTES, Integer.MAX_VALUE);
   }
 
   @Override

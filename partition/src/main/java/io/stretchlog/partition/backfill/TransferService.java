@@ -9,6 +9,7 @@ import io.stretchlog.replication.api.NodeGroups;
 import io.stretchlog.replication.api.OwnerLoops;
 import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.storage.Storage;
+import io.stretchlog.storage.api.FormatVersion;
 import io.stretchlog.storage.api.SegmentStore;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.LoopBridge;
@@ -18,6 +19,7 @@ import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SessionListener;
 import io.stretchlog.transport.SessionView;
 import io.stretchlog.transport.Transport;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -102,9 +104,7 @@ public final class TransferService {
             bridge.getOwnerLoop(),
             loops.getPartitionLoopCount(),
             sessions,
-            config.acceptsCompression()
-                ? new CompressedTransfers(transfers, bridge.getOwnerLoop(), worker, storage)
-                : transfers,
+            new ChunkClient(transfers, bridge.getOwnerLoop(), worker, this::acceptsCompression),
             storage.getLoopStorage(loopIndex),
             config,
             generations,
@@ -147,24 +147,34 @@ public final class TransferService {
     health.setBackfilling(!backfillingLoopIndexes.isEmpty());
   }
 
+  /** Thread-safe. */
+  private boolean acceptsCompression() {
+    return config.acceptsCompression() && storage.getFormatVersion() >= FormatVersion.COMPRESSION;
+  }
+
   private void createResponse(CopyRequest request, int maxBytes, Consumer<CopyResponse> callback) {
-    Consumer<CopyResponse> compressingCallback =
-        response ->
-            worker.execute(() -> {
-              CopyResponse compressed = ChunkCompression.compressChunks(response);
-              int byteCount = response.getSerializedSize() - compressed.getSerializedSize();
-              loops
-                  .getCoreLoop()
-                  .execute(() -> {
-                    savedBytes += Math.max(0, byteCount);
-                    callback.accept(compressed);
-                  });
-            });
     readRanges(
         request,
         maxBytes,
-        CopyResponse.newBuilder(),
-        request.getAcceptsCompression() ? compressingCallback : callback);
+        new ArrayList<>(),
+        chunks -> {
+          if (request.getAcceptsCompression()) {
+            worker.execute(() -> compressChunks(chunks, callback));
+          } else {
+            callback.accept(ChunkCodec.encodeChunks(chunks, /* shouldCompress= */ false));
+          }
+        });
+  }
+
+  /** Runs on the worker. */
+  private void compressChunks(List<CopiedChunk> chunks, Consumer<CopyResponse> callback) {
+    CopyResponse response = ChunkCodec.encodeChunks(chunks, /* shouldCompress= */ true);
+    loops
+        .getCoreLoop()
+        .execute(() -> {
+          savedBytes += ChunkCodec.countSavedBytes(response);
+          callback.accept(response);
+        });
   }
 
   /**
@@ -174,12 +184,12 @@ public final class TransferService {
   private void readRanges(
       CopyRequest request,
       int maxBytes,
-      CopyResponse.Builder response,
-      Consumer<CopyResponse> callback) {
+      List<CopiedChunk> chunks,
+      Consumer<List<CopiedChunk>> callback) {
     List<CopyRequest.Range> ranges =
-        request.getRangesList().subList(response.getChunksCount(), request.getRangesCount());
+        request.getRangesList().subList(chunks.size(), request.getRangesCount());
     if (ranges.isEmpty() || maxBytes <= 0) {
-      callback.accept(response.build());
+      callback.accept(chunks);
       return;
     }
     int loopIndex = getLoopIndex(ranges.getFirst());
@@ -192,12 +202,14 @@ public final class TransferService {
     Backfill backfill = Objects.requireNonNull(backfillsByLoop.get(loopIndex));
     loops
         .getBridge(loopIndex)
-        .<CopyResponse>callOnOwner(
+        .<List<CopiedChunk>>callOnOwner(
             onRead -> backfill.readLocalRanges(run, maxBytes, onRead),
             part -> {
-              boolean isComplete = part.getChunksCount() == run.getRangesCount();
-              int remainingBytes = isComplete ? maxBytes - part.getSerializedSize() : 0;
-              readRanges(request, remainingBytes, response.mergeFrom(part), callback);
+              boolean isComplete = part.size() == run.getRangesCount();
+              long partBytes = part.stream().mapToLong(CopiedChunk::countBytes).sum();
+              chunks.addAll(part);
+              int remainingBytes = isComplete ? (int) (maxBytes - partBytes) : 0;
+              readRanges(request, remainingBytes, chunks, callback);
             });
   }
 

@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's access to the node's {@link TransferClient}. Callbacks run on that loop. */
 interface Transfers {
-  /** Returns a transfer size that takes a few round trips at the current rate from a source. */
+  /**
+   * Returns a transfer size that takes a few round trips at the current rate from a source. It can
+   * exceed the largest transfer.
+   */
   int getTransferBytes(int nodeId);
 
   /** Reports whether any of {@code nodeIds} transfers many times faster than {@code slowNodeId}. */

@@ -1,5 +1,6 @@
 package io.stretchlog.partition.remote;
 
+import io.stretchlog.storage.api.CompressedBlock;
 import io.stretchlog.storage.api.LocalLog;
 import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.PartitionLog;
@@ -9,6 +10,7 @@ import io.stretchlog.storage.remote.ObjectCatalog;
 import io.stretchlog.storage.remote.RemoteObject;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -260,8 +262,31 @@ public final class TieredLog implements PartitionLog {
 
   @Override
   public void backfill(
-      long fromOffset, long toOffset, List<StoredBatch> batches, Runnable onDurable) {
-    local.backfill(fromOffset, toOffset, batches, onDurable);
+      long fromOffset,
+      long toOffset,
+      List<StoredBatch> batches,
+      List<CompressedBlock> blocks,
+      Runnable onDurable) {
+    local.backfill(fromOffset, toOffset, batches, blocks, onDurable);
+  }
+
+  @Override
+  public void readBlocks(
+      long offset,
+      long toOffset,
+      int maxBytes,
+      BiConsumer<ReadResult, List<CompressedBlock>> callback) {
+    local.readBlocks(
+        offset,
+        toOffset,
+        maxBytes,
+        (result, blocks) -> {
+          if (result.nextOffset() > offset) {
+            callback.accept(result, blocks);
+          } else {
+            read(offset, toOffset, maxBytes, remote -> callback.accept(remote, List.of()));
+          }
+        });
   }
 
   @Override

@@ -104,7 +104,7 @@ final class SharedLinkSimulation {
   void startBackfill(long spreadMillis) {
     for (int pair = 0; pair < clients.size(); pair++) {
       int startedPair = pair;
-      for (int i = 0; i < BackfillScheduler.MAX_TRANSFERS_PER_SOURCE; i++) {
+      for (int i = 0; i < ChunkClient.MIN_TRANSFERS_PER_SOURCE; i++) {
         receivers
             .get(pair)
             .getLoop()

@@ -1,6 +1,7 @@
 package io.stretchlog.storage.api;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,18 @@ public interface PartitionLog {
    *
    * @throws IllegalArgumentException if a batch is corrupt, out of order or outside the range
    */
-  void backfill(long fromOffset, long toOffset, List<StoredBatch> batches, Runnable onDurable);
+  default void backfill(
+      long fromOffset, long toOffset, List<StoredBatch> batches, Runnable onDurable) {
+    backfill(fromOffset, toOffset, batches, List.of(), onDurable);
+  }
+
+  /** As above. {@code blocks} hold some of {@code batches}, which then need no compression. */
+  void backfill(
+      long fromOffset,
+      long toOffset,
+      List<StoredBatch> batches,
+      List<CompressedBlock> blocks,
+      Runnable onDurable);
 
   /** Returns whether every batch is durable in a segment; if not, starts to make it so. */
   boolean syncBatches();
@@ -69,6 +81,16 @@ public interface PartitionLog {
    * available. Checksums are verified.
    */
   void read(long offset, long toOffset, int maxBytes, Consumer<ReadResult> callback);
+
+  /**
+   * As {@link #read}, for a copy to another log. It also passes the stored blocks that hold only
+   * batches of the result, and may end the result early, with the last of them.
+   */
+  void readBlocks(
+      long offset,
+      long toOffset,
+      int maxBytes,
+      BiConsumer<ReadResult, List<CompressedBlock>> callback);
 
   /**
    * Finds the first retained batch from {@code fromOffset} whose maximum timestamp is at least

@@ -16,6 +16,7 @@ public record IoContext(
     IoScheduler scheduler,
     SerialQueue background,
     Executor readExecutor,
+    Executor codecExecutor,
     FreeSpaceMonitor freeSpace) {
   /** Throws unless the loop owns {@code groupId}. */
   public void requireOwnedGroup(long groupId) {

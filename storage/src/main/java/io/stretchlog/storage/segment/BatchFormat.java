@@ -2,6 +2,7 @@ package io.stretchlog.storage.segment;
 
 import io.stretchlog.storage.api.StoredBatch;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -24,6 +25,10 @@ final class BatchFormat {
 
   static int getStoredBytes(StoredBatch batch) {
     return CHECKSUM_BYTES + batch.bytes().length;
+  }
+
+  static long getStoredBytes(List<StoredBatch> batches) {
+    return batches.stream().mapToLong(BatchFormat::getStoredBytes).sum();
   }
 
   /** Appends {@code batch} to the heap buffer {@code target}. */

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Recently decoded blocks, so that small reads do not decode one repeatedly. Thread-safe. */
 final class BlockCache {
+  /** The heap that an entry takes besides its bytes. */
+  private static final int ENTRY_BYTES = 200;
+
   private final long maxBytes;
 
   /** Least recently used first. */
@@ -14,10 +17,10 @@ final class BlockCache {
   private long byteCount;
 
   /** A process never reuses a file id, so the blocks of deleted files need no invalidation. */
-  record Key(long fileId, long filePosition) {}
+  record Key(long fileId, long storedPosition) {}
 
   /** A decoded block. Use {@code bytes} by index only, because threads share it. */
-  record Block(long position, ByteBuffer bytes, long nextFilePosition) {
+  record Block(long position, ByteBuffer bytes, long nextStoredPosition) {
     long getEndPosition() {
       return position + bytes.limit();
     }
@@ -33,10 +36,10 @@ final class BlockCache {
 
   synchronized void addBlock(Key key, Block block) {
     if (blocks.putIfAbsent(key, block) == null) {
-      byteCount += block.bytes().limit();
+      byteCount += ENTRY_BYTES + block.bytes().limit();
     }
     while (byteCount > maxBytes) {
-      byteCount -= blocks.pollFirstEntry().getValue().bytes().limit();
+      byteCount -= ENTRY_BYTES + blocks.pollFirstEntry().getValue().bytes().limit();
     }
   }
 }

@@ -23,6 +23,7 @@ record BlockHeader(
   static final int MAX_LOGICAL_BYTES = 1 << 20;
   static final byte CODEC_NONE = 0;
   static final byte CODEC_ZSTD = 1;
+  private static final int LOGICAL_BYTES_POSITION = 13;
 
   /** Returns the header, followed by {@code payload}. {@code mask} is from the {@link Salt}. */
   ByteBuffer encodeBlock(byte[] payload, int mask) {
@@ -33,6 +34,16 @@ record BlockHeader(
         .putInt(0, mask ^ computeChecksum(block.array()))
         .put(payload, 0, payloadBytes)
         .flip();
+  }
+
+  /** Changes the mask of a result of {@link #encodeBlock} from 0 to {@code mask}. */
+  static void applyMask(ByteBuffer block, int mask) {
+    block.putInt(0, block.getInt(0) ^ mask);
+  }
+
+  /** Reads a field of a result of {@link #encodeBlock}. */
+  static int readLogicalBytes(ByteBuffer block) {
+    return block.getInt(LOGICAL_BYTES_POSITION);
   }
 
   /** Verifies the checksum and the sizes, so that the caller can allocate them. */

@@ -1,10 +1,12 @@
 package io.stretchlog.storage.segment;
 
+import io.stretchlog.storage.api.CompressedBlock;
 import io.stretchlog.storage.api.Compression;
 import io.stretchlog.storage.api.StoredBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,11 +35,19 @@ final class BlockWriter {
     void write(long filePosition, ByteBuffer block) throws IOException;
   }
 
+  /** Starts a file. */
   BlockWriter(int indexIntervalBytes, Salt salt) {
+    this(
+        Math.clamp(2L * indexIntervalBytes, MIN_BUFFER_BYTES, BlockHeader.MAX_LOGICAL_BYTES),
+        salt,
+        0);
+  }
+
+  /** Starts at {@code logicalPosition}. File positions are relative to that. */
+  BlockWriter(int maxBlockBytes, Salt salt, long logicalPosition) {
     this.salt = salt;
-    buffer =
-        ByteBuffer.allocate(
-            Math.clamp(2L * indexIntervalBytes, MIN_BUFFER_BYTES, BlockHeader.MAX_LOGICAL_BYTES));
+    this.logicalPosition = logicalPosition;
+    buffer = ByteBuffer.allocate(maxBlockBytes);
   }
 
   void addBatch(Output output, StoredBatch batch) throws IOException {
@@ -73,7 +83,7 @@ final class BlockWriter {
     return indexFilePositions.build().toArray();
   }
 
-  long getLogicalBytes() {
+  long getLogicalPosition() {
     return logicalPosition;
   }
 
@@ -81,17 +91,36 @@ final class BlockWriter {
     return filePosition;
   }
 
-  private void flushBlock(Output output) throws IOException {
+  /** Writes the batches that have been added since the last block, if any. */
+  void flushBlock(Output output) throws IOException {
     int logicalBytes = buffer.position();
-    if (logicalBytes == 0) {
-      return;
+    if (logicalBytes > 0) {
+      byte[] compressed = compressBuffer();
+      if (compressed == null) {
+        writeBlock(output, buffer.array(), logicalBytes, logicalBytes);
+      } else {
+        writeBlock(output, compressed, compressed.length, logicalBytes);
+      }
+      buffer.clear();
     }
-    byte[] compressed = compressBuffer();
-    byte[] payload = compressed == null ? buffer.array() : compressed;
-    int payloadBytes = compressed == null ? logicalBytes : compressed.length;
+  }
+
+  /** Writes {@code block} without compressing it again. */
+  void addBlock(Output output, CompressedBlock block) throws IOException {
+    flushBlock(output);
+    List<StoredBatch> batches = block.batches();
+    fromOffset = batches.getFirst().baseOffset();
+    toOffset = batches.getLast().getEndOffset();
+    maxTimestamp = batches.stream().mapToLong(StoredBatch::getMaxTimestamp).max().orElseThrow();
+    int logicalBytes = Math.toIntExact(BatchFormat.getStoredBytes(batches));
+    writeBlock(output, block.payload(), block.payload().length, logicalBytes);
+  }
+
+  private void writeBlock(Output output, byte[] payload, int payloadBytes, int logicalBytes)
+      throws IOException {
     BlockHeader header =
         new BlockHeader(
-            compressed == null ? BlockHeader.CODEC_NONE : BlockHeader.CODEC_ZSTD,
+            payloadBytes < logicalBytes ? BlockHeader.CODEC_ZSTD : BlockHeader.CODEC_NONE,
             BatchFormat.computeChecksum(payload, 0, payloadBytes),
             payloadBytes,
             logicalBytes,
@@ -102,7 +131,6 @@ final class BlockWriter {
     output.write(filePosition, header.encodeBlock(payload, salt.computeMask(filePosition)));
     filePosition += BlockHeader.BYTES + payloadBytes;
     logicalPosition += logicalBytes;
-    buffer.clear();
   }
 
   /** Every replica would repeat a defect of the codec, so its output is decoded and compared. */

@@ -19,22 +19,27 @@ final class ExtentCopier {
   private static final Logger LOG = LoggerFactory.getLogger(ExtentCopier.class);
   private static final int MAX_WRITE_BYTES = 1 << 20;
 
+  /** A segment file and the extents that belong into it. */
+  record Target(String path, List<Extent> extents) {}
+
   private ExtentCopier() {}
 
-  /** Durably copies the extents of all {@code sources}. Returns false if the disk is full. */
-  static boolean copy(Disk disk, List<SegmentReader.Source> sources, boolean hasNewFiles)
-      throws IOException {
+  /** Durably copies the extents of all {@code targets}. Returns false if the disk is full. */
+  static boolean copy(Disk disk, List<Target> targets, boolean hasNewFiles) throws IOException {
     long byteCount =
-        sources.stream().flatMap(each -> each.extents().stream()).mapToLong(Extent::length).sum();
+        targets.stream()
+            .flatMap(each -> each.extents().stream())
+            .mapToLong(extent -> extent.getLocation().storedBytes())
+            .sum();
     ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(MAX_WRITE_BYTES, byteCount));
-    for (SegmentReader.Source source : sources) {
-      try (DiskFile target = disk.open(source.path(), Disk.Mode.WRITE)) {
-        copyExtents(disk, source.extents(), target, buffer);
+    for (Target target : targets) {
+      try (DiskFile file = disk.open(target.path(), Disk.Mode.WRITE)) {
+        copyExtents(disk, target.extents(), file, buffer);
       } catch (DiskFullException full) {
         return false;
       }
     }
-    disk.syncFiles(sources.stream().map(SegmentReader.Source::path).toList());
+    disk.syncFiles(targets.stream().map(Target::path).toList());
     if (hasNewFiles) {
       disk.syncDirectory(SegmentFile.DIRECTORY);
     }
@@ -45,15 +50,16 @@ final class ExtentCopier {
       Disk disk, List<Extent> extents, DiskFile target, ByteBuffer buffer) throws IOException {
     long bufferPosition = 0;
     for (Extent extent : extents) {
-      if (extent.position() != bufferPosition + buffer.position()) {
+      Extent.Location location = extent.getLocation();
+      if (location.storedPosition() != bufferPosition + buffer.position()) {
         SegmentWriter.drain(target, bufferPosition, buffer);
-        bufferPosition = extent.position();
+        bufferPosition = location.storedPosition();
       }
       int copiedBytes = 0;
-      while (copiedBytes < extent.length()) {
-        int count = Math.min(buffer.remaining(), extent.length() - copiedBytes);
+      while (copiedBytes < location.storedBytes()) {
+        int count = Math.min(buffer.remaining(), location.storedBytes() - copiedBytes);
         ByteBuffer part = buffer.slice(buffer.position(), count);
-        readOrZero(disk, extent.file().path, extent.filePosition() + copiedBytes, part);
+        readOrZero(disk, extent.file.path, location.filePosition() + copiedBytes, part);
         copiedBytes += count;
         if (!buffer.position(buffer.position() + count).hasRemaining()) {
           bufferPosition = SegmentWriter.drain(target, bufferPosition, buffer);

@@ -8,7 +8,12 @@ final class ExtentFile {
 
   final long id;
   final String path;
+
+  /** The logical size of the extents, which is known before their stored size. */
   int allocatedBytes;
+
+  /** The stored size of the extents that have a location. */
+  int storedBytes;
 
   /**
    * Counts the extents that a log or the checkpoint file names, and those being read. A recovered

@@ -30,14 +30,14 @@ final class ExtentFiles {
 
   /** Keeps the files of {@code extents} until they are passed to {@link #release}. */
   void retain(List<Extent> extents) {
-    extents.forEach(extent -> extent.file().referenceCount.incrementAndGet());
+    extents.forEach(extent -> extent.file.referenceCount.incrementAndGet());
   }
 
   void release(List<Extent> extents) {
     for (Extent extent : extents) {
-      if (extent.file().referenceCount.decrementAndGet() == 0) {
+      if (extent.file.referenceCount.decrementAndGet() == 0) {
         io.background()
-            .execute(() -> DamagedFiles.tryDelete(io.disk(), extent.file().path), () -> {});
+            .execute(() -> DamagedFiles.tryDelete(io.disk(), extent.file.path), () -> {});
       }
     }
   }

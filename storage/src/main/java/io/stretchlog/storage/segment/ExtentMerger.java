@@ -47,7 +47,7 @@ final class ExtentMerger {
   private int taskCount;
   private boolean isDiskFull;
 
-  private record Merge(SegmentFile file, SegmentReader.Source source) {}
+  private record Merge(SegmentFile file, List<Extent> extents) {}
 
   /** {@code pressure} applies while {@code requiredFreeBytes} are free, so that merges can run. */
   private record Backlog(double pressure, long requiredFreeBytes) {}
@@ -66,11 +66,11 @@ final class ExtentMerger {
   /** Adds {@code extent}, whose write must be queued before merges are next started. */
   void addExtent(SegmentFile file, Extent extent) {
     file.extents.add(extent);
-    extent.file().referenceCount.incrementAndGet();
+    extent.file.referenceCount.incrementAndGet();
     if (!file.isMerging) {
       waitingFiles.add(file);
     }
-    extentBytes.addValue(extent.length());
+    extentBytes.addValue(extent.length);
     chargedBytes += getChargedBytes(extent);
     addCredit(getChargedBytes(extent));
     publishBacklog();
@@ -86,13 +86,13 @@ final class ExtentMerger {
   }
 
   private long getChargedBytes(Extent extent) {
-    return Math.max(extent.length(), mergeBytes / MAX_EXTENTS_PER_MERGE);
+    return Math.max(extent.length, mergeBytes / MAX_EXTENTS_PER_MERGE);
   }
 
   /** Removes the first {@code count} extents of {@code file}, and adds that to {@code plan}. */
   void removeExtents(SegmentFile file, int count, SyncPlan plan) {
     for (Extent extent : file.extents.subList(0, count)) {
-      extentBytes.addValue(-extent.length());
+      extentBytes.addValue(-extent.length);
       chargedBytes -= getChargedBytes(extent);
       plan.obsoleteExtents.add(extent);
     }
@@ -102,7 +102,7 @@ final class ExtentMerger {
     }
     if (file.recordedExtentCount > 0) {
       file.recordedExtentCount = Math.max(0, file.recordedExtentCount - count);
-      plan.mutations.add(file.encodeExtents());
+      plan.addMutation(file.captureExtents());
     }
     publishBacklog();
   }
@@ -169,23 +169,26 @@ final class ExtentMerger {
       SegmentFile file = waitingFiles.removeFirst();
       file.isMerging = true;
       context.extentFiles.retain(file.extents);
-      merges.add(new Merge(file, file.getSource()));
+      merges.add(new Merge(file, List.copyOf(file.extents)));
     }
     taskCount++;
     context.totals.mergeTaskCount.incrementAndGet();
     publishBacklog();
     addCredit(-fileCount * mergeBytes);
-    List<SegmentReader.Source> sources = merges.stream().map(Merge::source).toList();
+    List<ExtentCopier.Target> targets =
+        merges.stream()
+            .map(merge -> new ExtentCopier.Target(merge.file().getPath(), merge.extents()))
+            .toList();
     boolean hasNewFiles = merges.stream().anyMatch(merge -> !merge.file().isLinked);
     Runnable copy =
         () ->
             io.scheduler()
                 .submit(
                     io.readExecutor(),
-                    () -> ExtentCopier.copy(io.disk(), sources, hasNewFiles),
+                    () -> ExtentCopier.copy(io.disk(), targets, hasNewFiles),
                     isCopied -> finishTask(merges, isCopied));
     // The queued writes of these files and their extents must complete first.
-    io.background().execute(() -> {}, copy);
+    context.writeOrder.runInOrder(() -> io.background().execute(() -> {}, copy));
   }
 
   private void finishTask(List<Merge> merges, boolean isCopied) {
@@ -199,12 +202,12 @@ final class ExtentMerger {
         context.syncer.requestSync(file.log);
       } else if (isCopied) {
         file.isLinked = true;
-        removeExtents(file, merge.source().extents().size(), plan);
+        removeExtents(file, merge.extents().size(), plan);
       }
       if (!file.extents.isEmpty()) {
         waitingFiles.add(file);
       }
-      context.extentFiles.release(merge.source().extents());
+      context.extentFiles.release(merge.extents());
     }
     taskCount--;
     context.totals.mergeTaskCount.decrementAndGet();

@@ -80,14 +80,20 @@ final class IndexFiles {
   }
 
   /** Returns false if {@code log} has more segments to summarize than fit into {@code writes}. */
-  private static boolean collectWrites(LogState log, List<Write> writes) {
+  private boolean collectWrites(LogState log, List<Write> writes) {
     for (Segment segment : log.getMap().getSegments()) {
       if (segment.canSummarize() && log.getMap().findCovering(segment.getToOffset()) != null) {
         if (writes.size() == MAX_STEP_FILE_COUNT) {
           return false;
         }
         segment.seal();
-        writes.add(new Write(segment, getPath(segment), segment.toRecord()));
+        if (segment.isCompressed()
+            && segment.getFile().writtenBytes < segment.getFile().appendedBytes) {
+          // The index needs the stored position of each block.
+          context.syncer.sync(log, () -> checkLog(log));
+          continue;
+        }
+        writes.add(new Write(segment, getPath(segment), segment.captureRecord().get()));
       }
     }
     return true;

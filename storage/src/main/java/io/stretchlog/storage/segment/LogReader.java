@@ -1,10 +1,12 @@
 package io.stretchlog.storage.segment;
 
+import io.stretchlog.storage.api.CompressedBlock;
 import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.ReadResult;
 import io.stretchlog.storage.api.StoredBatch;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,23 @@ final class LogReader {
   }
 
   void read(long offset, long toOffset, int maxBytes, Consumer<ReadResult> callback) {
-    read(offset, toOffset, maxBytes, context.totals.blockCache, callback);
+    read(offset, toOffset, maxBytes, context.totals.blockCache, null, callback);
+  }
+
+  /** Bypasses the cache, which has no payloads, and which a copy would only flush. */
+  void readBlocks(
+      long offset,
+      long toOffset,
+      int maxBytes,
+      BiConsumer<ReadResult, List<CompressedBlock>> callback) {
+    BlockCollector blocks = new BlockCollector();
+    read(
+        offset,
+        toOffset,
+        maxBytes,
+        /* cache= */ null,
+        blocks,
+        result -> callback.accept(blocks.trimResult(result), blocks.getBlocks()));
   }
 
   private void read(
@@ -34,6 +52,7 @@ final class LogReader {
       long toOffset,
       int maxBytes,
       @Nullable BlockCache cache,
+      @Nullable BlockCollector blocks,
       Consumer<ReadResult> callback) {
     Segment segment = state.getMap().findCovering(offset);
     if (segment == null || offset >= toOffset) {
@@ -54,7 +73,8 @@ final class LogReader {
     }
     Segment index = context.indexFiles.findIndex(segment);
     if (index == null) {
-      context.indexFiles.load(segment, () -> read(offset, toOffset, maxBytes, cache, callback));
+      context.indexFiles.load(
+          segment, () -> read(offset, toOffset, maxBytes, cache, blocks, callback));
       return;
     }
     long position = index.findReadPosition(offset);
@@ -70,13 +90,17 @@ final class LogReader {
         .scheduler()
         .submit(
             context.io.readExecutor(),
-            () -> SegmentReader.read(context.io.disk(), source, position, limitPosition, collector),
+            () ->
+                blocks == null
+                    ? SegmentReader.read(
+                        context.io.disk(), source, position, limitPosition, collector)
+                    : blocks.read(context.io.disk(), source, position, limitPosition, collector),
             outcome -> {
               context.extentFiles.release(source.extents());
               SegmentReader.Damage damage = outcome.damage();
               if (damage != null) {
                 removeDamage(segment, damage);
-                read(offset, toOffset, maxBytes, cache, callback);
+                read(offset, toOffset, maxBytes, cache, blocks, callback);
                 return;
               }
               ReadResult result = collector.toResult();
@@ -127,6 +151,7 @@ final class LogReader {
         Long.MAX_VALUE,
         maxBytes,
         /* cache= */ null,
+        /* blocks= */ null,
         result -> callback.accept(offset < 0 ? -1 : map.findNextCovered(result.nextOffset())));
   }
 

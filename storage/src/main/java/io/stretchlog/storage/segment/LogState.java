@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes the segments of one log, and tracks what of that is not yet durable. Loop-owned. */
 final class LogState {
+  private static final int MAX_INCOMPRESSIBLE_BYTES = 64 << 10;
+
   private final long logId;
   private final SegmentContext context;
   private final LogReader reader;
@@ -29,6 +31,9 @@ final class LogState {
 
   /** The number of running passes of {@link LogRewrite}. */
   int rewriteCount;
+
+  /** The size of the latest compressed writes that have hardly shrunk. */
+  private long incompressibleBytes;
 
   private int segmentBytes;
   private long lostEndOffset;
@@ -56,6 +61,17 @@ final class LogState {
 
   int getSegmentBytes() {
     return segmentBytes > 0 ? segmentBytes : context.config.segmentBytes();
+  }
+
+  /** Records the result of compressing a write or a sample. */
+  void recordCompression(long logicalBytes, long storedBytes) {
+    boolean hasShrunk = storedBytes <= CompressionSample.MAX_SIZE_RATIO * logicalBytes;
+    incompressibleBytes = hasShrunk ? 0 : incompressibleBytes + logicalBytes;
+  }
+
+  /** Returns whether new batches should go to a compressed file. */
+  boolean shouldCompressWrites() {
+    return incompressibleBytes < MAX_INCOMPRESSIBLE_BYTES && context.shouldCompress();
   }
 
   SegmentContext getContext() {
@@ -119,7 +135,7 @@ final class LogState {
     map.remove(segment);
     segment.markRemoved();
     dirtySegments.remove(segment);
-    getRemovals().mutations.add(CheckpointKey.SEGMENT.delete(segment.getId()));
+    getRemovals().addMutation(CheckpointKey.SEGMENT.delete(segment.getId()));
     if (segment.hasIndexFile()) {
       addObsoletePath(IndexFiles.getPath(segment));
     }
@@ -189,9 +205,9 @@ final class LogState {
     String name = logId + "/" + pageId;
     if (!page.isEmpty()) {
       loadCatalogPage(pageId, page);
-      getRemovals().mutations.add(CheckpointKey.CATALOG.put(name, page));
+      getRemovals().addMutation(CheckpointKey.CATALOG.put(name, page));
     } else if (catalogPages != null && catalogPages.remove(pageId) != null) {
-      getRemovals().mutations.add(CheckpointKey.CATALOG.delete(name));
+      getRemovals().addMutation(CheckpointKey.CATALOG.delete(name));
     }
   }
 
@@ -206,7 +222,7 @@ final class LogState {
     context.compressor.checkLog(this);
     isStartDirty = false;
     drainChanges(plan);
-    plan.mutations.add(CheckpointKey.LOG.delete(logId));
+    plan.addMutation(CheckpointKey.LOG.delete(logId));
     return removed;
   }
 
@@ -233,13 +249,13 @@ final class LogState {
     for (Segment segment : dirtySegments) {
       segment.isDirty = false;
       drainFile(segment.getFile(), plan);
-      plan.mutations.add(segment.toMutation());
+      plan.addMutation(segment.captureMutation());
     }
     if (removals != null) {
       plan.addRemovals(removals);
     }
     if (isStartDirty) {
-      plan.mutations.add(toMutation());
+      plan.addMutation(toMutation());
     }
     dirtySegments.clear();
     removals = null;

@@ -130,6 +130,11 @@ final class LogSyncer {
 
   /** Queues {@code plan} behind all submitted writes. */
   void executePlan(SyncPlan plan, Runnable onDurable) {
+    context.writeOrder.runInOrder(() -> queuePlan(plan, onDurable));
+  }
+
+  private void queuePlan(SyncPlan plan, Runnable onDurable) {
+    plan.buildMutations();
     io.background()
         .execute(
             () -> plan.execute(io.disk(), checkpointFile),

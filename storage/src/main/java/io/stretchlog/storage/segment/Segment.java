@@ -6,7 +6,7 @@ import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.proto.Mutation;
 import io.stretchlog.storage.proto.SegmentRecord;
 import java.util.Arrays;
-import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +45,8 @@ final class Segment {
   private boolean hasIndexFile;
   private boolean isIncompressible;
 
-  /** Where each block starts in a compressed file, and the last one ends. Null for a raw file. */
-  private long @Nullable [] filePositions;
+  /** Has an anchor for each block that is compressed by now. Null for a raw file. */
+  private @Nullable BlockLayout layout;
 
   /** The last block, so that an append touches no array. Its timestamp is current only here. */
   private long lastBlockPosition;
@@ -68,6 +68,7 @@ final class Segment {
   Segment(SegmentFile file, long fromOffset) {
     this(file.id, file, new long[] {fromOffset}, new long[] {0}, new long[] {NO_TIMESTAMP});
     toOffset = fromOffset;
+    layout = file.layout;
   }
 
   Segment(long id, SegmentFile file, SegmentRecord record) {
@@ -83,7 +84,8 @@ final class Segment {
     hasIndexFile = record.getHasIndexFile();
     isIncompressible = record.getIsIncompressible();
     if (record.getFilePositionsCount() > 0) {
-      filePositions = record.getFilePositionsList().stream().mapToLong(Long::longValue).toArray();
+      setStoredPositions(
+          record.getFilePositionsList().stream().mapToLong(Long::longValue).toArray());
     }
   }
 
@@ -99,11 +101,17 @@ final class Segment {
     lastBlockPosition = positions[blockCount - 1];
   }
 
-  Mutation toMutation() {
-    return CheckpointKey.SEGMENT.put(id, toRecord().toByteString());
+  /** Returns the mutation that stores the result of {@link #captureRecord}. */
+  Supplier<Mutation> captureMutation() {
+    Supplier<SegmentRecord> record = captureRecord();
+    return () -> CheckpointKey.SEGMENT.put(id, record.get().toByteString());
   }
 
-  SegmentRecord toRecord() {
+  /**
+   * Returns the current state. Get it once the writes of all these batches, and no later write of
+   * this segment, have passed {@link WriteOrder}.
+   */
+  Supplier<SegmentRecord> captureRecord() {
     SegmentRecord.Builder record =
         SegmentRecord.newBuilder()
             .setLogId(file.log.getLogId())
@@ -114,16 +122,31 @@ final class Segment {
             .setSealed(isSealed)
             .setHasIndexFile(hasIndexFile)
             .setIsIncompressible(isIncompressible);
-    if (filePositions != null) {
-      Arrays.stream(filePositions).forEach(record::addFilePositions);
-    }
+
     for (int block = 0; block < blockCount; block++) {
       record
           .addBlockOffsets(blockOffsets[block])
           .addBlockPositions(blockPositions[block])
           .addBlockMaxTimestamps(getBlockMaxTimestamp(block));
     }
-    return record.build();
+    BlockLayout capturedLayout = layout;
+    if (capturedLayout == null) {
+      return record::build;
+    }
+    long[] boundaries = listBoundaries();
+    return () -> {
+      Arrays.stream(boundaries)
+          .map(capturedLayout::getStoredPosition)
+          .forEach(record::addFilePositions);
+      return record.build();
+    };
+  }
+
+  /** Returns the position of each block, then the end position. */
+  private long[] listBoundaries() {
+    long[] boundaries = Arrays.copyOf(blockPositions, blockCount + 1);
+    boundaries[blockCount] = endPosition;
+    return boundaries;
   }
 
   /** Returns a sealed segment of the blocks from {@code fromBlock} up to {@code toBlock}. */
@@ -138,9 +161,7 @@ final class Segment {
     slice.toOffset = getBlockEndOffset(toBlock - 1);
     slice.endPosition = getBlockEndPosition(toBlock - 1);
     slice.isSealed = true;
-    if (filePositions != null) {
-      slice.filePositions = Arrays.copyOfRange(filePositions, fromBlock, toBlock + 1);
-    }
+    slice.layout = layout;
     return slice;
   }
 
@@ -166,7 +187,9 @@ final class Segment {
     return firstBlocks.build().toArray();
   }
 
-  /** Joins adjacent blocks of this sealed segment, whose full index is now in a file. */
+  /**
+   * Joins adjacent blocks of this sealed segment, whose batches and full index are now in files.
+   */
   void summarize() {
     int[] firstBlocks = findSummaryBlocks();
     long[] timestamps = new long[firstBlocks.length];
@@ -181,14 +204,11 @@ final class Segment {
     blockOffsets = Arrays.stream(firstBlocks).mapToLong(block -> blockOffsets[block]).toArray();
     blockPositions = Arrays.stream(firstBlocks).mapToLong(block -> blockPositions[block]).toArray();
     blockMaxTimestamps = timestamps;
-    long[] fullFilePositions = filePositions;
-    if (fullFilePositions != null) {
-      filePositions =
-          IntStream.concat(Arrays.stream(firstBlocks), IntStream.of(blockCount))
-              .mapToLong(block -> fullFilePositions[block])
-              .toArray();
-    }
     blockCount = firstBlocks.length;
+    if (layout != null) {
+      setStoredPositions(Arrays.stream(listBoundaries()).map(layout::getStoredPosition).toArray());
+      file.layout = null;
+    }
     lastBlockMaxTimestamp = timestamps[blockCount - 1];
     hasIndexFile = true;
     cursorOffset = -1;
@@ -199,15 +219,21 @@ final class Segment {
     return hasIndexFile;
   }
 
-  /** Declares that the file of this complete segment is compressed; see {@link BlockWriter}. */
-  void setFilePositions(long[] filePositions) {
-    this.filePositions = filePositions;
+  /** Declares that the file is compressed, and where each block starts and the last one ends. */
+  void setStoredPositions(long[] storedPositions) {
+    layout = new BlockLayout(listBoundaries(), storedPositions);
+  }
+
+  /** Lets the file of this recovered segment grow. */
+  void resumeWrites() {
+    file.layout = layout;
   }
 
   boolean isCompressed() {
-    return filePositions != null;
+    return layout != null;
   }
 
+  /** Returns whether a rewrite would not shrink the segment any further. */
   boolean isIncompressible() {
     return isIncompressible;
   }
@@ -221,21 +247,17 @@ final class Segment {
    * only the disk.
    */
   SegmentReader.Source createSource(long offset, @Nullable BlockCache cache) {
-    if (filePositions == null) {
-      return file.salt.isPresent()
-          ? file.getSource()
-          : file.getSource().withOrder(createOrder(offset));
+    SegmentReader.Source source = file.getSource();
+    if (layout != null) {
+      return source.withBlocks(
+          new BlockReader(file.id, file.salt, layout.copyWithExtents(source.extents()), cache));
     }
-    BlockReader blocks =
-        new BlockReader(
-            file.id, file.salt, Arrays.copyOf(blockPositions, blockCount), filePositions, cache);
-    return new SegmentReader.Source(file.getPath(), List.of(), Salt.NONE, blocks, null);
+    return file.salt.isPresent() ? source : source.withOrder(createOrder(offset));
   }
 
   private OffsetOrder createOrder(long offset) {
-    long[] positions = Arrays.copyOf(blockPositions, blockCount + 1);
+    long[] positions = listBoundaries();
     long[] offsets = Arrays.copyOf(blockOffsets, blockCount + 1);
-    positions[blockCount] = endPosition;
     offsets[blockCount] = toOffset;
     int endBlock = findBlockByPosition(file.writtenBytes - 1) + 1;
     positions[endBlock] = Math.min(positions[endBlock], file.writtenBytes);
@@ -243,13 +265,17 @@ final class Segment {
         Arrays.copyOf(positions, endBlock + 1), offsets, findReadStart(offset).offset());
   }
 
-  /** Indexes {@code batch}, which is stored at the end position. */
-  void add(StoredBatch batch, int indexIntervalBytes) {
+  /**
+   * Indexes {@code batch}, which is stored at the end position. Returns whether it starts a block.
+   */
+  boolean add(StoredBatch batch, int indexIntervalBytes) {
     long timestamp = batch.getMaxTimestamp();
     long blockBytes = endPosition - lastBlockPosition;
-    if (blockBytes >= indexIntervalBytes
-        || (blockBytes >= MIN_BLOCK_BYTES
-            && timestamp - lastBlockFirstTimestamp > MAX_BLOCK_SPAN_MILLIS)) {
+    boolean startsBlock =
+        blockBytes >= indexIntervalBytes
+            || (blockBytes >= MIN_BLOCK_BYTES
+                && timestamp - lastBlockFirstTimestamp > MAX_BLOCK_SPAN_MILLIS);
+    if (startsBlock) {
       startBlock();
     }
     if (endPosition == lastBlockPosition) {
@@ -258,6 +284,7 @@ final class Segment {
     lastBlockMaxTimestamp = Math.max(lastBlockMaxTimestamp, timestamp);
     endPosition += BatchFormat.getStoredBytes(batch);
     toOffset = batch.getEndOffset();
+    return startsBlock;
   }
 
   private void startBlock() {
@@ -314,8 +341,8 @@ final class Segment {
     }
     int block = findBlockByOffset(offset);
     Extent extent = file.findExtent(offset);
-    return extent != null && extent.position() > blockPositions[block]
-        ? new ReadStart(extent.position(), extent.baseOffset())
+    return extent != null && extent.position > blockPositions[block]
+        ? new ReadStart(extent.position, extent.baseOffset)
         : new ReadStart(blockPositions[block], blockOffsets[block]);
   }
 
@@ -371,9 +398,10 @@ final class Segment {
 
   /** As {@link #getBytesFrom}, after compression. */
   long getStoredBytesFrom(long offset) {
-    return filePositions == null
+    return layout == null
         ? getBytesFrom(offset)
-        : filePositions[blockCount] - filePositions[findBlockByOffset(offset)];
+        : layout.estimateStoredPosition(endPosition)
+            - layout.estimateStoredPosition(blockPositions[findBlockByOffset(offset)]);
   }
 
   int getBlockCount() {

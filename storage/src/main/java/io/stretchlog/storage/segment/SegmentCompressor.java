@@ -6,9 +6,10 @@ import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces each raw segment that has stopped growing by a compressed copy, one at a time and in
- * paced steps. It yields to a {@link LogRewrite}, which a swap would end, and which compresses its
- * own output. Loop-owned. See journal/compression-at-rest.md.
+ * Replaces each segment that has stopped growing by a compressed copy if that is smaller, one at a
+ * time and in paced steps. That applies to raw segments, and to those whose writes were too small
+ * to compress well. It yields to a {@link LogRewrite}, which a swap would end, and which compresses
+ * its own output. Loop-owned. See journal/compression-at-rest.md.
  */
 final class SegmentCompressor {
   private static final int MAX_STEP_BYTES = 8 << 20;
@@ -121,8 +122,7 @@ final class SegmentCompressor {
     }
     SegmentMap map = log.getMap();
     for (Segment segment : map.getSegments()) {
-      if (!segment.isCompressed()
-          && !segment.isIncompressible()
+      if (!segment.isIncompressible()
           && segment.getBytesFrom(map.getStartOffset()) >= context.config.indexIntervalBytes()
           && (segment.isSealed() || map.findCovering(segment.getToOffset()) != null)) {
         return segment;
@@ -140,7 +140,9 @@ final class SegmentCompressor {
     CompressionSample.testSegment(
         context,
         segment,
-        isCompressible -> {
+        sample -> {
+          log.recordCompression(sample.logicalBytes(), sample.storedBytes());
+          boolean isCompressible = sample.isSmallerThan(segment);
           if (!segment.isRemoved() && !isCompressible) {
             markIncompressible(log, segment);
           } else if (!segment.isRemoved() && context.shouldCompress()) {
@@ -152,7 +154,9 @@ final class SegmentCompressor {
 
   private void markIncompressible(LogState log, Segment segment) {
     segment.markIncompressible();
-    context.totals.incompressibleBytes.addAndGet(segment.getBytesFrom(0));
+    if (!segment.isCompressed()) {
+      context.totals.incompressibleBytes.addAndGet(segment.getBytesFrom(0));
+    }
     // The record only saves a sample after a restart, so it takes no space from a full disk.
     if (!context.io.freeSpace().isLow()) {
       log.markDirty(segment);

@@ -5,6 +5,7 @@ import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.storage.checkpoint.CheckpointFile;
 import io.stretchlog.storage.disk.IoContext;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** What all logs of one loop share. Loop-owned. */
 final class SegmentContext {
@@ -14,6 +15,7 @@ final class SegmentContext {
   final StorageConfig config;
   final SegmentTotals totals;
   final TailCache tailCache;
+  final WriteOrder writeOrder;
   final WriteBuffer writeBuffer;
   final ExtentFiles extentFiles;
   final ExtentMerger merger;
@@ -36,6 +38,7 @@ final class SegmentContext {
     extentFiles =
         new ExtentFiles(
             io, WAL_FILES_PER_EXTENT_FILE * config.walFileBytes(), totals.nextExtentFileId);
+    writeOrder = new WriteOrder(io);
     writeBuffer = new WriteBuffer(this);
     merger = new ExtentMerger(this);
     indexFiles = new IndexFiles(this);
@@ -48,7 +51,7 @@ final class SegmentContext {
     return formatVersion.getAsInt() > FormatVersion.INITIAL;
   }
 
-  /** Returns whether rewritten segments are compressed. */
+  /** Returns whether segments may be compressed. */
   boolean shouldCompress() {
     return totals.isCompressionEnabled && formatVersion.getAsInt() >= FormatVersion.COMPRESSION;
   }
@@ -58,10 +61,12 @@ final class SegmentContext {
     return formatVersion.getAsInt() >= FormatVersion.SALTED_CHECKSUMS;
   }
 
-  /** Returns an empty segment on a file that does not exist yet. */
-  Segment createSegment(LogState log, long fromOffset) {
+  /** Returns an empty segment on a file that does not exist yet, and is raw without a layout. */
+  Segment createSegment(LogState log, long fromOffset, @Nullable BlockLayout layout) {
     long fileId = totals.nextSegmentId.getAndIncrement();
     Salt salt = shouldSalt() ? Salt.create(totals.saltSeed, fileId) : Salt.NONE;
-    return new Segment(new SegmentFile(log, fileId, salt), fromOffset);
+    SegmentFile file = new SegmentFile(log, fileId, salt);
+    file.layout = layout;
+    return new Segment(file, fromOffset);
   }
 }

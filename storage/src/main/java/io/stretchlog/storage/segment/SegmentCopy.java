@@ -63,7 +63,7 @@ final class SegmentCopy {
               segment, files, offset, segment.findReadPosition(offset), segment.getEndPosition()));
     }
     position = sources.getFirst().position();
-    target = context.createSegment(state, sources.getFirst().fromOffset());
+    target = context.createSegment(state, sources.getFirst().fromOffset(), /* layout= */ null);
     blockWriter =
         context.shouldCompress()
             ? new BlockWriter(context.config.indexIntervalBytes(), target.getFile().salt)
@@ -103,7 +103,8 @@ final class SegmentCopy {
       boolean isComplete = sourceIndex == sources.size();
       if (isComplete && blockWriter != null) {
         blockWriter.endIndexBlock(file::write);
-        target.setFilePositions(blockWriter.buildFilePositions());
+        target.setStoredPositions(blockWriter.buildFilePositions());
+        target.markIncompressible();
       }
       file.sync();
       return isComplete ? Status.COMPLETE : Status.INCOMPLETE;
@@ -119,7 +120,7 @@ final class SegmentCopy {
   private void writeBatches(DiskFile file, SegmentWriter rawWriter, List<StoredBatch> batches)
       throws IOException {
     // A rewrite may be what frees a full disk, so it can use half of the reserve.
-    long writeBytes = batches.stream().mapToLong(BatchFormat::getStoredBytes).sum();
+    long writeBytes = BatchFormat.getStoredBytes(batches);
     if (writeBytes > 0
         && context.io.disk().getFreeBytes() - writeBytes < context.config.minFreeBytes() / 2) {
       throw new DiskFullException(target.getFile().getPath());
@@ -127,7 +128,7 @@ final class SegmentCopy {
     if (blockWriter == null) {
       long end = target.getEndPosition();
       rawWriter.write(
-          file, end, List.of(new SegmentWriter.Run(target.getFile().salt, end, batches)));
+          file, end, List.of(new SegmentWriter.RawRun(target.getFile().salt, end, batches)));
     }
     for (StoredBatch batch : batches) {
       int blockCount = target.getBlockCount();
@@ -181,7 +182,7 @@ final class SegmentCopy {
     target.seal();
     state.add(target);
     if (blockWriter != null) {
-      context.totals.compressionInputBytes.addAndGet(blockWriter.getLogicalBytes());
+      context.totals.compressionInputBytes.addAndGet(blockWriter.getLogicalPosition());
       context.totals.compressionOutputBytes.addAndGet(blockWriter.getFileBytes());
     }
     context.syncer.sync(state, onDurable);

@@ -27,8 +27,8 @@ final class SegmentReader {
   private final Salt salt;
   private final long limitPosition;
 
-  /** Converts a position in {@code file} to one in the segment file. */
-  private final long positionDelta;
+  /** Converts a position in the segment file to one in {@code file}. */
+  private final long fileDelta;
 
   private final byte[] header = new byte[StoredBatch.HEADER_BYTES];
   private ByteBuffer window = ByteBuffer.allocate(0);
@@ -42,13 +42,14 @@ final class SegmentReader {
   record Outcome(long position, @Nullable Damage damage) {}
 
   /**
-   * The bytes of a segment file from {@code position} are in {@code path} at {@code filePosition}.
+   * Logical bytes of a segment file. Each of their stored positions plus {@code fileDelta} is in
+   * {@code path}.
    */
-  record Range(String path, long filePosition, long position, long length) {}
+  record Range(String path, long fileDelta, long position, long length) {}
 
   /**
-   * A segment file, and the extents that hold parts of it, by position. A compressed file has no
-   * extents, and is read through {@code blocks}. A raw file without a salt needs {@code order}.
+   * A segment file, and the extents that hold parts of it, by position. A compressed file is read
+   * through {@code blocks}. A raw file without a salt needs {@code order}.
    */
   record Source(
       String path,
@@ -56,6 +57,10 @@ final class SegmentReader {
       Salt salt,
       @Nullable BlockReader blocks,
       @Nullable OffsetOrder order) {
+    Source withBlocks(BlockReader newBlocks) {
+      return new Source(path, extents, Salt.NONE, newBlocks, null);
+    }
+
     Source withOrder(OffsetOrder newOrder) {
       return new Source(path, extents, salt, blocks, newOrder);
     }
@@ -64,19 +69,20 @@ final class SegmentReader {
     List<Range> listRanges(long position, long limitPosition) {
       List<Range> ranges = new ArrayList<>();
       for (Extent extent : extents) {
-        long from = Math.max(position, extent.position());
+        long from = Math.max(position, extent.position);
         long to = Math.min(limitPosition, extent.getEndPosition());
         if (from < to) {
           if (position < from) {
-            ranges.add(new Range(path, position, position, from - position));
+            ranges.add(new Range(path, 0, position, from - position));
           }
-          long filePosition = extent.filePosition() + from - extent.position();
-          ranges.add(new Range(extent.file().path, filePosition, from, to - from));
+          long fileDelta =
+              extent.getLocation().filePosition() - extent.getLocation().storedPosition();
+          ranges.add(new Range(extent.file.path, fileDelta, from, to - from));
           position = to;
         }
       }
       if (position < limitPosition) {
-        ranges.add(new Range(path, position, position, limitPosition - position));
+        ranges.add(new Range(path, 0, position, limitPosition - position));
       }
       return ranges;
     }
@@ -94,12 +100,13 @@ final class SegmentReader {
     STOP
   }
 
-  private SegmentReader(ReadableFile file, Salt salt, Range range) {
+  private SegmentReader(
+      ReadableFile file, Salt salt, long fileDelta, long position, long limitPosition) {
     this.file = file;
     this.salt = salt;
-    position = range.filePosition();
-    limitPosition = position + range.length();
-    positionDelta = range.position() - position;
+    this.fileDelta = fileDelta;
+    this.position = position;
+    this.limitPosition = limitPosition;
   }
 
   /** Offers the batches between the two positions to {@code collector}, until it refuses one. */
@@ -156,9 +163,12 @@ final class SegmentReader {
       long endPosition = range.position() + range.length();
       // Any other failure to open, such as a lack of descriptors, says nothing about the data.
       try (DiskFile file = disk.open(range.path(), Disk.Mode.READ)) {
-        ReadableFile bytes = source.blocks() == null ? file : source.blocks().createView(file);
+        BlockReader blocks = source.blocks();
+        ReadableFile bytes = blocks == null ? file : blocks.createView(file, range.fileDelta());
+        long fileDelta = blocks == null ? range.fileDelta() : 0;
         Outcome outcome =
-            new SegmentReader(bytes, source.salt(), range).readInto(collector, visitor);
+            new SegmentReader(bytes, source.salt(), fileDelta, range.position(), endPosition)
+                .readInto(collector, visitor);
         if (outcome.position() < endPosition) {
           return outcome;
         }
@@ -172,7 +182,7 @@ final class SegmentReader {
 
   /** Offers the batches in the first {@code length} bytes of {@code file} to {@code collector}. */
   static Outcome readFile(ReadableFile file, long length, BatchCollector collector) {
-    return new SegmentReader(file, Salt.NONE, new Range("", 0, 0, length))
+    return new SegmentReader(file, Salt.NONE, 0, 0, length)
         .readInto(
             collector,
             (_, baseOffset, endOffset, batchBytes) ->
@@ -194,10 +204,10 @@ final class SegmentReader {
           break;
         }
       }
-      return new Outcome(position + positionDelta, null);
+      return new Outcome(position, null);
     } catch (IOException e) {
-      long damagePosition = position + positionDelta;
-      return new Outcome(damagePosition, new Damage(damagePosition, damagePosition, e.toString()));
+
+      return new Outcome(position, new Damage(position, position, e.toString()));
     }
   }
 
@@ -205,9 +215,13 @@ final class SegmentReader {
     int start = loadHeader(collector.getRemainingBytes());
     long baseOffset = window.getLong(start);
     int batchBytes = BatchFormat.LENGTH_END + window.getInt(start + BatchFormat.LENGTH_POSITION);
+    if (batchBytes < StoredBatch.HEADER_BYTES
+        || position + BatchFormat.CHECKSUM_BYTES + batchBytes > limitPosition) {
+      throw new IOException(
+          "the batch at offset " + baseOffset + " claims " + batchBytes + " bytes");
+    }
     long endOffset = baseOffset + window.getInt(start + BatchFormat.LAST_OFFSET_DELTA_POSITION) + 1;
-    Action action =
-        visitor.visitHeader(position + positionDelta, baseOffset, endOffset, batchBytes);
+    Action action = visitor.visitHeader(position, baseOffset, endOffset, batchBytes);
     if (action == Action.STOP) {
       return false;
     }
@@ -218,7 +232,7 @@ final class SegmentReader {
       if (copied < batchBytes) {
         // This invalidates the window, which has nothing after this batch.
         file.read(
-            position + BatchFormat.CHECKSUM_BYTES + copied,
+            position + fileDelta + BatchFormat.CHECKSUM_BYTES + copied,
             ByteBuffer.wrap(bytes, copied, batchBytes - copied));
       }
       if (!BatchFormat.isValid(bytes)) {
@@ -236,7 +250,7 @@ final class SegmentReader {
       int windowBytes =
           Math.clamp(expectedBytes + MIN_WINDOW_BYTES, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
       windowBytes = (int) Math.min(windowBytes, limitPosition - position);
-      window = file.readWindow(position, windowBytes);
+      window = file.readWindow(position + fileDelta, windowBytes);
       windowPosition = position;
       if (window.limit() < PREFIX_BYTES) {
         throw new IOException("the file is truncated");
@@ -245,8 +259,7 @@ final class SegmentReader {
     int start = (int) (position - windowPosition) + BatchFormat.CHECKSUM_BYTES;
     window.get(start, header);
     if (window.getInt(start - BatchFormat.CHECKSUM_BYTES)
-        != (salt.computeMask(position + positionDelta)
-            ^ BatchFormat.computeHeaderChecksum(header, 0))) {
+        != (salt.computeMask(position) ^ BatchFormat.computeHeaderChecksum(header, 0))) {
       throw new IOException("a batch header fails its checksum");
     }
     return start;

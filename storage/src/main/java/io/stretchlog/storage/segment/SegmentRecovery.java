@@ -125,6 +125,9 @@ final class SegmentRecovery {
     if (!file.extents.isEmpty() && file.extents.getLast().getEndPosition() > file.writtenBytes) {
       segment.seal();
     }
+    if (!segment.isSealed()) {
+      segment.resumeWrites();
+    }
     log.addDurable(segment);
     isUsedByPath.replace(file.getPath(), true);
     if (segment.hasIndexFile()) {
@@ -156,13 +159,19 @@ final class SegmentRecovery {
         ExtentsRecord.parseFrom(
             extentRecords.getOrDefault(Long.toString(file.id), ByteString.EMPTY));
     for (int i = 0; i < record.getFileIdsCount() && record.getLogId() == file.log.getLogId(); i++) {
-      file.extents.add(
+      Extent extent =
           new Extent(
               extentFiles.computeIfAbsent(record.getFileIds(i), ExtentFile::new),
-              record.getFilePositions(i),
-              record.getLengths(i),
               record.getPositions(i),
-              record.getBaseOffsets(i)));
+              record.getLengths(i),
+              record.getBaseOffsets(i));
+      boolean isRaw = record.getStoredPositionsCount() == 0;
+      extent.setLocation(
+          new Extent.Location(
+              record.getFilePositions(i),
+              isRaw ? extent.position : record.getStoredPositions(i),
+              isRaw ? extent.length : record.getStoredLengths(i)));
+      file.extents.add(extent);
     }
   }
 
@@ -179,7 +188,7 @@ final class SegmentRecovery {
           return null;
         }
         Segment prefix = segment.slice(segment.getId(), 0, blockCount);
-        repairs.add(prefix.toMutation());
+        repairs.add(prefix.captureMutation().get());
         return prefix;
       }
     }
@@ -191,7 +200,7 @@ final class SegmentRecovery {
     List<SegmentFile> oldestFirst =
         files.values().stream()
             .filter(file -> file.segmentCount > 0 && !file.extents.isEmpty())
-            .sorted(Comparator.comparingLong(file -> file.extents.getFirst().file().id))
+            .sorted(Comparator.comparingLong(file -> file.extents.getFirst().file.id))
             .toList();
     for (SegmentFile file : oldestFirst) {
       extentRecords.remove(Long.toString(file.id));
@@ -200,7 +209,7 @@ final class SegmentRecovery {
       file.recordedExtentCount = extents.size();
       for (Extent extent : extents) {
         file.log.getContext().merger.addExtent(file, extent);
-        isUsedByPath.replace(extent.file().path, true);
+        isUsedByPath.replace(extent.file.path, true);
       }
     }
     extentRecords.keySet().forEach(key -> repairs.add(CheckpointKey.EXTENTS.delete(key)));

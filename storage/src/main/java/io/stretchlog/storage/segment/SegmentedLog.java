@@ -2,13 +2,17 @@ package io.stretchlog.storage.segment;
 
 import com.google.protobuf.ByteString;
 import io.stretchlog.storage.api.BatchRange;
+import io.stretchlog.storage.api.CompressedBlock;
 import io.stretchlog.storage.api.LocalLog;
 import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.ReadResult;
 import io.stretchlog.storage.api.StoredBatch;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -56,22 +60,27 @@ final class SegmentedLog implements LocalLog {
       return;
     }
     if (baseOffset >= map.getEndOffset()) {
-      addBatch(baseOffset, batch);
+      addBatch(getSegmentEndingAt(baseOffset), batch, context.config.indexIntervalBytes());
+      context.writeBuffer.submitDueFiles();
       TailCache.Chunk newest = context.tailCache.add(tail, batch);
       if (newest != tail) {
         tail = newest;
       }
     } else {
-      coverRange(baseOffset, batch.getEndOffset(), List.of(batch));
+      coverRange(baseOffset, batch.getEndOffset(), List.of(batch), List.of());
     }
   }
 
   @Override
   public void backfill(
-      long fromOffset, long toOffset, List<StoredBatch> batches, Runnable onDurable) {
+      long fromOffset,
+      long toOffset,
+      List<StoredBatch> batches,
+      List<CompressedBlock> blocks,
+      Runnable onDurable) {
     validateBackfill(fromOffset, toOffset, batches);
     List<OffsetRange> added =
-        state.isDeleted() ? List.of() : coverRange(fromOffset, toOffset, batches);
+        state.isDeleted() ? List.of() : coverRange(fromOffset, toOffset, batches, blocks);
     unsyncedBackfills.addAll(added);
     // A segment that has reached the next one stops growing.
     context.compressor.checkLog(state);
@@ -99,16 +108,13 @@ final class SegmentedLog implements LocalLog {
   }
 
   /** Stores the uncovered parts of a range whose content is {@code batches}, and returns them. */
-  private List<OffsetRange> coverRange(long fromOffset, long toOffset, List<StoredBatch> batches) {
+  private List<OffsetRange> coverRange(
+      long fromOffset, long toOffset, List<StoredBatch> batches, List<CompressedBlock> blocks) {
+    Map<Long, CompressedBlock> blocksByBaseOffset = new HashMap<>();
+    blocks.forEach(block -> blocksByBaseOffset.put(block.batches().getFirst().baseOffset(), block));
     List<OffsetRange> ranges = map.findUncovered(fromOffset, toOffset);
     for (OffsetRange range : ranges) {
-      long offset = range.fromOffset();
-      for (StoredBatch batch : batches) {
-        if (batch.getEndOffset() > offset && batch.getEndOffset() <= range.toOffset()) {
-          addBatch(offset, batch);
-          offset = batch.getEndOffset();
-        }
-      }
+      long offset = addBatches(range, batches, blocksByBaseOffset);
       if (offset < range.toOffset()) {
         getSegmentEndingAt(offset).extendTo(range.toOffset());
       }
@@ -116,27 +122,61 @@ final class SegmentedLog implements LocalLog {
     return ranges;
   }
 
-  /** Covers the offsets from the uncovered {@code fromOffset} to the end of {@code batch}. */
-  private void addBatch(long fromOffset, StoredBatch batch) {
-    Segment segment = getSegmentEndingAt(fromOffset);
-    segment.add(batch, context.config.indexIntervalBytes());
+  /** Adds the batches that end in the uncovered {@code range}, and returns where the last ends. */
+  private long addBatches(
+      OffsetRange range, List<StoredBatch> batches, Map<Long, CompressedBlock> blocksByBaseOffset) {
+    long offset = range.fromOffset();
+    long blockEndOffset = offset;
+    for (StoredBatch batch : batches) {
+      if (batch.getEndOffset() > offset && batch.getEndOffset() <= range.toOffset()) {
+        Segment segment = getSegmentEndingAt(offset);
+        // A received block stays usable if neither a block of the index nor a write divides it.
+        int indexIntervalBytes =
+            offset < blockEndOffset ? Integer.MAX_VALUE : context.config.indexIntervalBytes();
+        CompressedBlock block = blocksByBaseOffset.get(batch.baseOffset());
+        if (block != null && segment.isCompressed()) {
+          segment.getFile().startReceivedBlock(block);
+          blockEndOffset = Math.min(range.toOffset(), block.batches().getLast().getEndOffset());
+        }
+        addBatch(segment, batch, indexIntervalBytes);
+        offset = batch.getEndOffset();
+        if (offset >= blockEndOffset) {
+          context.writeBuffer.submitDueFiles();
+        }
+      }
+    }
+    return offset;
+  }
+
+  private void addBatch(Segment segment, StoredBatch batch, int indexIntervalBytes) {
+    if (segment.add(batch, indexIntervalBytes)) {
+      segment.getFile().startIndexBlock();
+    }
     context.writeBuffer.append(segment.getFile(), batch);
   }
 
   /** Returns a dirty segment that can grow from the uncovered {@code offset}. */
   private Segment getSegmentEndingAt(long offset) {
     Segment segment = map.findFloor(offset);
-    if (segment != null
-        && segment.getToOffset() == offset
-        && !segment.isSealed()
-        && (segment.getFile().salt.isPresent() || !context.shouldSalt())
-        && segment.getEndPosition() < state.getSegmentBytes()) {
+    if (segment != null && segment.getToOffset() == offset && canGrow(segment)) {
       state.markDirty(segment);
       return segment;
     }
-    Segment created = context.createSegment(state, offset);
+    Segment created =
+        context.createSegment(
+            state, offset, state.shouldCompressWrites() ? new BlockLayout() : null);
     state.add(created);
     return created;
+  }
+
+  private boolean canGrow(Segment segment) {
+    boolean hasCurrentFormat =
+        segment.isCompressed()
+            ? state.shouldCompressWrites()
+            : segment.getFile().salt.isPresent() || !context.shouldSalt();
+    return hasCurrentFormat
+        && !segment.isSealed()
+        && segment.getEndPosition() < state.getSegmentBytes();
   }
 
   @Override
@@ -203,6 +243,15 @@ final class SegmentedLog implements LocalLog {
     } else {
       context.io.scheduler().defer(() -> callback.accept(cached));
     }
+  }
+
+  @Override
+  public void readBlocks(
+      long offset,
+      long toOffset,
+      int maxBytes,
+      BiConsumer<ReadResult, List<CompressedBlock>> callback) {
+    reader.readBlocks(offset, toOffset, maxBytes, callback);
   }
 
   @Override

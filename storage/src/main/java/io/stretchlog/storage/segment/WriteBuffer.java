@@ -40,14 +40,8 @@ final class WriteBuffer {
   /** Those of {@code bufferedFiles} that gain nothing by collecting more. */
   private final LinkedHashSet<SegmentFile> fullFiles = new LinkedHashSet<>();
 
-  private List<Write> sharedWrites = new ArrayList<>();
+  private List<SegmentWrite> sharedWrites = new ArrayList<>();
   private long sharedBytes;
-
-  private record Write(SegmentFile file, long position, long byteCount, List<StoredBatch> batches) {
-    SegmentWriter.Run toRun() {
-      return new SegmentWriter.Run(file.salt, position, batches);
-    }
-  }
 
   WriteBuffer(SegmentContext context) {
     this.context = context;
@@ -59,6 +53,7 @@ final class WriteBuffer {
     writer = new SegmentWriter((int) Math.min(2 * MAX_WRITE_BYTES, maxBytes));
   }
 
+  /** Call {@link #submitDueFiles} next, or after the last of several batches. */
   void append(SegmentFile file, StoredBatch batch) {
     if (file.getBufferedBytes() == 0) {
       bufferedFiles.add(file);
@@ -71,7 +66,6 @@ final class WriteBuffer {
     if (file.getBufferedBytes() >= FULL_FILE_BYTES && !file.isMerging) {
       fullFiles.add(file);
     }
-    submitDueFiles();
   }
 
   /** Starts the writes that the buffers of other loops have made necessary. */
@@ -80,7 +74,7 @@ final class WriteBuffer {
     submitDueFiles();
   }
 
-  private void submitDueFiles() {
+  void submitDueFiles() {
     while (submittedBytes.getValue() < MAX_QUEUED_BYTES && !fullFiles.isEmpty()) {
       submit(fullFiles.getFirst());
     }
@@ -96,15 +90,11 @@ final class WriteBuffer {
 
   /** Starts to write the buffered batches of {@code file}. Call {@link #flushSharedWrites} next. */
   void submit(SegmentFile file) {
-    long byteCount = file.getBufferedBytes();
     if (!discard(file)) {
       return;
     }
-    List<StoredBatch> batches =
-        List.copyOf(file.unwritten.subList(file.submittedCount, file.unwritten.size()));
-    Write write = new Write(file, file.submittedBytes, byteCount, batches);
-    file.submittedCount += batches.size();
-    file.submittedBytes = file.appendedBytes;
+    SegmentWrite write = new SegmentWrite(file);
+    long byteCount = write.byteCount;
     submittedBytes.addValue(byteCount);
     boolean isSmall = byteCount < context.config.getMergeBytes() / 2;
     if (file.isMerging || (isSmall && context.isFormatRaised())) {
@@ -118,28 +108,60 @@ final class WriteBuffer {
     }
   }
 
-  private void submitOwnWrite(Write write) {
-    SegmentFile file = write.file();
+  private void submitOwnWrite(SegmentWrite write) {
+    SegmentFile file = write.file;
     file.isCreated = true;
-    file.unsyncedBytes += write.byteCount();
+    file.unsyncedBytes += write.byteCount;
     boolean shouldSync = file.unsyncedBytes >= MAX_UNSYNCED_BYTES;
     if (shouldSync) {
       file.unsyncedBytes = 0;
     }
-    io.background()
-        .execute(
-            () -> {
-              if (file.isReclaimed) {
-                return;
-              }
-              try (DiskFile target = io.disk().open(file.getPath(), Disk.Mode.WRITE)) {
-                writer.write(target, write.position(), List.of(write.toRun()));
-                if (shouldSync) {
-                  target.sync();
-                }
-              }
-            },
-            () -> completeWrites(List.of(write)));
+    List<SegmentWrite> writes = List.of(write);
+    encodeWrites(
+        writes,
+        () ->
+            io.background()
+                .execute(() -> writeOwnFile(write, shouldSync), () -> completeWrites(writes)));
+  }
+
+  /** Runs on the background queue. */
+  private void writeOwnFile(SegmentWrite write, boolean shouldSync) throws IOException {
+    if (write.file.isReclaimed) {
+      return;
+    }
+    try (DiskFile target = io.disk().open(write.file.getPath(), Disk.Mode.WRITE)) {
+      writer.write(target, write.getStoredPosition(), List.of(write.toRun()));
+      if (shouldSync) {
+        target.sync();
+      }
+    }
+  }
+
+  /** Calls {@code onEncoded} once the stored bytes of these and all earlier writes are known. */
+  private void encodeWrites(List<SegmentWrite> writes, Runnable onEncoded) {
+    List<SegmentWrite> compressed = writes.stream().filter(SegmentWrite::isCompressed).toList();
+    Runnable finishEncoding =
+        () -> {
+          writes.forEach(SegmentWrite::assignStoredPosition);
+          for (SegmentWrite write : compressed) {
+            write.file.log.recordCompression(write.byteCount, write.getStoredBytes());
+            context.totals.compressionInputBytes.addAndGet(write.byteCount);
+            context.totals.compressionOutputBytes.addAndGet(write.getStoredBytes());
+          }
+          onEncoded.run();
+        };
+    if (compressed.isEmpty()) {
+      context.writeOrder.runInOrder(finishEncoding);
+      return;
+    }
+    context.writeOrder.runAfterEncoding(
+        () -> {
+          for (SegmentWrite write : compressed) {
+            write.compressBatches();
+          }
+          return compressed;
+        },
+        _ -> finishEncoding.run());
   }
 
   /** Queues one write and sync for the small files that {@link #submit} has collected. */
@@ -147,31 +169,45 @@ final class WriteBuffer {
     if (sharedWrites.isEmpty()) {
       return;
     }
-    List<Write> writes = sharedWrites;
+    List<SegmentWrite> writes = sharedWrites;
     sharedWrites = new ArrayList<>();
     sharedBytes = 0;
     ExtentFile target = context.extentFiles.selectFile();
-    int position = target.allocatedBytes;
-    for (Write write : writes) {
-      int length = Math.toIntExact(write.byteCount());
-      long baseOffset = write.batches().getFirst().baseOffset();
-      context.merger.addExtent(
-          write.file(),
-          new Extent(target, target.allocatedBytes, length, write.position(), baseOffset));
+    List<Extent> extents = new ArrayList<>();
+    for (SegmentWrite write : writes) {
+      int length = Math.toIntExact(write.byteCount);
+      extents.add(
+          new Extent(target, write.position, length, write.batches.getFirst().baseOffset()));
+      context.merger.addExtent(write.file, extents.getLast());
       target.allocatedBytes += length;
+    }
+    encodeWrites(writes, () -> queueExtents(target, writes, extents));
+  }
+
+  private void queueExtents(ExtentFile target, List<SegmentWrite> writes, List<Extent> extents) {
+    int position = target.storedBytes;
+    for (int i = 0; i < writes.size(); i++) {
+      SegmentWrite write = writes.get(i);
+      int storedBytes = Math.toIntExact(write.getStoredBytes());
+      extents
+          .get(i)
+          .setLocation(
+              new Extent.Location(target.storedBytes, write.getStoredPosition(), storedBytes));
+      target.storedBytes += storedBytes;
     }
     io.background()
         .execute(() -> writeExtents(target.path, position, writes), () -> completeWrites(writes));
   }
 
   /** Runs on the background queue. The page cache keeps the bytes for the merge and for readers. */
-  private void writeExtents(String path, int position, List<Write> writes) throws IOException {
+  private void writeExtents(String path, int position, List<SegmentWrite> writes)
+      throws IOException {
     List<SegmentWriter.Run> runs = new ArrayList<>();
     try (DiskFile target = io.disk().open(path, Disk.Mode.CACHED_WRITE)) {
       long runsPosition = position;
-      for (Write write : writes) {
-        if (write.file().isReclaimed) {
-          runsPosition = writer.write(target, runsPosition, runs) + write.byteCount();
+      for (SegmentWrite write : writes) {
+        if (write.file.isReclaimed) {
+          runsPosition = writer.write(target, runsPosition, runs) + write.getStoredBytes();
           runs.clear();
         } else {
           runs.add(write.toRun());
@@ -185,15 +221,15 @@ final class WriteBuffer {
     }
   }
 
-  private void completeWrites(List<Write> writes) {
-    for (Write write : writes) {
-      SegmentFile file = write.file();
-      int batchCount = write.batches().size();
+  private void completeWrites(List<SegmentWrite> writes) {
+    for (SegmentWrite write : writes) {
+      SegmentFile file = write.file;
+      int batchCount = write.batches.size();
       file.unwritten = new ArrayList<>(file.unwritten.subList(batchCount, file.unwritten.size()));
       file.submittedCount -= batchCount;
-      file.writtenBytes += write.byteCount();
-      submittedBytes.addValue(-write.byteCount());
-      context.totals.writtenBytes.addAndGet(write.byteCount());
+      file.writtenBytes += write.byteCount;
+      submittedBytes.addValue(-write.byteCount);
+      context.totals.writtenBytes.addAndGet(write.byteCount);
     }
     submitDueFiles();
     context.merger.startDueMerges();
