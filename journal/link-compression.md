@@ -34,5 +34,5 @@ Headers alone shrink random values by a few percent, so the back-off's threshold
 
 ## Result
 
-[Three alternating runs](../docs/performance.md#link-compression) gave 1.00 WAN bytes per payload byte instead of 2.41, for 8 to 15% more CPU and 0.1 to 2.1 ms more p99 in each pair. Not measured on real processes:
+[Three alternating runs](../docs/performance.md#compression) gave 1.00 WAN bytes per payload byte instead of 2.41, for 8 to 15% more CPU and 0.1 to 2.1 ms more p99 in each pair. Not measured on real processes:
 the cost on random bytes, the streams per topic, and any rate near a broker's capacity.

@@ -211,7 +211,10 @@ class CompactionTest {
     long reserveBytes = fixture.cluster.storageConfig.minFreeBytes();
     fixture.cluster.getDisk(3).setFreeBytes(reserveBytes + 1_000_000);
     for (int index = 0; index < 300; index++) {
-      appendRecord("k", index + "x".repeat(4_000));
+      byte[] value = new byte[4_000];
+      new Random(index).nextBytes(value);
+      SimpleRecord record = new SimpleRecord(fixture.getWallClockMillis(), new byte[] {'k'}, value);
+      assertThat(fixture.append(1, 1, createBatch(record)).error()).isEqualTo(PartitionError.NONE);
       fixture.scheduler.runForMillis(50);
     }
     assertThat(fixture.cluster.getNode(3).storage().getWal().isFull()).isTrue();

@@ -112,7 +112,7 @@ public final class Settings {
           Setting.ofChoice(
               "storage.compression",
               List.of("zstd", "none"),
-              "How closed segments are stored from feature level 2. With none, compressed"
+              "How segments are stored from feature level 2. With none, compressed"
                   + " segments stay readable."));
 
   // Section: replication
