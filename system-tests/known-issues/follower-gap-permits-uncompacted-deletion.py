@@ -37,7 +37,11 @@ def find_violation(cluster: Cluster) -> str | None:
     return f"the key 'live' was deleted in regions {regions}" if regions else None
 
 
-# The cap stands for a large backlog: it makes the backfill of 0.5 MB take 25 s.
+# The cap stands for a large backlog: it makes the uncompressed backfill of 0.5 MB take 25 s.
 run_scenario(
-    find_violation, "--brokers-per-region", 1, "--set", "backfill.max_bytes_per_second=20000"
+    find_violation,
+    "--brokers-per-region",
+    1,
+    "--set=backfill.max_bytes_per_second=20000",
+    "--set=transport.compression=off",
 )

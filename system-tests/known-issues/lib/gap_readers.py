@@ -24,10 +24,9 @@ def produce_records(cluster: Cluster, partition_count: int, count_per_partition:
             "on_delivery": lambda error, _: errors.append(error),
         }
     )
-    value = os.urandom(RECORD_BYTES)
     for partition in range(partition_count):
         for _ in range(count_per_partition):
-            producer.produce(TOPIC, value, partition=partition)
+            producer.produce(TOPIC, os.urandom(RECORD_BYTES), partition=partition)
         while len(producer) > 20_000:
             producer.poll(0.01)
     require(producer.flush(60) == 0 and not errors, f"sends failed: {errors[:1]}")
