@@ -124,7 +124,9 @@ public final class NodeMetrics {
         storage.getWal().getPressure());
     writer.addCounter("checkpoints", "Completed checkpoints.", stats.checkpointCount());
     writer.addCounter(
-        "segment_written_bytes", "Bytes written to segments, before compression.", stats.segmentWrittenBytes());
+        "segment_written_bytes",
+        "Bytes written to segments, before compression.",
+        stats.segmentWrittenBytes());
     writer.addGauge(
         "extent_bytes", "Bytes in shared files that wait for a merge.", stats.extentBytes());
     writer.addCounter("segment_read_bytes", "Bytes read from segments.", stats.segmentReadBytes());

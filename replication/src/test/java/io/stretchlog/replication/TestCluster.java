@@ -243,6 +243,8 @@ public final class TestCluster {
     SimulatedLoop loop = (SimulatedLoop) loops.getCoreLoop();
     Executor io = createIoExecutor(nodeId, loop, ioDelayNanos);
     Executor background = createIoExecutor(nodeId, loop, backgroundIoDelayNanos);
+    // Compression takes CPU time, which a slow disk does not lengthen.
+    Executor codec = getDisk(nodeId).wrapExecutor(task -> loop.scheduleNanos(200_000, task));
     try {
       if (network.getFeatureLevel() >= FeatureLevel.LEVEL_1) {
         TestDirectories.raiseFormatVersion(getDisk(nodeId), FormatVersion.MAX_SUPPORTED);
@@ -250,7 +252,7 @@ public final class TestCluster {
       return Storage.open(
           getDisk(nodeId),
           storageConfig,
-          new StorageExecutors(loop, io, background, io, io),
+          new StorageExecutors(loop, io, background, io, codec),
           loops.createStorageLoops(),
           loop::nanoTime,
           loop.getRandom());
