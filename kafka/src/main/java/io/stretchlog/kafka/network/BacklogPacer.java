@@ -2,6 +2,8 @@ package io.stretchlog.kafka.network;
 
 import static io.stretchlog.replication.congestion.CongestionMonitor.MAX_LATENCY_RISE_MILLIS;
 
+import org.agrona.collections.IntArrayList;
+
 /**
  * Finds the highest rate at which a gateway's backlog leaves the latency of other regions' writes
  * near its usual value. It sets a rate and not a window, because one request of a backlog can be
@@ -30,15 +32,24 @@ final class BacklogPacer {
 
   private static final int SMOOTHING_INTERVAL_COUNT = 8;
 
+  /** Longer than the return itself delays other regions' writes. */
+  private static final int UNRELATED_RISE_INTERVAL_COUNT = 200;
+
   private final double minBytesPerSecond;
+  private final double initialBytesPerSecond;
+  private final IntArrayList risesAtMinimum = new IntArrayList();
   private double capacityBytesPerSecond;
   private double usedBytesPerSecond;
   private double growth = MAX_GROWTH;
   private int riseMillis;
 
+  /** The part of the reported rise that the backlog does not cause. */
+  private int unrelatedRiseMillis;
+
   BacklogPacer(double baseBytes) {
     minBytesPerSecond = MIN_RATE_FACTOR * baseBytes;
-    capacityBytesPerSecond = INITIAL_RATE_FACTOR * baseBytes;
+    initialBytesPerSecond = INITIAL_RATE_FACTOR * baseBytes;
+    capacityBytesPerSecond = initialBytesPerSecond;
   }
 
   double getBytesPerSecond() {
@@ -53,9 +64,11 @@ final class BacklogPacer {
   /**
    * Adjusts the rate after one interval.
    *
-   * @param newRiseMillis how much slower than usual other regions' writes are
+   * @param reportedRiseMillis how much slower than usual other regions' writes are
    */
-  void updateRate(int newRiseMillis, double answeredBytesPerSecond) {
+  void updateRate(int reportedRiseMillis, double answeredBytesPerSecond) {
+    updateUnrelatedRise(reportedRiseMillis);
+    int newRiseMillis = Math.max(0, reportedRiseMillis - unrelatedRiseMillis);
     // A pause of an event loop delays one interval's writes, but rarely those of two.
     int standingRiseMillis = Math.min(riseMillis, newRiseMillis);
     riseMillis = newRiseMillis;
@@ -68,6 +81,23 @@ final class BacklogPacer {
     } else if (capacityBytesPerSecond < MAX_USED_RATE_RATIO * usedBytesPerSecond) {
       growth = Math.min(growth + GROWTH_STEP, MAX_GROWTH);
       capacityBytesPerSecond *= 1 + growth * (1 - riseRatio);
+    }
+  }
+
+  /**
+   * A rise that persists at the minimum rate has another cause, such as noisy machines. Yielding to
+   * it would hold the gateway below its live rate, so that its backlog never ended.
+   */
+  private void updateUnrelatedRise(int reportedRiseMillis) {
+    if (getBytesPerSecond() >= initialBytesPerSecond) {
+      risesAtMinimum.clear();
+    } else if (isAtMinimum()) {
+      risesAtMinimum.addInt(reportedRiseMillis);
+    }
+    if (risesAtMinimum.size() == UNRELATED_RISE_INTERVAL_COUNT) {
+      risesAtMinimum.sort(null);
+      unrelatedRiseMillis = risesAtMinimum.getInt(UNRELATED_RISE_INTERVAL_COUNT / 2);
+      risesAtMinimum.clear();
     }
   }
 }

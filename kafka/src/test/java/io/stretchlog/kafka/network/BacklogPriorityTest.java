@@ -97,6 +97,22 @@ class BacklogPriorityTest {
   }
 
   @Test
+  void aRiseThatPersistsAtTheMinimumRateDoesNotHoldTheBacklog() {
+    startLiveTraffic(1);
+    disconnectFor(3_000);
+    // Noisy machines: the latency is mostly far above its minimum, whatever the backlog does.
+    scheduleLatencyNoise();
+
+    assertThat(drainBacklog(300)).isGreaterThan(8);
+  }
+
+  private void scheduleLatencyNoise() {
+    int delayMillis = loop.getRandom().nextInt(30, 90);
+    survivors.forEach(gateway -> gateway.responseDelayMillis = delayMillis);
+    loop.scheduleMillis(300, this::scheduleLatencyNoise);
+  }
+
+  @Test
   void aBacklogIsNotPacedWithoutLiveTraffic() {
     disconnectFor(3_000);
     assertThat(drainBacklog(400)).isGreaterThan(130);
