@@ -118,6 +118,9 @@ final class DiskScheduleTest {
     ScriptedCluster script = new ScriptedCluster(null);
     Runnable restart = script.startFault(Kind.KILL, 3);
     script.appendBatches(1, 100);
+    // Whatever the timing of checkpoints and writes, only broker 2's WAL has the last batches.
+    writeCheckpoint(script, 2);
+    script.appendBatches(1, 3);
     Runnable resumeThirdBackfill = script.startFault(Kind.STALL_BACKFILL, 3);
     restart.run();
     script.runForMillis(2_000);
