@@ -7,6 +7,7 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [apply-time-offsets](apply-time-offsets.md): Offsets and producer checks are decided at apply time
 - [audit-trail](audit-trail.md): The audit trail
 - [backfill-pacing](backfill-pacing.md): Pacing backfill
+- [balancing-by-bytes](balancing-by-bytes.md): Balancing by bytes
 - [baseline](baseline.md): The baseline
 - [batching](batching.md): Batching by pacing, and the collector
 - [broker-leases](broker-leases.md): Two leases per broker

@@ -130,6 +130,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [librdkafka-first-batch-overtaken](librdkafka-first-batch-overtaken.md): librdkafka's first batch is lost if one of its threads stalls
 - [librdkafka-offset-fetch-stalls](librdkafka-offset-fetch-stalls.md): NOT_COORDINATOR for OffsetFetch stopped a librdkafka consumer
 - [librdkafka-offset-lookups-stall](librdkafka-offset-lookups-stall.md): A librdkafka consumer of many partitions started slowly
+- [librdkafka-reordered-at-handover](librdkafka-reordered-at-handover.md): A refresh during a degraded broker's handover reordered librdkafka
 - [librdkafka-reordered-at-restart](librdkafka-reordered-at-restart.md): A planned restart reordered a default librdkafka producer
 - [list-groups-omits-groups](list-groups-omits-groups.md): listGroups omitted groups during a restart
 - [local-up-with-decommissioned-broker](local-up-with-decommissioned-broker.md): `local up` failed with a decommissioned broker

@@ -9,6 +9,7 @@ import io.stretchlog.controller.audit.AuditTrail;
 import io.stretchlog.controller.gate.PermitChanges;
 import io.stretchlog.controller.gate.PermitCoordinator;
 import io.stretchlog.controller.gate.Prober;
+import io.stretchlog.controller.inspection.LoadSurvey;
 import io.stretchlog.controller.lease.ChangeConfirmer;
 import io.stretchlog.controller.lease.LeaseSurveyor;
 import io.stretchlog.controller.lease.RecoveryFence;
@@ -94,7 +95,9 @@ final class ControllerLeader {
     deletedTopics = new DeletedTopics(loop, writer, reports);
     permits = new PermitCoordinator(loop, writer, reports, prober, tuning);
     moves = new MoveCoordinator(loop, writer, reports, prober);
-    rebalancer = new Rebalancer(loop, writer, reports, tuning);
+    rebalancer =
+        new Rebalancer(
+            loop, writer, reports, new LoadSurvey(loop, inspection.getBrokerQueries()), tuning);
     elections = new LeaderElection(writer, prober);
     changes = new ChangeConfirmer(surveyor, writer::getCommittedImage);
     auditor = new RequestAuditor(loop, writer);

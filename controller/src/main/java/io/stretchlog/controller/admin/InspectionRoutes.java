@@ -19,15 +19,20 @@ import java.util.function.Consumer;
 /** The admin API's requests for consumer lag and traffic. Runs on the controller leader. */
 public final class InspectionRoutes {
   private final MetadataSource metadata;
+  private final BrokerQueries brokers;
   private final LagSurvey lag;
   private final TrafficSurvey traffic;
 
   public InspectionRoutes(
       EventLoop loop, Transport transport, MetadataSource metadata, NodeReports reports) {
     this.metadata = metadata;
-    BrokerQueries brokers = new BrokerQueries(loop, transport, reports);
+    brokers = new BrokerQueries(loop, transport, reports);
     lag = new LagSurvey(loop, metadata, brokers);
     traffic = new TrafficSurvey(loop, metadata, brokers);
+  }
+
+  public BrokerQueries getBrokerQueries() {
+    return brokers;
   }
 
   /** Returns the handlers of GET requests, by path template. */

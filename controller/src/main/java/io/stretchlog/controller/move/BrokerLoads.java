@@ -30,7 +30,9 @@ final class BrokerLoads {
   private final Map<Integer, Double> loads = new HashMap<>();
   private final Map<Integer, Integer> replicaCounts = new HashMap<>();
   private final Map<Integer, Set<Integer>> peerIds = new HashMap<>();
-  private final Map<TopicRegion, Set<Integer>> brokerIdsByTopicRegion = new HashMap<>();
+
+  /** The inner map has the topic's replica count on each broker that it uses. */
+  private final Map<TopicRegion, Map<Integer, Integer>> countsByTopicRegion = new HashMap<>();
 
   /** {@code weights} gives the load of one replica of a group. */
   BrokerLoads(MetadataImage image, LongToDoubleFunction weights) {
@@ -70,14 +72,32 @@ final class BrokerLoads {
 
   /** Returns whether the topic already uses {@code target}, or may use one more broker. */
   boolean isWithinSpread(Partition partition, Node target) {
-    long maxBrokerCount =
-        image.getTopic(partition.topicId()).config().getLong(TopicConfigKey.BROKERS_PER_REGION);
-    Set<Integer> usedIds =
-        brokerIdsByTopicRegion.getOrDefault(
-            new TopicRegion(partition.topicId(), target.region()), Set.of());
+    long maxBrokerCount = getMaxBrokerCount(partition);
+    Set<Integer> usedIds = getTopicCounts(partition, target.region()).keySet();
     return maxBrokerCount == 0
         || usedIds.size() < maxBrokerCount
         || usedIds.contains(target.nodeId());
+  }
+
+  /** Returns the topic's own limit of brokers per region, or 0. */
+  long getMaxBrokerCount(Partition partition) {
+    return image.getTopic(partition.topicId()).config().getLong(TopicConfigKey.BROKERS_PER_REGION);
+  }
+
+  /**
+   * Returns how many more of the topic's replicas the partition's broker has than {@code target}.
+   */
+  int getTopicSurplus(Partition partition, Node target) {
+    Map<Integer, Integer> counts = getTopicCounts(partition, target.region());
+    return partition.replicas().stream()
+            .mapToInt(replica -> counts.getOrDefault(replica.nodeId(), 0))
+            .sum()
+        - counts.getOrDefault(target.nodeId(), 0);
+  }
+
+  private Map<Integer, Integer> getTopicCounts(Partition partition, String region) {
+    return countsByTopicRegion.computeIfAbsent(
+        new TopicRegion(partition.topicId(), region), _ -> new HashMap<>());
   }
 
   /**
@@ -96,6 +116,8 @@ final class BrokerLoads {
     Move move = Objects.requireNonNull(partition.move());
     loads.merge(move.source().nodeId(), -getWeight(partition), Double::sum);
     replicaCounts.merge(move.source().nodeId(), -1, Integer::sum);
+    getTopicCounts(partition, move.source().region())
+        .computeIfPresent(move.source().nodeId(), (_, count) -> count == 1 ? null : count - 1);
     addReplica(partition, move.target());
   }
 
@@ -103,9 +125,7 @@ final class BrokerLoads {
     int nodeId = voter.nodeId();
     loads.merge(nodeId, getWeight(partition), Double::sum);
     replicaCounts.merge(nodeId, 1, Integer::sum);
-    brokerIdsByTopicRegion
-        .computeIfAbsent(new TopicRegion(partition.topicId(), voter.region()), _ -> new HashSet<>())
-        .add(nodeId);
+    getTopicCounts(partition, voter.region()).merge(nodeId, 1, Integer::sum);
     Set<Integer> peers = peerIds.computeIfAbsent(nodeId, unused -> new HashSet<>());
     partition.replicas().forEach(replica -> peers.add(replica.nodeId()));
   }

@@ -1,5 +1,6 @@
 package io.stretchlog.controller.move;
 
+import io.stretchlog.controller.inspection.LoadSurvey;
 import io.stretchlog.controller.state.MetadataWriter;
 import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.controller.state.ReportedHealth;
@@ -12,24 +13,22 @@ import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Evens out the load of the brokers within each region. A replica weighs 1 plus its write rate
- * relative to the mean; leadership follows the replica. It starts moves only while every partition
- * is in sync, no broker is degraded and no permit is open.
+ * Evens out the load of the brokers within each region. Leadership follows the replica. It starts
+ * moves only while every partition is in sync, no broker is degraded and no permit is open.
  */
 public final class Rebalancer {
   private static final String DISABLED_KEY = "controller/rebalancing-disabled";
@@ -39,10 +38,12 @@ public final class Rebalancer {
   /** Entries per report below which the mean counts as idle, so that noise moves nothing. */
   private static final double MIN_MEAN_RATE = 10;
 
-  /** The spread of broker loads, relative to their mean, at which rebalancing starts and stops. */
-  private static final double START_IMBALANCE = 0.3;
+  private static final int SURVEYS_PER_DELAY = 4;
 
-  private static final double STOP_IMBALANCE = 0.1;
+  /** A replica is not moved again for its bytes within this many delays. */
+  private static final int COOLDOWN_FACTOR = 10;
+
+  private record Replica(long groupId, String region) {}
 
   private final EventLoop loop;
   private final MetadataWriter writer;
@@ -50,9 +51,19 @@ public final class Rebalancer {
   private final Tuning fileTuning;
   private final Map<Long, Double> rates = new HashMap<>();
   private final Map<String, Long> unbalancedSinceNanos = new HashMap<>();
+  private final LoadSurvey survey;
+  private final Map<Replica, Long> cooldownEndNanos = new HashMap<>();
+  private long lastSurveyNanos;
   private MetadataImage sampledImage = MetadataImage.EMPTY;
 
-  public Rebalancer(EventLoop loop, MetadataWriter writer, NodeReports reports, Tuning tuning) {
+  public Rebalancer(
+      EventLoop loop,
+      MetadataWriter writer,
+      NodeReports reports,
+      LoadSurvey survey,
+      Tuning tuning) {
+    this.survey = survey;
+    lastSurveyNanos = loop.nanoTime();
     this.loop = loop;
     this.writer = writer;
     this.reports = reports;
@@ -102,22 +113,72 @@ public final class Rebalancer {
     long delayNanos =
         TimeUnit.MILLISECONDS.toNanos(tuning.get(Settings.CONTROLLER_REBALANCE_DELAY_MS));
     int maxMoveCount = tuning.get(Settings.CONTROLLER_MAX_REBALANCE_MOVES);
+    cooldownEndNanos.values().removeIf(timeNanos -> loop.nanoTime() - timeNanos >= 0);
     for (String region : image.getRegions()) {
-      List<Node> brokers = image.getActiveBrokers(region);
-      if (!isDue(region, getImbalance(loads, brokers), delayNanos)) {
+      RegionPlanner planner = createPlanner(image, loads, region, movingGroupIds);
+      if (!isDue(region, planner, delayNanos)) {
         continue;
       }
-      while (movingGroupIds.size() < maxMoveCount
-          && getImbalance(loads, brokers) > STOP_IMBALANCE) {
-        Partition moving = chooseMove(image, loads, brokers, movingGroupIds);
+      while (movingGroupIds.size() < maxMoveCount) {
+        Partition moving = planner.planMove();
         if (moving == null) {
           break;
         }
-        loads.recordMove(moving);
         movingGroupIds.add(moving.groupId());
+        cooldownEndNanos.put(
+            new Replica(moving.groupId(), region), loop.nanoTime() + COOLDOWN_FACTOR * delayNanos);
         delta.putPartition(moving);
       }
     }
+    measureLoads(image, currentReports, delayNanos);
+  }
+
+  private RegionPlanner createPlanner(
+      MetadataImage image, BrokerLoads loads, String region, Set<Long> movingGroupIds) {
+    List<Node> brokers = image.getActiveBrokers(region);
+    RegionBytes bytes =
+        new RegionBytes(
+            brokers,
+            image.getPartitions(),
+            partition -> survey.getLoad(partition.groupId(), region),
+            broker -> reports.getFreeDiskBytes(broker.nodeId()));
+    return new RegionPlanner(
+        image,
+        brokers,
+        loads,
+        bytes,
+        broker -> loads.hasCapacity(broker, reports.getMaxHeapBytes(broker.nodeId())),
+        movingGroupIds,
+        partition -> cooldownEndNanos.containsKey(new Replica(partition.groupId(), region)));
+  }
+
+  /** Sampling reads costs CPU time per batch, so a balanced cluster is not sampled. */
+  private void measureLoads(
+      MetadataImage image, Map<Integer, Wire.NodeReport> currentReports, long delayNanos) {
+    if (image.getFeatureLevel() < FeatureLevel.LEVEL_2
+        || image.getBrokers().size() == image.getRegions().size()
+        || loop.nanoTime() - lastSurveyNanos < delayNanos / SURVEYS_PER_DELAY) {
+      return;
+    }
+    lastSurveyNanos = loop.nanoTime();
+    survey.measureLogs(image);
+    if (!unbalancedSinceNanos.isEmpty()
+        || image.getRegions().stream()
+            .anyMatch(region -> hasUnevenReads(image.getActiveBrokers(region), currentReports))) {
+      survey.sampleReads(image);
+    }
+  }
+
+  private static boolean hasUnevenReads(
+      List<Node> brokers, Map<Integer, Wire.NodeReport> currentReports) {
+    DoubleSummaryStatistics rates =
+        brokers.stream()
+            .map(broker -> currentReports.get(broker.nodeId()))
+            .filter(Objects::nonNull)
+            .mapToDouble(report -> (double) report.getCountersOrDefault("fetchedBytesPerSecond", 0))
+            .summaryStatistics();
+    return rates.getMax() - rates.getAverage()
+        > RegionBytes.START_EXCESS * Math.max(rates.getAverage(), RegionBytes.MIN_BYTES_PER_SECOND);
   }
 
   private void sampleRates(MetadataImage image, Collection<Wire.NodeReport> currentReports) {
@@ -154,78 +215,14 @@ public final class Rebalancer {
    * Returns whether the region has been unbalanced for the configured delay, and has not been
    * evened out since.
    */
-  private boolean isDue(String region, double imbalance, long delayNanos) {
+  private boolean isDue(String region, RegionPlanner planner, long delayNanos) {
     Long sinceNanos = unbalancedSinceNanos.get(region);
     boolean isDue = sinceNanos != null && loop.nanoTime() - sinceNanos >= delayNanos;
-    if (imbalance <= (isDue ? STOP_IMBALANCE : START_IMBALANCE)) {
+    if (!planner.isUnbalanced(isDue)) {
       unbalancedSinceNanos.remove(region);
       return false;
     }
     unbalancedSinceNanos.putIfAbsent(region, loop.nanoTime());
     return isDue;
-  }
-
-  private static double getImbalance(BrokerLoads loads, List<Node> brokers) {
-    DoubleSummaryStatistics statistics =
-        brokers.stream().mapToDouble(loads::getLoad).summaryStatistics();
-    return statistics.getAverage() == 0
-        ? 0
-        : (statistics.getMax() - statistics.getMin()) / statistics.getAverage();
-  }
-
-  /**
-   * Returns a move to the least loaded broker with capacity, or null. If the most loaded broker has
-   * nothing to give, it comes from the next one whose excess would start rebalancing by itself.
-   */
-  private @Nullable Partition chooseMove(
-      MetadataImage image, BrokerLoads loads, List<Node> brokers, Set<Long> movingGroupIds) {
-    List<Node> sorted =
-        brokers.stream().sorted(Comparator.comparingDouble(loads::getLoad)).toList();
-    Node target =
-        sorted.stream()
-            .filter(broker -> loads.hasCapacity(broker, reports.getMaxHeapBytes(broker.nodeId())))
-            .findFirst()
-            .orElse(null);
-    if (target == null) {
-      return null;
-    }
-    Node busiest = Collections.max(brokers, Comparator.comparingDouble(loads::getLoad));
-    double minExcess =
-        START_IMBALANCE * brokers.stream().mapToDouble(loads::getLoad).average().orElseThrow();
-    Partition moving = chooseMoveBetween(image, loads, busiest, target, movingGroupIds);
-    for (Node source : sorted.reversed()) {
-      if (moving == null
-          && !source.equals(busiest)
-          && loads.getLoad(source) - loads.getLoad(target) > minExcess) {
-        moving = chooseMoveBetween(image, loads, source, target, movingGroupIds);
-      }
-    }
-    return moving;
-  }
-
-  /** Returns a move that narrows the difference between the two brokers' loads, or null. */
-  private static @Nullable Partition chooseMoveBetween(
-      MetadataImage image, BrokerLoads loads, Node source, Node target, Set<Long> movingGroupIds) {
-    double maxWeight = (loads.getLoad(source) - loads.getLoad(target)) / 2;
-    // This weight evens out counts and rates together. Moving the busiest replicas first would give
-    // a new broker few replicas and up to twice the mean write rate.
-    double idealWeight =
-        maxWeight
-            / Math.max(1, (loads.getReplicaCount(source) - loads.getReplicaCount(target)) / 2);
-    // Every third move carries a leader, which is the share of replicas that lead.
-    boolean movesLeader = movingGroupIds.size() % Partition.REPLICA_COUNT == 0;
-    return image.getPartitions().stream()
-        .filter(partition ->
-            partition.hasMemberOn(source.nodeId()) && !movingGroupIds.contains(partition.groupId()))
-        .filter(partition ->
-            loads.getWeight(partition) <= maxWeight && loads.isWithinSpread(partition, target))
-        .min(
-            Comparator.<Partition>comparingInt(partition -> loads.countNewPeers(partition, target))
-                .thenComparing(partition ->
-                    (partition.preferredLeaderNodeId() == source.nodeId()) != movesLeader)
-                .thenComparingDouble(
-                    partition -> Math.abs(loads.getWeight(partition) - idealWeight)))
-        .map(partition -> MoveChanges.addMove(partition, target))
-        .orElse(null);
   }
 }

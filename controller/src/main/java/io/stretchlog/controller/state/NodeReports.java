@@ -77,10 +77,19 @@ public final class NodeReports {
 
   /** Returns the heap limit that the node last reported, or {@link Long#MAX_VALUE}. */
   public long getMaxHeapBytes(int nodeId) {
+    return getLimit(nodeId, BrokerAgent.MAX_HEAP_BYTES);
+  }
+
+  /** Returns the free space that the node last reported, or {@link Long#MAX_VALUE}. */
+  public long getFreeDiskBytes(int nodeId) {
+    return getLimit(nodeId, "diskFreeBytes");
+  }
+
+  private long getLimit(int nodeId, String counterName) {
     Received received = reports.get(nodeId);
     return received == null
         ? Long.MAX_VALUE
-        : received.report().getCountersOrDefault(BrokerAgent.MAX_HEAP_BYTES, Long.MAX_VALUE);
+        : received.report().getCountersOrDefault(counterName, Long.MAX_VALUE);
   }
 
   /** Returns the recent reports, by node id. */

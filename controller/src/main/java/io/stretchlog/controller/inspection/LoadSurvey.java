@@ -1,0 +1,109 @@
+package io.stretchlog.controller.inspection;
+
+import io.stretchlog.controller.inspection.BrokerQueries.Answer;
+import io.stretchlog.controller.inspection.BrokerQueries.Query;
+import io.stretchlog.metadata.MetadataImage;
+import io.stretchlog.metadata.Partition;
+import io.stretchlog.metadata.wire.Inspection;
+import io.stretchlog.transport.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Estimates each replica's load for rebalancing, from the leaders' logs and from samples of the
+ * consumers' traffic. Needs feature level 2. See journal/balancing-by-bytes.md.
+ */
+public final class LoadSurvey {
+  private static final double SMOOTHING_FACTOR = 0.3;
+  private static final long TRAFFIC_TIMEOUT_MILLIS = 1_500;
+
+  /** {@code writtenBytesPerSecond} is NaN after a partition's first measurement. */
+  private record Measurement(Inspection.Log log, long timeNanos, double writtenBytesPerSecond) {}
+
+  private record Replica(long groupId, String region) {}
+
+  private final EventLoop loop;
+  private final BrokerQueries brokers;
+  private final Map<Long, Measurement> measurements = new HashMap<>();
+  private final Map<Replica, Double> readRates = new HashMap<>();
+
+  public LoadSurvey(EventLoop loop, BrokerQueries brokers) {
+    this.loop = loop;
+    this.brokers = brokers;
+  }
+
+  /** Returns {@link ReplicaLoad#NONE} for a partition that has not been measured. */
+  public ReplicaLoad getLoad(long groupId, String region) {
+    Measurement measurement = measurements.get(groupId);
+    if (measurement == null) {
+      return ReplicaLoad.NONE;
+    }
+    double writeRate = measurement.writtenBytesPerSecond();
+    return new ReplicaLoad(
+        Double.isNaN(writeRate) ? 0 : writeRate,
+        readRates.getOrDefault(new Replica(groupId, region), 0.0),
+        measurement.log().getSizeBytes());
+  }
+
+  /** Updates the stored and written bytes. It adds no work to a broker's handling of a message. */
+  public void measureLogs(MetadataImage image) {
+    measurements.keySet().removeIf(groupId -> image.findPartition(groupId) == null);
+    brokers.queryLogs(
+        image,
+        image.getPartitions().stream().collect(Collectors.toMap(Partition::groupId, _ -> Set.of())),
+        logs -> logs.values().forEach(this::addLog));
+  }
+
+  private void addLog(Inspection.Log log) {
+    long nowNanos = loop.nanoTime();
+    Measurement previous = measurements.get(log.getGroupId());
+    double rate = Double.NaN;
+    if (previous != null) {
+      double seconds = (double) Math.max(1, nowNanos - previous.timeNanos()) / 1e9;
+      double sample = estimateWrittenBytes(previous.log(), log) / seconds;
+      double average = previous.writtenBytesPerSecond();
+      rate = Double.isNaN(average) ? sample : average + SMOOTHING_FACTOR * (sample - average);
+    }
+    measurements.put(log.getGroupId(), new Measurement(log, nowNanos, rate));
+  }
+
+  /** Retention hides writes in the size, and compaction lowers the mean size of an offset. */
+  static double estimateWrittenBytes(Inspection.Log previous, Inspection.Log current) {
+    long newOffsetCount = current.getEndOffset() - previous.getEndOffset();
+    if (newOffsetCount <= 0) {
+      return 0;
+    }
+    long offsetCount = Math.max(1, current.getEndOffset() - current.getStartOffset());
+    return Math.max(
+        (double) (current.getSizeBytes() - previous.getSizeBytes()),
+        (double) newOffsetCount * (double) current.getSizeBytes() / (double) offsetCount);
+  }
+
+  /** Updates the read bytes. The brokers count every batch for one second. */
+  public void sampleReads(MetadataImage image) {
+    var request = Inspection.Request.newBuilder().setTraffic(true).build();
+    brokers.sendQueries(
+        image.getBrokers().stream().map(broker -> new Query(broker.nodeId(), request)).toList(),
+        TRAFFIC_TIMEOUT_MILLIS,
+        answers -> addReads(image, answers));
+  }
+
+  private void addReads(MetadataImage image, List<Answer> answers) {
+    double factor = readRates.isEmpty() ? 1 : SMOOTHING_FACTOR;
+    readRates.replaceAll((_, rate) -> (1 - factor) * rate);
+    for (Answer answer : answers) {
+      String region = image.getNode(answer.query().nodeId()).region();
+      double seconds = (double) answer.response().getIntervalNanos() / 1e9;
+      for (Inspection.Traffic traffic : answer.response().getTrafficList()) {
+        readRates.merge(
+            new Replica(traffic.getGroupId(), region),
+            factor * (double) traffic.getReadBytes() / seconds,
+            Double::sum);
+      }
+    }
+    readRates.values().removeIf(rate -> rate < 1);
+  }
+}
