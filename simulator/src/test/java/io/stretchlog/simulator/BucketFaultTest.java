@@ -2,7 +2,9 @@ package io.stretchlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.admin.PermitRequest;
 import io.stretchlog.metadata.BucketState;
+import io.stretchlog.metadata.Permit;
 import io.stretchlog.partition.OffsetResult;
 import io.stretchlog.partition.PartitionError;
 import io.stretchlog.partition.ReadResult;
@@ -48,6 +50,28 @@ class BucketFaultTest extends TieredFixture {
     awaitEviction(1);
     awaitState(1, BucketState.HEALTHY);
     assertThat(getStats(1).lostObjectCount()).isZero();
+  }
+
+  @Test
+  void regionsWithoutTheirBucketsMayRestartButTheLastWithOneMayNot() {
+    startWithEvictedHistory();
+    List.of(1, 2).forEach(id -> getBucket(id).faults = _ -> Fault.REFUSAL);
+    List.of(1, 2).forEach(id -> awaitState(id, BucketState.UNAVAILABLE));
+    cluster.scheduler.runForMillis(3_000);
+
+    for (PermitRequest request :
+        List.of(
+            new PermitRequest(3, false, false, "test"),
+            new PermitRequest(1, true, false, "test"))) {
+      long permitId = admin.requestPermit(request);
+      cluster.scheduler.runForMillis(GateFixture.BLOCKED_MILLIS);
+      assertThat(admin.getPermit(permitId).describeBlockers())
+          .contains("cannot read its region's bucket");
+      admin.withdrawPermit(permitId);
+    }
+    long permitId = admin.requestPermit(1);
+    waitUntil(
+        "the permit is granted", () -> admin.getPermit(permitId).state() == Permit.State.GRANTED);
   }
 
   @Test

@@ -217,6 +217,7 @@ final class StopGate {
         required.removeIf(member -> member.region().equals(permit.region()));
         if (blockers.requireInSync(evidence, partition, view, required)) {
           checkRemainingVoters(permit, partition, view, evidence, blockers);
+          checkBuckets(image, permit, partition, required, blockers);
         }
       }
     }
@@ -240,6 +241,22 @@ final class StopGate {
             && evidence.lacksSession(voter.nodeId(), peer.nodeId())) {
           blockers.addNode(voter.nodeId(), "has no session with node " + peer.nodeId(), partition);
         }
+      }
+    }
+  }
+
+  /** As with full disks, two regions without their buckets must not block each other's repair. */
+  private void checkBuckets(
+      MetadataImage image,
+      Permit permit,
+      Partition partition,
+      Set<ReplicaId> members,
+      BlockerList blockers) {
+    for (ReplicaId member : members) {
+      if (reports.lacksBucket(member.nodeId())
+          && (permit.wipesDisk() || !reports.lacksBucket(permit.nodeId()))
+          && image.getTopic(partition.topicId()).config().usesObjectStorage()) {
+        blockers.addNode(member.nodeId(), "cannot read its region's bucket", partition);
       }
     }
   }

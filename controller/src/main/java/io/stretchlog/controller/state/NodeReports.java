@@ -4,6 +4,7 @@ import io.stretchlog.agent.BrokerAgent;
 import io.stretchlog.agent.NodeAgent;
 import io.stretchlog.health.HealthView;
 import io.stretchlog.health.NodeStatus;
+import io.stretchlog.metadata.BucketState;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.wire.Wire;
@@ -128,6 +129,14 @@ public final class NodeReports {
   /** Returns whether the node's replicas cannot append, although they may still be in sync. */
   public boolean isDiskFull(int nodeId) {
     return getStatus(nodeId).reason() == NodeStatus.Reason.DISK_FULL;
+  }
+
+  /** Returns whether the broker cannot show that its region's bucket has its evicted records. */
+  public boolean lacksBucket(int nodeId) {
+    Wire.NodeReport report = findReport(nodeId);
+    return report != null
+        && report.getCountersOrDefault(BucketState.COUNTER_NAME, 0)
+            >= BucketState.UNCLAIMED.ordinal();
   }
 
   /** Returns whether the node may be chosen as the target of a move. */
