@@ -58,6 +58,7 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [misdirected-writes](misdirected-writes.md): Sectors at a wrong position
 - [model](model.md): Model-checking follower commit, gaps and moves
 - [monitoring](monitoring.md): Monitoring and the status page
+- [object-storage](object-storage.md): Object storage
 - [one-round-trip](one-round-trip.md): One round trip and two WAN copies
 - [overload-control](overload-control.md): Overload is no failure
 - [paused-broker-duplicates-records](paused-broker-duplicates-records.md): A paused broker's clients duplicated records, which Apache Kafka's do not
@@ -89,6 +90,7 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [tombstone-horizon](tombstone-horizon.md): When a tombstone may be removed
 - [topic-settings](topic-settings.md): Accepting Kafka's topic settings
 - [traffic-priority](traffic-priority.md): Live writes, then the backlog, then backfill
+- [transaction-aborts](transaction-aborts.md): Sequences after an abort
 - [transaction-coordinator](transaction-coordinator.md): The transaction coordinator
 - [transaction-participants](transaction-participants.md): Transactions in a partition
 - [volume-rollback-evidence](volume-rollback-evidence.md): Evidence of a rollback from outside the volume

@@ -43,8 +43,8 @@ abstract class TieredFixture {
   static final List<Integer> BROKER_IDS = List.of(1, 2, 3);
   static final long TIMEOUT_MILLIS = 180_000;
 
-  final SimulatedCluster cluster = new SimulatedCluster(Long.getLong("seed", 1), 1);
-  final SimulatedAdmin admin = cluster.getAdmin("a");
+  final SimulatedCluster cluster;
+  final SimulatedAdmin admin;
   final Map<String, SimulatedObjectStore> buckets = new TreeMap<>();
 
   /** For the brokers that start from now on. */
@@ -56,6 +56,15 @@ abstract class TieredFixture {
 
   /** Every acknowledged record, by offset. */
   final TreeMap<Long, DecodedRecord> records = new TreeMap<>();
+
+  TieredFixture() {
+    this(1);
+  }
+
+  TieredFixture(long seed) {
+    cluster = new SimulatedCluster(seed, 1);
+    admin = cluster.getAdmin("a");
+  }
 
   @BeforeAll
   static void enableFeature() {

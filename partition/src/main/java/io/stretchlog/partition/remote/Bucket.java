@@ -248,9 +248,9 @@ final class Bucket {
     if (!image.descendsFrom(owner.position())) {
       setOwnership(
           BucketState.NOT_OWNED,
-          "this broker's metadata lacks changes that the owner has seen. After a restore or a"
-              + " recovery of the controllers, run 'stretchlog remote-storage claim"
-              + " --replace-owner'");
+          "this broker's metadata lacks changes that the owner has seen. That is brief at a start."
+              + " If it lasts after a restore or a recovery of the controllers, run 'stretchlog"
+              + " remote-storage claim --replace-owner'");
       return false;
     }
     setOwnership(BucketState.HEALTHY, "");

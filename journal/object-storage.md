@@ -1,0 +1,176 @@
+# Object storage
+
+Built, and unreachable without `-Dstretchlog.objectStorage=true` on every node. [What remains](#what-remains) lists the steps to a release,
+and [Manual](#manual) is the page that then moves to `docs/`.
+
+## Problem
+
+At the target's rate, 7 to 30 days of retention need 8 to 35 TB on each broker's volume. A broker that loses its volume copies all of that
+across the WAN, for an extrapolated 5 to 76 hours, and meanwhile the loss of another region stops its partitions.
+
+## Design
+
+Each region uploads its own replica's records to its own bucket, so tiering adds no WAN traffic and no shared credentials.
+
+| Invariant | Mechanism |
+| --- | --- |
+| An object is used only if it belongs to the replica's history | `UploadEpochs` |
+| A key never has two contents | A random upload id in the name |
+| A segment leaves the disk only after its objects' indexes and the owner record have just been read | `SegmentEvictor` |
+| Objects are deleted only below the committed log start or with their topic, and only by the owner | `RemoteTier.deleteIfConfirmed`, `Bucket` |
+| Only a missing or corrupt object in a bucket with an owner record is a gap | `ObjectReader.confirmLoss`, `ObjectLister` |
+| Produce, elections and reads from the disk never wait for the bucket | Separate queues and threads. While the bucket fails, `TieredLog` does not cover its offsets, so reads take the path of a gap. |
+
+A replica of another topic has no `ReplicaTier`, and its log is not wrapped. It pays one test for null per sweep, and three per control entry.
+
+### Fencing
+
+Committed records never change, so two uploaders of one history are harmless. The danger is an object of another history: a single-copy
+recovery or a restore reuses offsets, and the bucket survives both.
+
+| Option | Raft state | Cost |
+| --- | --- | --- |
+| A list of all objects | 40 KB per partition at 30 days | 600 MB of snapshots before a returning region votes |
+| Each uploader draws an id, and asks the leader to confirm each object, with its term as proof of their common history | 16 bytes per start of a replica | A new request with retries. An object is useless between its upload and the confirmation. A full follower gets no entries, so it depends on a snapshot to free its disk. This was the plan. |
+| **The leader seals the records first**, by an entry with a random id for its term. An object names that id. | 16 bytes per leader that has sealed | One entry per `segment.bytes` or six hours |
+
+A seal is appended with `proposeAsLeader` and is never forwarded, so all seals with one id lie in one leader's log. By Raft's log matching,
+two replicas that have applied one of them hold the same records before it. So an object is valid if it ends at or before the last offset that
+the reader has seen sealed with its id. An upload then needs no other node. The id must not outlive the term: a seal that its leader has
+lost can survive on another replica, and a single-copy recovery can commit it there.
+
+`model/objects.pml` checks this, and the order of a deletion (select, check, delete), across one fork: 1.6 million states for a recovery and
+1.7 million for a copy that runs beside its original. Each of its six planted bugs fails. It has four entries per history and one object.
+It abstracts Raft as an atomic log, and the owner record as a check that a copy fails.
+
+The model also shows a limit. An abandoned replica that pauses between its check and its deletion can delete objects below a log start that
+the old history had committed and the survivor lacks. The region then repairs them from the survivor's.
+
+Uploads do not wait for the last stable offset: a committed batch does not change when its transaction ends, and aborted ranges are replicated state.
+
+### The catalog
+
+The plan stored only merged ranges, and listed each partition after every start. A replica was then "unverified" until it had listed,
+retention needed two granularities, and the gate needed a third state. Instead each replica stores its objects' descriptions, 56 bytes each, in
+pages of the checkpoint file (`ObjectCatalog`). It restarts, counts as in sync and applies retention without its bucket. The catalog is only a
+cache of the listing, so adoption need not wait for it to be durable, and removing an entry is always safe: a gap is listed again each minute.
+
+The price is heap, by arithmetic about 200 bytes per object: 28 MB for 500 replicas of 280 objects, against 7 MB in packed arrays.
+
+Eviction could have been `deleteBefore` with a second start offset. Repair would then need a path from another region straight to the
+bucket. With segments evicted in place, a lost object is an ordinary gap, and backfill, the gate and recovery need no second mechanism.
+
+### Ownership
+
+The object `owner` has the cluster's instance id and the position of its newest metadata, which brokers advance with `If-Match`.
+The instance id replaces the planned list of controller addresses, and keeps a drill's copy from changing anything. The position
+catches a restore in place, which would otherwise take the topics that were created after its backup for deleted ones. A topic gets no
+object until the record has its creation.
+
+A missing record is not claimed automatically. A misspelled bucket would otherwise start the copy of the whole history.
+
+### Smaller decisions
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| Source of an upload | Batches that are read, verified and encoded again | Copying stored blocks would save CPU, but needs a second path for raw segments and for ranges that start inside a block |
+| Block size | 480 KiB | Two fill a default fetch. At 512 KiB the second one is cut, and the next fetch decodes it again. |
+| Corrupt objects | An empty `KEY.corrupt` beside it | A list on the disk would be lost with it, and the next empty disk would adopt the object |
+| A gap while the bucket fails | Only a gap at the log start waits for the listing | An empty disk must not copy 30 days. A returning disk missed only what its bucket lacks too. |
+| Formerly compacted range | Stays on the disks | Replicas differ there, and a missed pass must be able to rewrite it |
+| HTTP client | The SDK's Apache 5 client | It has a connection pool of a chosen size. `HttpURLConnection` keeps five connections unless a system property says otherwise. |
+| Credentials | One file, and never the SDK's chain | The chain queries a metadata address |
+
+## Tests
+
+| Test | Covers |
+| --- | --- |
+| `TieredLogTest`, `BucketFaultTest`, `ObjectFencingTest` in `simulator` | One schedule each, with a simulated bucket |
+| `TieredScheduleTest` | Random schedules; `-Dtiered.seedCount` |
+| `ObjectFormatTest`, `EvictionTest`, `S3ObjectStoreTest` | Format, catalog, and the classification of S3's errors |
+| `system-tests/object-storage/run`, `measure` | Real processes, SeaweedFS and librdkafka. Not in CI. |
+
+Twelve rules were each removed once, and a test failed for each: validity by epoch, the refresh before a deletion, the instance id, the metadata
+position, the proof before a recovery abandons a range, the owner check before a loss, that a failure is no loss, the check before an eviction, the
+marker of a corrupt object, that an unavailable lookup is no miss, counting an offset once, and the wait for a listing. These are not yet planted bugs.
+
+The first run on real processes read nothing from the bucket: the memory tail still had the whole history.
+
+## What remains
+
+- An independent test, above all of a restored copy, a replaced process and a recreated topic. Real processes have had none of these three.
+- The release: remove the property, show `remote-storage` and `--object-storage`, move the manual to `docs/`, add the module `s3` to the architecture,
+  merge the alerts into `alerts.yml`, and let `migration check` and `TopicConfigKey.isOnlyStored` know the settings. `upgrade finalize` must list the topics whose
+  stored `remote.storage.enable` takes effect.
+- The chart has no value for the credentials. They fit into `secrets.clientSecurity`, which is untried. `.ci/run` does not install SeaweedFS, and
+  `system-tests/object-storage/run` takes three minutes.
+- No test has used AWS itself, TLS, the Java consumer, transactions, or more than four tiered partitions. `Simulation` has no tiered topic.
+- A topic can be tiered although no region has a bucket. `remote.storage.enable` as a cluster-wide topic default would make the creation of compacted topics fail.
+- `EARLIEST_LOCAL_TIMESTAMP` answers with the log start. Sizes in `top` and the rebalancer count only the disk.
+- The pause of a repair below a fifth of free space has no test. A move does not wait for other regions' buckets.
+- A partition refuses seals at 16,384 unexpired epochs, without an alert. Unlimited retention reaches that after as many changes of leader with writes between them.
+- A copy at the same addresses in a separate network, made without `--new-cluster`, takes over the buckets if the metadata has not changed since its backup.
+  Brokers could refuse to advance the owner record from a directory that is an unverified copy.
+- A recovery that abandons common gaps ignores a member on a lost disk, whose region's bucket may have the range, until its successor has joined.
+
+## Manual
+
+A topic with `remote.storage.enable=true` keeps its history in S3. Each region has its own bucket and credentials; a region without one keeps
+everything on its disks. Consumers need no change. It needs feature level 2.
+
+### Setting up a region
+
+```yaml
+regions:
+  a:
+    remote_storage:
+      endpoint: https://s3.eu-west-1.amazonaws.com
+      signing_region: eu-west-1
+      bucket: example-stretchlog-a
+      credentials_file: s3-credentials
+```
+
+1. Create a bucket without versioning or an expiry rule. It must support conditional writes. The keys need to get, put, list and delete objects.
+2. Add the section, and run `stretchlog remote-storage claim --config FILE --region a`. It tests the bucket, and makes this cluster its owner.
+3. Restart the region's brokers.
+
+| Key | Meaning | Default |
+| --- | --- | --- |
+| `endpoint`, `signing_region`, `bucket` | | required |
+| `credentials_file` | AWS's format, with a profile `[default]`. Read for each request, so it can be rotated. | required |
+| `prefix` | Keys are `PREFIX/CLUSTER_ID/REGION/TOPIC_ID/PARTITION/NAME` | none |
+| `path_style` | Names the bucket in the URL's path | `false` |
+| `object_bytes` | Largest object, and at most 1/32 of the heap | 32 MiB |
+| `audit_interval_seconds` | Longest time between two listings of a partition | 1 day |
+
+`stretchlog local up --object-storage` starts and claims a SeaweedFS server for each region. It needs `weed` in the `PATH`
+(`micromamba create -p DIR -c conda-forge seaweedfs`), and Linux. `REGION/object-storage/` has its data, log, `credentials` and `pid`.
+`kill-region` leaves it running.
+
+### Topic settings
+
+| Setting | Effect |
+| --- | --- |
+| `remote.storage.enable` | Cannot be combined with `compact`, or turned off |
+| `segment.bytes`, `segment.ms` | Records are uploaded once a partition has this many new bytes, or its oldest new record has this age, at most six hours |
+| `local.retention.ms`, `local.retention.bytes` | Uploaded segments beyond either limit leave the disk. The default, -2, equals `retention.*`. With less than a fifth of the disk free, all do. |
+| `retention.ms`, `retention.bytes` | Apply to the whole history, an object at a time. Objects are deleted about a minute later. |
+| `remote.log.copy.disable` | Stops uploads. Objects stay readable, and expire. |
+
+### Failures
+
+`stretchlog status` and the metric `remote_storage_state` show each region's state, and the brokers log its cause. In every state but
+`healthy`, disks can fill. `deploy/monitoring/object-storage-alerts.yml` has the alerts.
+
+| State or event | Behaviour | Action |
+| --- | --- | --- |
+| `unavailable`, `failing` | Reads go to another region, after up to 7 s. Uploads wait. Retention continues. An empty disk waits for the bucket. | Repair the bucket or the credentials |
+| `unclaimed` | The same. The bucket is new, or was emptied. | `remote-storage claim`. Brokers then copy what is missing from the other regions. |
+| `not_owned` | Objects are only read | None in a drill. After a restore or a recovery of the controllers, `claim --replace-owner`, which deletes the objects of topics that the cluster lacks. |
+| A region without its bucket | In the states `unavailable` and `unclaimed`, it blocks the permits of the other regions' brokers that share a tiered partition. A broker in such a state may itself restart with its disk. | |
+| A missing or corrupt object | A read or the audit makes it a gap. It is copied from another region and uploaded again. Only a read finds corruption. | None |
+| An empty disk, or a move | Adopts the region's objects, and copies only the rest | None |
+| Single-copy recovery | Abandons no uploaded range. If no region has one, run `recover` again once the new replicas have listed their buckets. | |
+
+A copy of a cluster that reaches its original's buckets must be made with `restore --new-cluster`. At the same addresses in a separate
+network, nothing else distinguishes it. Objects that have expired since a backup are a gap in the restored cluster: remove it with DeleteRecords.
