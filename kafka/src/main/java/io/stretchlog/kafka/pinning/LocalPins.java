@@ -25,9 +25,15 @@ public final class LocalPins {
   static final long MAX_ABSENCE_NANOS =
       TimeUnit.MILLISECONDS.toNanos(9_000 + RENEWAL_INTERVAL_MILLIS);
 
-  /** A longer time between two ticks is a pause. */
-  private static final long MAX_TICK_INTERVAL_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(2 * RENEWAL_INTERVAL_MILLIS);
+  /** A longer delay of a tick is a pause. */
+  private static final long MAX_TICK_DELAY_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(RENEWAL_INTERVAL_MILLIS);
+
+  /**
+   * The interval in the first second after a pause. A broker that answers its clients again must
+   * renew its lease as soon as its sessions reopen, because it may pause again.
+   */
+  private static final long RESUMED_INTERVAL_MILLIS = 20;
 
   private final EventLoop loop;
   private final ClusterView view;
@@ -36,7 +42,7 @@ public final class LocalPins {
   private final long startNanos;
   private volatile long lastPresenceNanos;
   private volatile long lastLongAbsenceNanos;
-  private long lastTickNanos;
+  private long tickDueNanos;
   private long lastPauseNanos;
   private long previousPauseNanos;
 
@@ -60,10 +66,9 @@ public final class LocalPins {
     lastLongAbsenceNanos = startNanos;
     lastPauseNanos = startNanos;
     previousPauseNanos = startNanos;
-    lastTickNanos = loop.nanoTime();
-    lastPresenceNanos = lastTickNanos;
+    lastPresenceNanos = loop.nanoTime();
     view.addListener(this::publishModeChange);
-    loop.scheduleMillis(RENEWAL_INTERVAL_MILLIS, this::runTick);
+    scheduleTick();
   }
 
   /** {@code disconnector} gets a callback for its completion, which must run on the core loop. */
@@ -87,21 +92,29 @@ public final class LocalPins {
     return nowNanos - lastPresenceNanos > MAX_ABSENCE_NANOS ? nowNanos : lastLongAbsenceNanos;
   }
 
+  private void scheduleTick() {
+    boolean hasJustResumed =
+        lastPauseNanos != startNanos
+            && loop.nanoTime() - lastPauseNanos < TimeUnit.SECONDS.toNanos(1);
+    long intervalMillis = hasJustResumed ? RESUMED_INTERVAL_MILLIS : RENEWAL_INTERVAL_MILLIS;
+    tickDueNanos = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(intervalMillis);
+    loop.scheduleMillis(intervalMillis, this::runTick);
+  }
+
   private void runTick() {
     if (health.hasStalledLoop()) {
       // A stall of any loop counts like a pause of the process, in which no tick runs.
       loop.scheduleMillis(STALL_POLL_MILLIS, this::runTick);
       return;
     }
-    loop.scheduleMillis(RENEWAL_INTERVAL_MILLIS, this::runTick);
     lastLongAbsenceNanos = getLastLongAbsenceNanos();
     long nowNanos = loop.nanoTime();
-    boolean isLate = nowNanos - lastTickNanos > MAX_TICK_INTERVAL_NANOS;
+    boolean isLate = nowNanos - tickDueNanos > MAX_TICK_DELAY_NANOS;
     if (isLate) {
       previousPauseNanos = lastPauseNanos;
       lastPauseNanos = nowNanos;
     }
-    lastTickNanos = nowNanos;
+    scheduleTick();
     if (!health.hasLostAllSessions()) {
       lastPresenceNanos = nowNanos;
     }

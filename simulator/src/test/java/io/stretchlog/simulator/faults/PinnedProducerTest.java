@@ -16,9 +16,15 @@ final class PinnedProducerTest {
   private static final int PARTITION_COUNT = 6;
   private static final int MEAN_MESSAGE_INTERVAL_MILLIS = 10;
   private static final long MAX_IDEMPOTENT_WAIT_MILLIS = 3_000;
+  private static final long MILLIS_BETWEEN_FAULTS = 200;
 
   /** {@code mayResend} is set if the broker exits or answers no write for the whole lease. */
-  private record Case(Kind kind, long faultMillis, long maxPinnedWaitMillis, boolean mayResend) {}
+  private record Case(
+      Kind kind, long faultMillis, long maxPinnedWaitMillis, boolean mayResend, int faultCount) {
+    Case(Kind kind, long faultMillis, long maxPinnedWaitMillis, boolean mayResend) {
+      this(kind, faultMillis, maxPinnedWaitMillis, mayResend, 1);
+    }
+  }
 
   private static final List<Case> CASES =
       List.of(
@@ -29,7 +35,8 @@ final class PinnedProducerTest {
           new Case(Kind.PAUSE_CORE_THREAD, 3_000, 5_000, false),
           new Case(Kind.ISOLATE_NODE, 4_000, 9_000, false),
           new Case(Kind.FLAP_PROCESS, 8_000, 5_000, false),
-          new Case(Kind.DROP_PACKETS, 8_000, 10_000, false));
+          new Case(Kind.DROP_PACKETS, 8_000, 10_000, false),
+          new Case(Kind.PAUSE_PROCESS, 6_000, 15_000, false, 2));
 
   /** The cases run in parallel with seed 0. A failure's number is the index of its case. */
   @Test
@@ -73,6 +80,10 @@ final class PinnedProducerTest {
         addProducer(checked, library, faultyNode.region, true);
       }
       cluster.scheduler.runForMillis(cluster.random.nextInt(2_000, 3_000));
+      for (int i = 1; i < testCase.faultCount(); i++) {
+        checked.faults.injectFault(testCase.kind(), faultyNode, testCase.faultMillis());
+        cluster.scheduler.runForMillis(testCase.faultMillis() + MILLIS_BETWEEN_FAULTS);
+      }
       checked.faults.injectFault(testCase.kind(), faultyNode, testCase.faultMillis());
       cluster.scheduler.runForMillis(testCase.faultMillis() + 8_000);
       checked.healAndVerify();
