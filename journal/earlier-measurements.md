@@ -209,3 +209,236 @@ $LOSSY $BENCHMARK stream 20 LIVE 16384 tls cubic
 | `simulator/run-seeds --degraded 0 360` | `e3d3f16` | Three of `BOUNDED_WAIT`: 3.06 and 3.13 s under packet loss, and 1.04 s in another region with slow tasks |
 
 Those runs ended at their first violation, so they can understate the waits. The simulated TCP has no fast retransmit, which overstates packet loss.
+
+## Set-ups of the following sections
+
+Every run uses stock Java clients with default settings, times each send from its scheduled time, and
+fsyncs before it acknowledges. One setting differs in runs since `20f8f8e`: the clients have
+[no JMX reporter](../docs/benchmarking.md#method). Every message is checked unless the text says otherwise. Round trips are
+20, 30 and 40 ms. A figure is from one run unless it has a range. [Benchmarking](../docs/benchmarking.md) gives
+the commands.
+
+| Set-up | Hardware | Command |
+| --- | --- | --- |
+| **Separate** | Virtual machines: 4 cores per broker, 7 or 8 per client machine. ZGC with huge pages, 1 GiB heaps, no TLS. | `bench shard`, `bench report` |
+| **One machine** | One idle 32-core virtual machine | `bench WORKLOAD` |
+| **Small machine** | One 8-core virtual machine for a whole cluster and its clients | `local up`, `bench --dir` |
+
+The separate machines' network is a software tunnel that uses more CPU than the brokers, and their hosts
+took up to 1.35 cores from a broker. In one run, the same load cost 0.48 cores on one machine and 1.01 on
+another. Compare only runs that share their machines. Kafka is 4.4.0 with the tuning in `harness/`.
+
+## Targets
+
+Rows on separate machines are from `7f80919` or `a7f2381`, or earlier. Rows marked † were measured no later than `056ada3`, before changes to placement and storage.
+
+| Measure | Target | Measured | Met |
+| --- | --- | --- | --- |
+| Longest acknowledgement wait in the survivors of a region loss, `dense` | 1 s | 0.47 to 0.86 s in the outage (30 runs). At the return: at most 0.77 s on separate machines (18 older runs); 0.2 to 2.3 s on one machine (12 runs) | Not at the return on one machine |
+| The same, `full` | 1 s | 1.2 s at the cut, 2.0 s later in the outage, 8.3 s at the return | No |
+| Longest first-delivery delay in that outage, `dense` | 10 s | At most 8.6 s (30 runs) | Yes |
+| p99 acknowledgement, `small`, one machine | 55 ms | 52.7 to 53.1 ms (3 runs) | Yes |
+| p99 acknowledgement, `tenth` | 55 ms; a fifth of Kafka's | 98 to 137 ms (3 runs); Kafka 401 ms at best | No |
+| p99 acknowledgement, `full` | 55 ms | 172 ms | No |
+| p99 delivery, `tenth` | 75 ms | 112 to 326 ms (3 runs) | No |
+| Broker cores, `tenth` | A third of Kafka's | 7.1 to 7.2; Kafka 16.6 to 16.7 | No: 43% |
+| Broker cores, `full` | A third of Kafka's | 71; Kafka 156 on other machines | No: 46% |
+| WAN TCP bytes per payload byte, `small` with random bytes, one machine | 2.4 | 2.38 (6 runs) | Yes |
+| Memory per broker at 500 replicas and `tenth`'s load, one machine, `-Xms640m -Xmx2g` | 1 GiB | 878 to 961 MiB (3 runs) | Yes |
+| Memory at 5,000 replicas, small machine † | 2 GiB | 1.7 GiB | Yes |
+| Three times the `tenth` rate | p99 under 150 ms | Carried on 10.2 cores, with a p99 of 448 ms; delivery p99 23 s | No |
+| The same load per broker on three brokers, one machine | p99 under 150 ms | [69 ms](#higher-rates) (one run) | Yes |
+| `bulk` ceiling, one machine | Twice Kafka's with fsync | [1.4 times](#higher-rates) | No |
+| `bulk` ceiling, separate machines † | At least Kafka's without fsync | 141,000; Kafka 104,000 | Yes |
+| Replay of history, storage alone | 80% of the disk's rate | 2.7 to 3.0 GB/s, 82 to 95% (3 runs) | Yes |
+| The same through eight consumers, one machine | 80% | [73 to 74%](#replay) | No |
+| Idle cores per broker with 100,000 partitions, small machine † | 0.1 | 0.05 | Yes |
+| Region loss at that size | 3 s | 0.97 and 0.93 s; 1.7 and 1.6 s at the return | Yes |
+| Start after a crash, 500 replicas, at most 1 GB stored † | 5 s | 2.5 to 3.5 s (3 runs) | Yes |
+| Rolling restart of 90 brokers under `full` | 10 min, no failed send, no wait over 1 s | All 93 permits in 332 s, no failed send, waits up to 10.2 s | Not the wait |
+
+[Catch-up](../docs/catch-up.md) has the figures for a returning region and backfill, and
+[controller](../docs/controller.md) those for restarts on one machine.
+
+## Region loss
+
+Unmodified `dense`: the region fails at second 15 and returns at second 60. Waits are the survivors' longest.
+No survivor's send failed in any run.
+
+### One machine
+
+`harness/region_loss.py --interval-s 195` on `2f7023e`, with all servers and 600 clients on the machine.
+One run per row, and no run is omitted.
+
+| Fault | Idempotence | Wait in the outage, ms | At the return, ms | Generator's longest lag, ms | First delivery, s | Excused duplicates, reorderings |
+| --- | --- | --- | --- | --- | --- | --- |
+| `a` cut off | On | 680 | **2,261** | 1,834 | 6.6 | None |
+| `a` cut off | Off | 549 | 311 | 80 | 6.2 | None |
+| `b` cut off | On | 561 | **2,015** | 1,334 | 6.2 | None |
+| `b` cut off | Off | 549 | 799 | 483 | 6.5 | None |
+| `c` cut off | On | 524 | **1,950** | 1,391 | 5.8 | None |
+| `c` cut off | Off | 465 | 195 | 104 | 6.1 | None |
+| `a` killed | On | 610 | 578 | 465 | 6.2 | None |
+| `a` killed | Off | 643 | **1,302** | 1,070 | 6.2 | 111, 44 |
+| `b` killed | On | 660 | **1,466** | 1,119 | 6.3 | None |
+| `b` killed | Off | 561 | 418 | 342 | 5.9 | 72, 54 |
+| `c` killed | On | 514 | **1,524** | 617 | 5.7 | None |
+| `c` killed | Off | 494 | **1,434** | 1,145 | 6.3 | 89, 51 |
+
+- **All 12 runs passed the checker**, each with 2.7 million messages read back from all 15,000 partitions. None had an acknowledgement while isolated.
+- **Seven runs missed the 1 s target at the return.** In the same 5 s, the survivors' generator threads were 0.6 to 1.8 s late in calling `send()`, which counts as wait. They share the cores and one JVM with the returning region's clients. Contention is the likely cause, but it is not proven.
+- The excused messages are the killed region's own, and were in flight when their gateway died. [No server can prevent those](../docs/clients.md#without-idempotence).
+- With redeliveries after the rebalance, delivery delays reach 10.6 s.
+
+### Separate machines
+
+![Acknowledgement waits during a region loss](region-loss.png)
+
+On the older `c0a5067`, three runs per row, with idempotence on in some and off in the others. 3 cores per broker, 8 per client machine, peer TLS.
+
+| Fault | Wait in the outage, ms | At the return, ms | First delivery |
+| --- | --- | --- | --- |
+| `a` cut off | 668, 724, 767 | 315, 244, 219 | 8.1 s |
+| `b` cut off | 536, 688, 779 | 179, 765, 289 | 8.6 s |
+| `c` cut off | 512, 616, 636 | 208, 248, 204 | 6.9 s |
+| `a` killed | 669, 655, 728 | 285, 297, 313 | 7.5 s |
+| `b` killed | 644, 839, 857 | 264, 549, 399 | 7.5 s |
+| `c` killed | 474, 816, 739 | 434, 313, 307 | 6.5 s |
+
+Only 13 of these runs passed the checker. Two reordered 3 and 36,866 of the failed region's messages
+without idempotence, which gateways now [prevent in most cases](../docs/clients.md#without-idempotence). Two counted 2 and 74
+acknowledgements while isolated, which an offset between the machines' clocks would explain: on one clock, 30 cuts
+had none. Two read-backs did not finish, one of them in a failed run.
+
+### Packet loss
+
+Ten minutes with 1% of the packets between regions dropped, on 15,000 partitions. No run had an election,
+an ended peer session or a failed send.
+
+| Load | Set-up | Packets dropped | Longest wait | Checker |
+| --- | --- | --- | --- | --- |
+| `dense` | Separate, nftables, before `c0a5067` | 229,247 | 347 ms | The read-back did not finish |
+| 1,200 messages/s, 30 producers, 15 groups | Five cores, `harness/compare.py`, `b681a84` | 38,139 | 464 ms | Passed |
+| The same | `2f7023e` | 38,341 | 501 ms | Passed |
+
+## Degraded brokers
+
+`tenth` on separate machines with `harness/cluster.py`, release 0.2.0 (no later than `3ea522e`), 2 GiB heaps and peer TLS. One run, in which each fault lasted 20 s.
+Waits include the 25 to 35 s after the fault. All 11.4 million messages passed the checker, and no send failed.
+
+| Fault of one broker | Longest wait in the other regions (target 1 s) | In its region (target 3 s) |
+| --- | --- | --- |
+| Silent | **2.3 s** | 2.6 s |
+| 300 ms per disk write | **1.07 s** | 1.7 s |
+| Paused for 300 of every 400 ms | 0.53 s | **3.6 s** |
+| 20% of the CPU time that it needs | 0.62 s | **6.1 s** |
+
+The longest first delivery took 9.0 s (target 5 s). Before the faults, the worst region's median per-second p99 was 77 ms.
+
+## Full size
+
+![Acknowledgement waits at full size](full-size.png)
+
+`full` on `a7f2381`: 45 s of warm-up, then 390 s with a 20 s cut of region `a` and a rolling restart. The
+last permit came 4 s after the load ended. No send failed. **The checker's verdict is `INCOMPLETE`:** the
+run was stopped after it had read back 10,768 of the 15,000 partitions. Their 123 million messages and 494
+million deliveries had no violation.
+
+| Phase | Regions | Ack p50 / p99 / longest, worst region |
+| --- | --- | --- |
+| Before any fault (16 s) | All | 68 ms / 172 ms / 0.5 s |
+| The cut | `b`, `c` | 74 ms / 524 ms / 1.2 s |
+| The rest of the outage | `b`, `c` | 77 ms / 428 ms / 2.0 s |
+| The return | `b`, `c` | 79 ms / 4.2 s / 8.3 s |
+| Rolling restart | All | 74 ms / 442 ms / 10.2 s |
+
+The longest first-delivery delay between `b` and `c`, over the whole run, was 14.3 s. At the return and
+in the restart, 95% and 84% of the requests that took a broker over 1 s were on one triple of brokers, with
+a starved or lossy machine. One such triple delays every producer that writes to it. Region `a`'s producers
+did not move to the survivors, so these carried two thirds of the rate during the outage.
+
+## Steady state
+
+![p99 acknowledgement per second under tenth](steady-state.png)
+
+`tenth` on one set of separate machines, in turn, with 50 s of warm-up and 25 s measured.
+
+| System | Broker cores | Ack p50, worst region | p99 |
+| --- | --- | --- | --- |
+| Stretchlog `7f80919`, three seeds | 7.2, 7.2, 7.1 | 53, 55, 54 ms | 137, 98, 100 ms |
+| With `controller.leader_region=a` | 6.4 | 47 ms | 80 ms |
+| The baseline, `977a923` | 8.8 | 64 ms | 147 ms |
+| Kafka without fsync, 3 GiB heaps | 16.7, 16.6 | 580, 573 ms | 1,030, 1,292 ms |
+
+The first Kafka run's read-back did not finish. On other machines Kafka had a p99 of 401 ms, and the targets
+are judged against that. Peer TLS cost at most 8% of the CPU in an earlier comparison across machines.
+Client TLS has not been measured.
+
+**What limits it.** System calls, wake-ups, fsyncs and copies alone come to an estimated 2.7 cores. About
+half of a broker's time is in the kernel, and no method of the event loop has more than 2%. The hosts
+decide much of the tail: in one run the brokers' own p99 was 50 ms on a machine that lost no CPU time, and
+88 ms on one that lost 0.47 cores. The client adds 5 ms of linger and a round trip of 5 to 9 ms (p99).
+
+| Setting | Effect |
+| --- | --- |
+| `controller.leader_region` | Avoids the longest link. When that region fails, all partitions elect: 0.9 to 1.0 s at 500 replicas per broker, and 1.2 to 3.3 s at 5,000. |
+| `transport.poll_interval_micros` | 2,000 instead of 1,000 saved 1 to 12% of the CPU and added 3 ms of p99. |
+| `kafka.fetch_interval_micros` | Longer means fewer Fetch requests and later delivery. |
+
+## Bursts
+
+On the small machine, with nine brokers and 15,000 partitions, no later than `056ada3`.
+
+| Operation | Time |
+| --- | --- |
+| Creating all partitions | 2.9 to 6.6 s |
+| Metadata of all topics | 4 ms (median) |
+| 15,000 producers connect at once | 2.3 to 5.8 s |
+| 600 groups of three form at once; the clients saturate the machine | 18 to 24 s |
+| `commitSync` from 1,200 consumers | 68 to 279 ms (median), measured without the 10 ms that each commit waits in 0.2.1 |
+| `status`, `topic list` and similar commands | 0.9 to 1.3 s |
+
+## Higher rates
+
+One machine, three brokers on one disk, no TLS, 3 GiB heaps, 8 s of warm-up and 10 s measured. The systems
+alternated. Every run passed the checker, and Stretchlog changed no leader.
+
+```sh
+harness/compare.py workloads/bulk.properties stretchlog-plaintext kafka-fsync --repeats 3 \
+    --set rate=300000 --set warmup.s=8 --set duration.s=10 --set drain.timeout.s=30
+```
+
+| `bulk` above its ceiling | Thousands of messages/s | Server cores | Disk writes, MB/s | Failed sends |
+| --- | --- | --- | --- | --- |
+| Stretchlog `14e0798` | 249, 242, 272 | 3.7, 3.4, 3.7 | 1,628, 1,584, 1,781 | 0, 0, 0 |
+| Kafka with fsync | 157, 174, 191 | 8.0, 4.9, 5.5 | 539, 595, 648 | 92,252, 1,844, 0 |
+
+**The disk limits it.** Three replicas each write a byte to the WAL and to a segment, 6.5 KB per message in
+all, and `dd` writes 1.4 to 1.8 GB/s on such a machine. The ceiling with a disk per broker is not measured on
+this version.
+
+At three times `tenth`'s load per broker (`brokers.per.region=1`, `topics=5`, `producers=100`, `groups=20`,
+`rate=40000`; 25 s of warm-up and 15 s measured), one run on one machine had a p99 of 69 ms to the
+acknowledgement and 87 ms to delivery, on 3.3 server cores, no later than `4674d64`.
+
+## Overloaded links
+
+[Traffic priorities](earlier-measurements.md#traffic-priorities) has the figures for a returning region and a burst. Equal shares of an
+overloaded link are tested in simulation. A gateway always admits one request at a time, so very large requests get more.
+
+## Replay
+
+`WRITE_SECONDS=12 harness/replay 1 4 8` reads 2.5 GB of `bulk` history in 36 partitions from one broker's
+disk, with default consumers that check every record. One machine, `14e0798`.
+
+| Consumers | MB/s | Share of eight parallel direct `dd` reads |
+| --- | --- | --- |
+| 1 | 566 | 24% |
+| 4 | 1,458, 1,477, 1,549 | 55, 60, 68% |
+| 8 | 1,629, 1,638, 1,702 | 73, 74, 73% |
+
+A default Java consumer receives through a 64 KiB socket buffer, and alternates between receiving and
+processing, which holds it to about 570 MB/s. The broker's event loop spends about 0.55 s per GB on copies and
+sends, which would allow 1.8 GB/s. The broker reads a session's next response ahead. That takes a consumer of
+one partition from 230 to 410 MB/s, and cost eight consumers of 36 partitions 6% (medians of three
+alternating runs on five cores of a busy machine).

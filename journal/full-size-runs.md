@@ -126,3 +126,21 @@ The fourth run is over 400 commits old, and one 32-core machine carries a third 
 2. How few brokers carry that rate on such machines, and what limits them.
 
 The smallest cluster for the first has 90 brokers on 4 cores (3 were too few), three controllers on 2, and 24 client machines on 8. Java clients alone would need 160 cores before the outage and half as much again per survivor in it, so three quarters of the clients are light.
+
+## Fifth run
+
+Commit `6277f057`, before several loops, compression at rest and the fix of stale delay reports. The figures are in
+[performance](../docs/performance.md#full-size). It is the first full-size run whose read-back finished, and the first with moved producers.
+Brokers used 0.8 to 1.4 of their 4 cores throughout, and their mean Produce latency was 36 to 185 ms.
+
+| Symptom | Finding | State |
+| --- | --- | --- |
+| Region `a` never caught up | Nine of its 30 gateways admitted 1 to 2 MB/s for 400 s, against a live rate of 5.5, with up to 139 MB of requests waiting. That is the backlog's minimum rate. The other regions' latency varies by more than the 16 ms allowance on these machines, and a backlog ends only when its requests stop waiting. | A rise that persists at the minimum rate is now ignored. `BacklogPriorityTest` drained under 2.5 MB/s before and over 8 after. Not repeated at full size. |
+| Backfill at 2 to 4 MB/s | Twelve brokers were done within 125 s of their start, 15 after 170 to 440 s, and three not at the end. Backfill yields to the same signal while a backlog lasts. | The same change; its own pacing may contribute. |
+| Waits of 35 to 47 s in the outage | Only on the three client machines whose send lag was 12 to 28 s. They used 3.5 to 4.4 cores meanwhile and the others 6.7 of 8, so a thread of the generator is the suspect. | Not traced. Use 12 client machines per region. |
+| 1.2 to 1.7 s at the kill, up to 4.5 s in the outage | Waits of 0.9 to 1.6 s occurred without any fault, on client machines with 5.5 busy cores, one of them a saturated tunnel process. | Not separated from the machines' noise. |
+| 13 to 19.5 s in the rolling restart | On every client machine of the restarting region, with a send lag of at most 0.5 s. Its brokers had no long queues, so the time passes in the clients, during handovers. The output does not tell Java from light clients. | Not traced |
+| 12,574 sends failed in `c` | `OUT_OF_ORDER_SEQUENCE_NUMBER`, on two machines. The Java client retries every such error. The light one gave up if the batch's predecessor had been acknowledged meanwhile, and then failed all later ones of the partition. Inferred from reading. | It retries now. |
+| 1.5 million sends failed in `a` | Timeouts behind the paced gateways. | |
+
+The second question is open: the generator limits this set-up before the brokers do.

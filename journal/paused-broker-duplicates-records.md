@@ -50,3 +50,4 @@ Timings are from a busy machine.
 - **Slow tasks.** With 19 ms per task (`--degraded 0`), a broker needed 4.5 s for its first response, and two stored batches were unanswered when the pinned producer left after 9.4 s. Moving it within the scenario's 3 s would abandon more stored batches, so that fault now has the lease's bound, and an idempotent librdkafka producer keeps the 3 s.
 - **HAProxy.** Clients need up to 6 s after its close: @platformatic/kafka waited 12.6 and 15.6 s, which misses the 15 s, and Java 4.4 once 13.8 s. A close after 6.5 s kept the waits under 9.4 s, but the broker resumed within its 9 s and executed queued writes that the clients had resent, so it was reverted. [The final design](proxy-closes.md) traces that wait. For any other proxy, a resumed broker reads the socket's state, and discards the writes of a connection that is closed.
 - **Reordering in a handover.** `librdkafka-reordered-at-handover` reordered 375 of 9,576 messages, with a refresh every 200 ms. The other brokers cannot tell a periodic refresh from one that follows a refusal; a fix needs the degraded broker to report each client's handover.
+- **Two pauses.** An independent model tester paused a broker for 6 s twice, with 0.2 s between (`two-pauses-duplicate-records`). The one tick in between was late and renewed nothing, so the lease spanned both pauses. Ticks now come every 20 ms for a second after a pause; the last case of `PinnedProducerTest` fails without that. On a machine with a load average of 110 the script still failed in one of two runs, presumably because the sessions did not reopen in time, so the row stays.
