@@ -26,12 +26,43 @@ public final class BrokerPins {
   private PinUpdate.Mode mode = PinUpdate.Mode.SERVING;
   private long updateNanos;
   private long expiryNanos;
+  private boolean isRelayed;
 
   /** Set if the broker was serving when it closed its session, and has sent no update since. */
   private @Nullable Long sessionCloseNanos;
 
   public BrokerPins(long nowNanos) {
     expiryNanos = nowNanos + LEASE_NANOS;
+  }
+
+  /** Creates the copy of another broker's copy, which was received at {@code nowNanos}. */
+  BrokerPins(RelayedPins relayed, long nowNanos) {
+    isRelayed = true;
+    clientKeys.addAll(relayed.getKeysList());
+    mode = relayed.getMode();
+    updateNanos = nowNanos - relayed.getUpdateAgeNanos();
+    expiryNanos = nowNanos + relayed.getRemainingLeaseNanos();
+  }
+
+  /** Returns the pins of broker {@code nodeId}, or null if their lease or that broker has ended. */
+  synchronized @Nullable RelayedPins encodeForRelay(int nodeId, long nowNanos) {
+    if (isExpired(nowNanos) || mode == PinUpdate.Mode.DRAINING) {
+      return null;
+    }
+    return RelayedPins.newBuilder()
+        .setNodeId(nodeId)
+        .setMode(mode)
+        .addAllKeys(clientKeys)
+        .setRemainingLeaseNanos(expiryNanos - nowNanos)
+        .setUpdateAgeNanos(nowNanos - updateNanos)
+        .build();
+  }
+
+  /**
+   * Returns whether {@code copy} replaces these pins. It never replaces their broker's own update.
+   */
+  synchronized boolean isSupersededBy(RelayedPins copy, long nowNanos) {
+    return isRelayed && nowNanos - updateNanos >= copy.getUpdateAgeNanos();
   }
 
   /** Applies {@code update}, which was received at {@code nowNanos}. */
@@ -46,6 +77,7 @@ public final class BrokerPins {
     if (update.getRenewsLease()) {
       expiryNanos = nowNanos + LEASE_NANOS;
     }
+    isRelayed = false;
     mode = update.getMode();
     updateNanos = nowNanos;
     sessionCloseNanos = null;

@@ -31,6 +31,9 @@ public final class PeerPinExchange implements PinExchange {
   private final Map<Long, Integer> connectionCountsByKey = new HashMap<>();
   private final Map<Integer, BrokerPins> pinsByNodeId = new ConcurrentSkipListMap<>();
 
+  /** The peers that have published pins, which no controller does. */
+  private final Set<Integer> brokerIds = new HashSet<>();
+
   /** The brokers whose present session has carried a snapshot. */
   private final Set<Integer> subscriberIds = new HashSet<>();
 
@@ -46,7 +49,12 @@ public final class PeerPinExchange implements PinExchange {
         new Rpc<>(
             loop, transport, Service.PRODUCER_PINS, PinUpdate.parser(), PinUpdateAck.parser());
     rpc.setHandler((peer, update, responder) -> {
-      applyUpdate(peer.nodeId(), update);
+      if (update.getRelayedPinsCount() > 0) {
+        update.getRelayedPinsList().forEach(this::adoptPins);
+      } else {
+        brokerIds.add(peer.nodeId());
+        applyUpdate(peer.nodeId(), update);
+      }
       responder.accept(PinUpdateAck.getDefaultInstance());
     });
     transport.addSessionListener(new SessionEvents());
@@ -88,6 +96,29 @@ public final class PeerPinExchange implements PinExchange {
         .applyUpdate(update, loop.nanoTime());
   }
 
+  private void adoptPins(RelayedPins copy) {
+    BrokerPins known = pinsByNodeId.get(copy.getNodeId());
+    if (known == null || known.isSupersededBy(copy, loop.nanoTime())) {
+      pinsByNodeId.put(copy.getNodeId(), new BrokerPins(copy, loop.nanoTime()));
+    }
+  }
+
+  /**
+   * A new process would otherwise move the producers of a broker that is paused since its start.
+   */
+  private void relayPins(int receiverId) {
+    PinUpdate.Builder update = PinUpdate.newBuilder();
+    pinsByNodeId.forEach((nodeId, pins) -> {
+      RelayedPins copy = nodeId == receiverId ? null : pins.encodeForRelay(nodeId, loop.nanoTime());
+      if (copy != null) {
+        update.addRelayedPins(copy);
+      }
+    });
+    if (update.getRelayedPinsCount() > 0) {
+      callPeer(receiverId, update.build(), () -> {});
+    }
+  }
+
   private void publishUpdate(PinUpdate.Builder builder, Runnable onAcknowledged) {
     PinUpdate update = builder.setMode(mode).build();
     NodeInfo self = transport.getLocalNode();
@@ -117,10 +148,19 @@ public final class PeerPinExchange implements PinExchange {
   }
 
   private void sendUpdate(int nodeId, PinUpdate update, Runnable onFinished) {
+    boolean isNewSubscriber = subscriberIds.add(nodeId);
+    if (isNewSubscriber) {
+      // The copies that it got at the start of the session have aged since.
+      relayPins(nodeId);
+    }
+    callPeer(nodeId, isNewSubscriber ? createSnapshot(update) : update, onFinished);
+  }
+
+  private void callPeer(int nodeId, PinUpdate update, Runnable onFinished) {
     rpc.call(
         nodeId,
         Channel.LIVE,
-        subscriberIds.add(nodeId) ? createSnapshot(update) : update,
+        update,
         ACK_TIMEOUT_MILLIS,
         new RpcCallback<>() {
           @Override
@@ -149,6 +189,14 @@ public final class PeerPinExchange implements PinExchange {
 
   private final class SessionEvents implements SessionListener {
     private final Set<Integer> timedOutIds = new HashSet<>();
+
+    /** A starting broker needs the pins before its first Metadata response. */
+    @Override
+    public void onSessionUp(NodeInfo peer) {
+      if (isEnabled() && brokerIds.contains(peer.nodeId())) {
+        relayPins(peer.nodeId());
+      }
+    }
 
     @Override
     public void onHeartbeatTimeout(NodeInfo peer) {

@@ -1,0 +1,100 @@
+package io.stretchlog.kafka.pinning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.stretchlog.kafka.api.ClientSoftware.Library;
+import io.stretchlog.transport.FeatureLevel;
+import io.stretchlog.transport.PeerFlags;
+import io.stretchlog.transport.PeerInterest;
+import io.stretchlog.transport.Service;
+import io.stretchlog.transport.SimulatedNetwork;
+import io.stretchlog.transport.SimulatedNode;
+import io.stretchlog.transport.SimulatedScheduler;
+import io.stretchlog.transport.Transport;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Broker 1 has a pinned producer, and broker 3 is killed and starts again. */
+class PeerPinExchangeTest {
+  private static final long CLIENT_KEY = 7;
+
+  private final class Broker {
+    final SimulatedNode node;
+    final PeerPinExchange exchange;
+
+    Broker(int nodeId) {
+      node = network.startNode(nodeId, "a", nodeId);
+      Transport transport = node.getTransport();
+      exchange = new PeerPinExchange(node.getLoop(), transport);
+      for (int peerId : List.of(1, 2, 3)) {
+        transport.declarePeer(SimulatedNetwork.getAddress(peerId, "a"));
+        transport.setInterest(Service.CLIENT_ROUTING, peerId, PeerInterest.FAST);
+      }
+    }
+
+    Broker startServing() {
+      node.getTransport().setLocalStatus(PeerFlags.SERVING_CLIENTS, ByteString.EMPTY);
+      renewLease();
+      return this;
+    }
+
+    private void renewLease() {
+      exchange.publishMode(PinUpdate.Mode.SERVING, true);
+      node.getLoop().scheduleMillis(250, this::renewLease);
+    }
+
+    boolean keepsProducerAtBroker1() {
+      BrokerPins pins = exchange.getPinsByNodeId().get(1);
+      long nowNanos = node.getLoop().nanoTime();
+      return pins != null
+          && pins.hasKey(CLIENT_KEY)
+          && !pins.isExpired(nowNanos)
+          && pins.keepsPartitions(Library.LIBRDKAFKA, nowNanos);
+    }
+  }
+
+  private final SimulatedScheduler scheduler = new SimulatedScheduler(1);
+  private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
+  private Broker owner;
+  private Broker witness;
+
+  @BeforeEach
+  void pinProducerAndKillBroker3() {
+    network.setFeatureLevel(FeatureLevel.LEVEL_2);
+    owner = new Broker(1).startServing();
+    witness = new Broker(2).startServing();
+    Broker killed = new Broker(3).startServing();
+    owner.exchange.announceKey(CLIENT_KEY, () -> {});
+    scheduler.runUntil(killed::keepsProducerAtBroker1, 5_000);
+    scheduler.runForMillis(1_000);
+    killed.node.kill();
+    scheduler.runForMillis(1_000);
+  }
+
+  @Test
+  void brokerThatStartsDuringAPauseKeepsThePinsFromBeforeItServesUntilTheirLeaseEnds() {
+    owner.node.pause();
+    scheduler.runForMillis(2_000);
+    Broker restarted = new Broker(3);
+    scheduler.runUntil(restarted::keepsProducerAtBroker1, 2_000);
+    restarted.startServing();
+
+    scheduler.runUntil(() -> !restarted.keepsProducerAtBroker1(), 10_000);
+    assertThat(witness.keepsProducerAtBroker1()).isFalse();
+  }
+
+  @Test
+  void copyFromBeforeALongStartIsRenewedWhenTheBrokerServes() {
+    Broker restarted = new Broker(3);
+    scheduler.runForMillis(15_000);
+    owner.node.pause();
+    restarted.startServing();
+
+    scheduler.runForMillis(9_000);
+    assertThat(restarted.keepsProducerAtBroker1()).isTrue();
+    scheduler.runForMillis(1_100);
+    assertThat(restarted.keepsProducerAtBroker1()).isFalse();
+  }
+}
