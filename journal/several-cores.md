@@ -79,6 +79,39 @@ ZGC held 100,000/s in both completed runs, as the prototype did with G1, so it s
 best run was the best at 133,000/s. The first runs on a fresh machine were the worst in both series, and in those with a result the segment thread took three times the
 CPU; the first touch of tmpfs pages is the likely cause. The ZGC row of the previous table is such a run.
 
+## Defaults
+
+A broker derives both counts from its processors: three eighths of them each, at most 4, and none below three processors. At 133,000/s the two roles
+took the same CPU time (1.6 cores each), and the core loop 0.62, so it would be saturated before a fifth loop of each is needed. **Only 8 cores were measured.**
+
+The runs below held one rate for 10 s after 15 s of warm-up, on 8 cores per broker and tmpfs. One run each, in this order, on one machine; all passed
+the checker. They ran `7da2b272` with the defaults and a thread that pinged each loop every 5 ms, and sampled its stack if it was 10 ms late.
+
+| Change | Messages/s | p50 / p99, ms | µs per message | Seconds that the virtual CPUs waited for the host |
+| --- | --- | --- | --- | --- |
+| None: 3 + 3 loops, ZGC | 100,000 | 58 / 96 | 136 | 16 |
+| None | 133,000 | 68 / 168 | 116 | 1 |
+| A Produce window of 8 MiB, as in all later rows | 133,000 | 67 / 123 | 112 | 3 |
+| G1 | 133,000 | 77 / 164 | 111 | 8 |
+| Polls every 2 ms, and deferred completions | 133,000 | 90 / 187 | 113 | 22 |
+| 2 + 2 loops, and deferred completions | 133,000 | 142 / 330 | 99 | 98 |
+
+- **The window was the largest part of the tail.** A gateway has 2.5 MB in flight at that rate. Above its initial 2 MiB the window decayed until requests waited again,
+  so every burst queued. A larger initial window would also lengthen the queue of an overloaded link. So it now decays only to 2.5 times the bytes
+  in flight. In `WindowSizerTest` a burst waited 19 ms before, and does not wait now.
+- **ZGC stays.** G1 paused each broker twice a second, for 26 ms on average. With ZGC, the seven loops of three brokers were late by over 10 ms only 5 to 29 times in 10 s.
+- In the third row, 10 of the 13 stack samples were the core loop's checkpoint slice, which serialized all offsets shards at once, for up to 26 ms. Its slices now have 6 groups.
+- The last two rows are confounded by the host.
+
+**The gains of the two changes were not measured on real processes.** A second series, on `f49bd8d0`, was to do that, and to compare BBR with Reno, polls every 0.4 ms,
+4 + 4 loops and `transport.live_thread`. In seven of its eight runs the virtual CPUs waited 48 to 147 s for the host, and all eight began with a backlog of 12 to 32 s, which only one had
+drained before the measurement (Reno: 72 / 150 ms, 103 µs). The others had a p99 of 1.9 to 17 s, without an election or a failed send. The defaults' run with little waiting
+had 112 to 127 ms in its last four seconds. Whether the host alone explains the backlog is not known.
+
+**Wrong method:** both series started cold at the full rate. Raise the rate in steps.
+
+Still untested: BBR paces a connection near its mean rate, so the burst after a stall may drain slowly. And a producer's five requests in flight allow about 85 a second at this latency, against a demand of 80.
+
 ## The collector, with one loop
 
 Same commit and method, but two clusters at once on 16 cores each, with the halves swapped in the second run.

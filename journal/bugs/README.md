@@ -152,6 +152,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [migration-verify-compares-all-records](migration-verify-compares-all-records.md): `migration verify` missed a dropped record and a rewound group
 - [mixed-protocol-start-kills-member](mixed-protocol-start-kills-member.md): A member died when it joined a classic group that was forming
 - [moved-directory-blocks-partitions](moved-directory-blocks-partitions.md): A copied directory stayed leaderless after a single-copy recovery
+- [neighbor-restart-unpins-producers](neighbor-restart-unpins-producers.md): A broker that starts during a neighbor's pause moved its pinned producers
 - [nested-data-directory-wiped](nested-data-directory-wiped.md): A disk replacement deleted another node's data
 - [new-address-without-controllers](new-address-without-controllers.md): Without controllers, a broker's new address was not advertised
 - [no-inode-blocks-topic-deletion](no-inode-blocks-topic-deletion.md): Without a free inode, a deleted topic was never freed
