@@ -2,6 +2,7 @@ package io.stretchlog.kafka.pinning;
 
 import io.stretchlog.kafka.api.ClientSoftware.Library;
 import io.stretchlog.kafka.pinning.proto.PinUpdate;
+import io.stretchlog.kafka.pinning.proto.RelayedPins;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;

@@ -2,6 +2,7 @@ package io.stretchlog.kafka.pinning;
 
 import io.stretchlog.kafka.pinning.proto.PinUpdate;
 import io.stretchlog.kafka.pinning.proto.PinUpdateAck;
+import io.stretchlog.kafka.pinning.proto.RelayedPins;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.FeatureLevel;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.stretchlog.kafka.api.ClientSoftware.Library;
+import io.stretchlog.kafka.pinning.proto.PinUpdate;
 import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.PeerInterest;
