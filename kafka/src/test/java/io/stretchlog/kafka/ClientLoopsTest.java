@@ -7,6 +7,7 @@ import static io.stretchlog.kafka.RawClient.createProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.kafka.api.ApiRegistry.Ordering;
+import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.network.proto.EarlierWriteQuery;
 import io.stretchlog.metadata.Topic;
@@ -259,6 +260,22 @@ class ClientLoopsTest {
     assertThat(first.<HeartbeatResponseData>receiveResponse().errorCode()).isZero();
     assertThat(first.isClosedByBroker()).isTrue();
     assertThat(broker.callOnLoop(heartbeats::size)).isOne();
+  }
+
+  @Test
+  void relayedRequestSeesTheRequestsThatWaitBehindIt() {
+    broker.runOnLoop(
+        () -> broker.service.getRegistry().register(ApiKeys.HEARTBEAT, heartbeats::add));
+
+    first.sendTogether(HEARTBEAT_VERSION, new HeartbeatRequestData(), new HeartbeatRequestData());
+    waitForRequestCount(2);
+    broker.waitUntil(() -> heartbeats.size() == 1);
+    Connection connection = broker.callOnLoop(() -> heartbeats.getFirst().getConnection());
+    assertThat(broker.callOnLoop(connection::hasBacklog)).isTrue();
+
+    broker.runOnLoop(() -> heartbeats.getFirst().respond(new HeartbeatResponseData()));
+    broker.waitUntil(() -> heartbeats.size() == 2);
+    assertThat(broker.callOnLoop(connection::hasBacklog)).isFalse();
   }
 
   @Test

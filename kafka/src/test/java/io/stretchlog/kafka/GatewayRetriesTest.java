@@ -2,7 +2,6 @@ package io.stretchlog.kafka;
 
 import static io.stretchlog.kafka.RawClient.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.stretchlog.health.NodeStatus.Reason;
 import io.stretchlog.metadata.ControllerResult;
@@ -116,15 +115,23 @@ class GatewayRetriesTest {
   }
 
   @Test
-  void failsAtTheRequestTimeoutAndStartsNoSuccessor() throws Exception {
-    assumeTrue(broker.clientLoops.isEmpty(), "a client loop starts it, and fails it too");
+  void failsAtTheRequestTimeoutAndStoresNoSuccessor() throws Exception {
     broker.runOnLoop(() -> partitions.refusesAppends = true);
     sendBatch(500);
-    sendBatch(500);
+    sendBatch(LONG_TIMEOUT_MILLIS);
     assertThat(client.receiveProduceResult().errorCode())
         .isEqualTo(Errors.NOT_ENOUGH_REPLICAS.code());
+    broker.runOnLoop(() -> partitions.refusesAppends = false);
+
+    // A client loop starts the successor while the refusal is in transit.
+    long requestCount = broker.callOnLoop(() -> broker.service.getStats().produce().requestCount());
+    assertThat(requestCount).isBetween(1L, broker.clientLoops.isEmpty() ? 1L : 2L);
+    if (requestCount == 2) {
+      assertThat(client.receiveProduceResult().errorCode())
+          .isEqualTo(Errors.NOT_ENOUGH_REPLICAS.code());
+    }
     assertThat(client.isClosedByBroker()).isTrue();
-    assertThat(broker.callOnLoop(() -> broker.service.getStats().produce().requestCount())).isOne();
+    assertThat(broker.callOnLoop(() -> partitions.getEndOffset(groupId))).isZero();
   }
 
   @Test

@@ -81,6 +81,9 @@ final class ClientConnection implements Connection {
   private boolean isFlushPending;
   private boolean hasIncompleteFrame;
 
+  /** Whether a frame is waiting or incomplete. The core loop reads it for relayed requests. */
+  private volatile boolean hasQueuedInput;
+
   ClientConnection(
       ConnectionSet connections,
       ListenerContext context,
@@ -108,6 +111,7 @@ final class ClientConnection implements Connection {
   void onIncompleteFrame() {
     timeouts.recordProgress();
     hasIncompleteFrame = true;
+    hasQueuedInput = true;
   }
 
   void onCertificate(String subjectName) {
@@ -152,6 +156,7 @@ final class ClientConnection implements Connection {
         }
       }
       waitingFrames.add(frame);
+      hasQueuedInput = true;
       notifyNextRequestListener();
       if (frame instanceof Frame.Request request && !request.isProduce()) {
         connections.getRequestScheduler().runTask(this::advance);
@@ -224,6 +229,7 @@ final class ClientConnection implements Connection {
       return false;
     }
     waitingFrames.remove();
+    hasQueuedInput = hasIncompleteFrame || !waitingFrames.isEmpty();
     switch (frame) {
       case Frame.Request request -> admitRequest(request);
       case Frame.SaslToken token -> exchangeSaslToken(token);
@@ -393,9 +399,10 @@ final class ClientConnection implements Connection {
     return NettyChannels.isClosedByPeer(channel);
   }
 
+  /** Thread-safe. */
   @Override
   public boolean hasBacklog() {
-    return isOpen && (!waitingFrames.isEmpty() || hasUnreadBytes());
+    return isOpen && (hasQueuedInput || !channel.config().isAutoRead());
   }
 
   @Override

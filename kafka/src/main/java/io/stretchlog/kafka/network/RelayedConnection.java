@@ -62,6 +62,11 @@ final class RelayedConnection implements Connection, Connection.Attachment {
   }
 
   @Override
+  public boolean hasBacklog() {
+    return origin.hasBacklog();
+  }
+
+  @Override
   public long getUnsentBytes() {
     return origin.getUnsentBytes();
   }
