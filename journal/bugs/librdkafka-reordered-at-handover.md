@@ -27,4 +27,15 @@ Script: `librdkafka-reordered-at-handover`, which reordered 375 of 9,576 message
 
 - librdkafka cannot bootstrap at a degraded broker that has a substitute, as if that were down.
 - After a crash, librdkafka without idempotence waits for that second and its next refresh.
-- The return of the partitions is the change of gateway that [no broker can make safe](librdkafka-reordered-at-restart.md). Apache Kafka has no such change after a degradation, because its clients stay at the slow leader.
+
+## Open: the return
+
+Script: `librdkafka-reordered-at-recovery`. The substitute returns the partitions as [after a restart](librdkafka-reordered-at-restart.md), but Apache Kafka has no such change after a degradation.
+
+With two brokers per region, two runs reordered nothing: the client gets its metadata from the substitute, in order with the refusals. With three, and a pause of the substitute for 0.5 s at the return, 32 of 33,804 messages were reordered.
+
+| Option, none built | Finding |
+| --- | --- |
+| The same fence at the substitute | It needs its other clients, so it must accept handshakes again while some client still has old metadata. |
+| No leader for a while | A timer, which a client that does not refresh in that time misses. |
+| No return for a key while it has a connection at a substitute | Safe by reading. One false verdict then leaves such producers at the substitute for as long as they run, and new processes of that key too. |
