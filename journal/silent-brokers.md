@@ -91,6 +91,17 @@ loss: 2 of 4 simulated seeds with lossy brokers missed the 3 s bound (3.1 and 3.
 answers in the very poll in which it is abandoned as silent.
 The same schedule then had no failed send, and the paused broker's region waited 3.6 s (one run).
 
+The four steps later removed that race, so an idempotent producer now also abandons a broker that loses packets
+(`late_responses`, `flapping`). In a traced seed of `PinnedProducerTest` with 20% loss, it knew the new gateway after 1.5 s,
+and then waited 3.7 s more for responses from the old one. Longest waits over 16 seeds, in simulated seconds:
+
+| | Idempotent, the four worst seeds | Without idempotence, the worst |
+| --- | --- | --- |
+| Before | 5.2, 3.7, 2.8, 2.5 | 9.4 |
+| After | 3.4, 3.0, 1.9, 1.9 | 10.9 |
+
+So one seed still misses the 3 s. Producers without idempotence take none of these steps; their rise was not traced.
+
 ## A missed step cost the whole request timeout
 
 In one run of `GatewayChangeTest` on a busy machine, one of four Java producers waited 31.3 s for a silent broker.

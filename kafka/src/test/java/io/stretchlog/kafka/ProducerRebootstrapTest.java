@@ -175,8 +175,20 @@ class ProducerRebootstrapTest {
     assertThat(getEndOffset(1)).isEqualTo(3);
   }
 
+  @Test
+  void withIdempotenceAbandonsItsRequestToABrokerThatLosesPackets() throws Exception {
+    var producer = startProducer(Map.of());
+    Future<?> heldSend = sendHeldRecord(producer, failing);
+    reportFailure(Reason.LATE_RESPONSES);
+
+    assertAcknowledged(List.of(sendRecord(producer, 0), heldSend));
+
+    assertThat(getEndOffset(0)).isEqualTo(2);
+    assertThat(getEndOffset(1)).isOne();
+  }
+
   @ParameterizedTest
-  @EnumSource(names = {"SLOW_PROCESS", "LATE_RESPONSES"})
+  @EnumSource(names = {"SLOW_PROCESS", "SLOW_DISK"})
   void keepsItsRequestToADegradedBroker(Reason reason) throws Exception {
     var producer = startProducer(Map.of());
     Future<?> heldSend = sendHeldRecord(producer, failing);

@@ -24,6 +24,9 @@ final class FailedBrokers {
   /** By then every client's own default request timeout has ended its wait. */
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+  private static final Set<NodeStatus.Reason> LOSS_REASONS =
+      Set.of(NodeStatus.Reason.LATE_RESPONSES, NodeStatus.Reason.FLAPPING);
+
   private final EventLoop loop;
   private final ClusterView view;
   private final HealthView health;
@@ -100,6 +103,16 @@ final class FailedBrokers {
   /** Returns the failed brokers from which no response is expected. */
   List<Integer> listSilentNodeIds() {
     return getNodeIds().stream().filter(view::isSilent).toList();
+  }
+
+  /**
+   * Returns the failed brokers that lose packets. TCP's backoff can silence one of their
+   * connections for seconds while the others work.
+   */
+  List<Integer> listLossyNodeIds() {
+    return getNodeIds().stream()
+        .filter(nodeId -> LOSS_REASONS.contains(health.getStatus(nodeId).reason()))
+        .toList();
   }
 
   /**

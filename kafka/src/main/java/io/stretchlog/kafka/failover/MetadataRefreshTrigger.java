@@ -79,6 +79,9 @@ public final class MetadataRefreshTrigger {
     if (failedBrokers.isFailoverDeferred(connection)) {
       return false;
     }
+    if (BatchHeader.isIdempotent(batch)) {
+      ProducerRebootstrap.recordIdempotence(connection);
+    }
     if (failedBrokers.getNodeIds().contains(route.getLocalReplicaNodeId(partitionIndex))) {
       recordRefresh(connection);
     }

@@ -15,9 +15,10 @@ import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
- * Makes a Java producer of release 4.4 or later abandon its requests to a silent broker. It does so
- * only when it rebootstraps, which closes its connections to all listed brokers and continues with
- * any bootstrap address. That must not be the silent broker's, so it takes four Metadata responses:
+ * Makes a Java producer of release 4.4 or later abandon its requests to a silent broker, and with
+ * idempotence also those to one that loses packets. It does so only when it rebootstraps, which
+ * closes its connections to all listed brokers and continues with any bootstrap address. That must
+ * not be the silent broker's, so it takes four Metadata responses:
  *
  * <ol>
  *   <li>The first lists only this broker, under a new temporary id.
@@ -50,6 +51,7 @@ final class ProducerRebootstrap {
   private static final class State implements Connection.Attachment {
     Role role = Role.OTHER;
     int expectedNodeId;
+    boolean isIdempotent;
 
     /** Whether a temporary or bootstrap connection has had its first step. */
     boolean hasCompletedStep;
@@ -97,7 +99,13 @@ final class ProducerRebootstrap {
         && BootstrapConnections.hasProduced(connection)
         && failedBrokers.hasFailedSince(connection.getOpenNanos())
         && state.handledFailureNanos != failedBrokers.getLastFailureNanos()
-        && !failedBrokers.listSilentNodeIds().isEmpty();
+        && (!failedBrokers.listSilentNodeIds().isEmpty()
+            || (state.isIdempotent && !failedBrokers.listLossyNodeIds().isEmpty()));
+  }
+
+  /** Records that the client can abandon requests without duplicating their records. */
+  static void recordIdempotence(Connection connection) {
+    getState(connection).isIdempotent = true;
   }
 
   void handleApiVersions(KafkaRequest request, RequestHandler handler) {
@@ -151,6 +159,10 @@ final class ProducerRebootstrap {
     getState(request.getConnection()).hasCompletedStep = true;
     bootstrapConnections.reserveConnections(request);
     List<Integer> nodeIds = new ArrayList<>(failedBrokers.listSilentNodeIds());
+    // Beside a silent broker, the producer may lack idempotence.
+    if (nodeIds.isEmpty()) {
+      nodeIds.addAll(failedBrokers.listLossyNodeIds());
+    }
     // The client prefers its own temporary id, because only that connection is ready.
     producers.forEach(producer -> nodeIds.add(producer.temporaryId()));
     nodeIds.add(MisroutedMetadataRecovery.PROBE_ID);
