@@ -107,7 +107,7 @@ The first run on real processes read nothing from the bucket: the memory tail st
 - No test has used AWS itself, TLS, the Java consumer, transactions, or more than four tiered partitions. `Simulation` has no tiered topic.
 - A topic can be tiered although no region has a bucket. `remote.storage.enable` as a cluster-wide topic default would make the creation of compacted topics fail.
 - `EARLIEST_LOCAL_TIMESTAMP` answers with the log start. Sizes in `top` and the rebalancer count only the disk.
-- The pause of a repair below a fifth of free space has no test. A move does not wait for other regions' buckets.
+- A move does not wait for other regions' buckets.
 - A partition refuses seals at 16,384 unexpired epochs, without an alert. Unlimited retention reaches that after as many changes of leader with writes between them.
 - A copy at the same addresses in a separate network, made without `--new-cluster`, takes over the buckets if the metadata has not changed since its backup.
   Brokers could refuse to advance the owner record from a directory that is an unverified copy.

@@ -269,6 +269,26 @@ class BucketFaultTest extends TieredFixture {
   }
 
   @Test
+  void repairWaitsForUploadsWhileSpaceIsLow() {
+    lowFreeBytes = Long.MAX_VALUE;
+    auditIntervalMillis = 30_000;
+    startWithEvictedHistory();
+    cluster.getDisk(1).setFreeBytes(1 << 30);
+    getBucket(1).faults = request -> request.matches("PUT .*v1") ? Fault.REFUSAL : Fault.NONE;
+    appendRecords(1, 30);
+    waitUntil("an upload is pending", () -> getStats(1).pendingBytes() > 0);
+    damageObject(getBucket(1), Damage.DELETED);
+    cluster.scheduler.runForMillis(60_000);
+    assertThat(hasGaps(1)).isTrue();
+    assertThat(getCopiedBytes(1)).isZero();
+    assertRecords(1);
+
+    getBucket(1).faults = _ -> Fault.NONE;
+    awaitEviction(1);
+    assertRecords(1);
+  }
+
+  @Test
   void uploadsContinuePastAGapThatNoRegionCanFill() {
     auditIntervalMillis = 30_000;
     startWithEvictedHistory();
