@@ -94,17 +94,41 @@ Twelve rules were each removed once, and a test failed for each: validity by epo
 position, the proof before a recovery abandons a range, the owner check before a loss, that a failure is no loss, the check before an eviction, the
 marker of a corrupt object, that an unavailable lookup is no miss, counting an offset once, and the wait for a listing. These are not yet planted bugs.
 
+One run of `stretchlog bench` with Java clients, 30 tiered partitions, a wiped broker and a replaying group passed its checks of 120,065 messages.
+
 The first run on real processes read nothing from the bucket: the memory tail still had the whole history.
+
+## Measurements
+
+`system-tests/object-storage/measure 100`, with the cluster, three SeaweedFS servers and the clients on four cores of a machine whose load
+average was over 50. **The times are not reportable figures.** Records have 1,000 bytes and compress to a quarter.
+
+| Measure | Three runs | Target |
+| --- | --- | --- |
+| Rebuild of a wiped broker with 100 MB of history | 13.9, 12.8, 11.5 s | |
+| The same with 1,000 MB | 11.5, 12.8, 12.1 s | At most 20% more |
+| Four `curl`s on whole objects | 487, 525, 538 MB/s | |
+| Replay by four `kcat`s, in bytes of records | 249, 302, 302 MB/s | |
+| The same, in bytes of objects | 64, 78, 78 MB/s | 70% of the server's rate: missed, at about 14% |
+| Live p99, idle and during the replay | 104 to 111 ms; 225 to 371 ms | 10 ms more: missed, on shared cores |
+| Requests per stored GB that is read | 539 to 547 | |
+
+A rebuild is mostly the start of a process, and 21 objects say little about 30 days. By arithmetic, 500 replicas of 280 objects need 500
+listings, 16 at a time: seconds. The records that are not yet uploaded then dominate. They are up to `segment.bytes` per partition, 34 GB on
+average for 500 busy ones, so ten minutes need 57 MB/s of backfill before compression.
+
+The replay has not been profiled. Repeat it with separate cores for the broker, the server and the consumers before changing anything.
 
 ## What remains
 
 - An independent test, above all of a restored copy, a replaced process and a recreated topic. Real processes have had none of these three.
+- The replay targets, measured on an idle machine.
 - The release: remove the property, show `remote-storage` and `--object-storage`, move the manual to `docs/`, add the module `s3` to the architecture,
   merge the alerts into `alerts.yml`, and let `migration check` and `TopicConfigKey.isOnlyStored` know the settings. `upgrade finalize` must list the topics whose
   stored `remote.storage.enable` takes effect.
 - The chart has no value for the credentials. They fit into `secrets.clientSecurity`, which is untried. `.ci/run` does not install SeaweedFS, and
   `system-tests/object-storage/run` takes three minutes.
-- No test has used AWS itself, TLS, the Java consumer, transactions, or more than four tiered partitions. `Simulation` has no tiered topic.
+- No test has used AWS itself, TLS, transactions, or more than 30 tiered partitions. `Simulation` has no tiered topic.
 - A topic can be tiered although no region has a bucket. `remote.storage.enable` as a cluster-wide topic default would make the creation of compacted topics fail.
 - `EARLIEST_LOCAL_TIMESTAMP` answers with the log start. Sizes in `top` and the rebalancer count only the disk.
 - A move does not wait for other regions' buckets.
