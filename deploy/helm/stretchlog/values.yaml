@@ -30,7 +30,7 @@ brokers:
   proxyCidrs: []
 
 # brokerPod and controllerPod also take storageClassName, annotations, nodeSelector, tolerations and
-# priorityClassName. The storage settings cannot change after the installation.
+# priorityClassName. A higher storageSize expands the volumes; storageClassName cannot change.
 brokerPod:
   storageSize: 100Gi
   jvmOptions: ""
@@ -43,6 +43,11 @@ brokerPod:
         - weight: 100
           podAffinityTerm:
             topologyKey: kubernetes.io/hostname
+            labelSelector:
+              matchLabels: {app.kubernetes.io/name: stretchlog, app.kubernetes.io/component: broker}
+        - weight: 50
+          podAffinityTerm:
+            topologyKey: topology.kubernetes.io/zone
             labelSelector:
               matchLabels: {app.kubernetes.io/name: stretchlog, app.kubernetes.io/component: broker}
 

@@ -81,9 +81,9 @@ spec:
                   required: [storageSize]
                   x-kubernetes-validations:
                     - rule: >-
-                        self.storageSize == oldSelf.storageSize && has(self.storageClassName) == has(oldSelf.storageClassName)
+                        has(self.storageClassName) == has(oldSelf.storageClassName)
                         && (!has(self.storageClassName) || self.storageClassName == oldSelf.storageClassName)
-                      message: "storageSize and storageClassName cannot change: expand the volume claims instead"
+                      message: "storageClassName cannot change"
                   properties:
                     storageSize: {type: string, maxLength: 32, pattern: "^[0-9]+(\\.[0-9]+)?[MGTP]i?$"}
                     storageClassName: {type: string, maxLength: 253}

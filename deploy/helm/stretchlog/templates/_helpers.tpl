@@ -85,12 +85,14 @@ priorityClassName: {{ quote $options.priorityClassName }}
 affinity:
   podAntiAffinity:
     preferredDuringSchedulingIgnoredDuringExecution:
-      - weight: 100
+      {{- range $key, $weight := dict "kubernetes.io/hostname" 100 "topology.kubernetes.io/zone" 50 }}
+      - weight: {{ $weight }}
         podAffinityTerm:
-          topologyKey: kubernetes.io/hostname
+          topologyKey: {{ $key }}
           labelSelector:
             matchLabels:
               {{- include "stretchlog.labels" $component | nindent 14 }}
+      {{- end }}
 securityContext:
   runAsNonRoot: true
   runAsUser: 10001

@@ -31,7 +31,7 @@ rules:
     verbs: [get, list, watch, patch]
   - apiGroups: [""]
     resources: [persistentvolumeclaims]
-    verbs: [get, list, create]
+    verbs: [get, list, create, patch]
   - apiGroups: [""]
     resources: [configmaps]
     resourceNames: [stretchlog-progress]

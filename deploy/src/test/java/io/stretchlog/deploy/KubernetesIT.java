@@ -67,6 +67,31 @@ class KubernetesIT extends KubernetesFixture {
     }
   }
 
+  /** The test itself acts as the storage driver, which reports the new capacity. */
+  @Test
+  @Order(0)
+  void higherStorageSizeExpandsTheClaimsWithoutARestart() {
+    List<String> podUids =
+        regionA.listPods().stream().map(pod -> pod.getMetadata().getUid()).toList();
+    regionA.upgradeChart("--set brokerPod.storageSize=200Gi");
+    regionA.awaitCondition(
+        "VolumesExpanded", condition -> condition.getMessage().contains("102 is below 200Gi"));
+
+    ControlPlane controlPlane = regionA.controlPlane();
+    for (int brokerId : List.of(101, 102)) {
+      String claim = "pvc data-stretchlog-broker-" + brokerId;
+      assertThat(
+              controlPlane.runKubectl(
+                  "get " + claim + " -o jsonpath={.spec.resources.requests.storage}"))
+          .isEqualTo("200Gi");
+      controlPlane.runKubectl(
+          "patch " + claim + " --subresource=status --type=merge -p",
+          "{\"status\":{\"capacity\":{\"storage\":\"200Gi\"}}}");
+    }
+    regionA.awaitReady();
+    assertThat(regionA.listPods()).map(pod -> pod.getMetadata().getUid()).containsAll(podUids);
+  }
+
   @Test
   @Order(1)
   void drainsInAllThreeClustersAtOnceComplete() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabric8.kubernetes.api.model.Condition;
 import io.fabric8.kubernetes.api.model.Pod;
+import io.fabric8.kubernetes.api.model.storage.StorageClassBuilder;
 import io.fabric8.kubernetes.client.KubernetesClient;
 import io.stretchlog.admin.AdminClient;
 import io.stretchlog.kubernetes.reconcile.Workloads;
@@ -34,6 +35,18 @@ record KubernetesRegion(
   void prepareNamespace() throws IOException {
     controlPlane.runKubectl(
         "label namespace stretchlog pod-security.kubernetes.io/enforce=restricted");
+    controlPlane
+        .getClient()
+        .resource(
+            new StorageClassBuilder()
+                .withNewMetadata()
+                .withName("expandable")
+                .addToAnnotations("storageclass.kubernetes.io/is-default-class", "true")
+                .endMetadata()
+                .withProvisioner("stretchlog.io/stand-in")
+                .withAllowVolumeExpansion()
+                .build())
+        .create();
     Path tls = setupDirectory.resolve("tls");
     controlPlane.runKubectl(
         "create secret generic stretchlog-peer-tls --from-file=tls.crt=%1$s/%2$s.crt --from-file=tls.key=%1$s/%2$s.key --from-file=ca.crt=%1$s/ca.crt"

@@ -136,6 +136,7 @@ final class StandInKubelet implements AutoCloseable {
                   .endMetadata()
                   .withNewSpec()
                   .withAccessModes("ReadWriteOnce")
+                  .withStorageClassName(claim.getSpec().getStorageClassName())
                   .withCapacity(claim.getSpec().getResources().getRequests())
                   .withNewHostPath()
                   .withPath(directory.toString())

@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the Kubernetes objects of a region from its resource. */
 final class Manifests {
@@ -69,8 +70,18 @@ final class Manifests {
     return role == Role.BROKER ? spec.brokers().firstId() : configs.getController().id();
   }
 
-  /** The strategy {@code OnDelete} leaves every restart to the reconciler, and so to permits. */
-  StatefulSet buildStatefulSet(Role role, int replicaCount) {
+  /**
+   * The strategy {@code OnDelete} leaves every restart to the reconciler, and so to permits. The
+   * claim template is immutable, so it keeps the size that it has in {@code current}.
+   */
+  StatefulSet buildStatefulSet(Role role, int replicaCount, @Nullable StatefulSet current) {
+    PersistentVolumeClaim template = buildClaim(role, Role.DATA_VOLUME);
+    if (current != null) {
+      template
+          .getSpec()
+          .setResources(
+              current.getSpec().getVolumeClaimTemplates().getFirst().getSpec().getResources());
+    }
     Map<String, String> labels = createLabels(role.getLabel());
     return new StatefulSetBuilder()
         .withMetadata(buildOwnedMetadata(role.getStatefulSetName(), labels))
@@ -92,7 +103,7 @@ final class Manifests {
         .endMetadata()
         .withSpec(buildPodSpec(role, buildServerContainer(role)))
         .endTemplate()
-        .withVolumeClaimTemplates(buildClaim(role, Role.DATA_VOLUME))
+        .withVolumeClaimTemplates(template)
         .endSpec()
         .build();
   }

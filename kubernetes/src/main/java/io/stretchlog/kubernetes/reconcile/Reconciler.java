@@ -177,6 +177,7 @@ public final class Reconciler {
             "Initialized", "AwaitingBootstrap", bootstrapWait.stream().toList());
         if (bootstrapWait.isEmpty()) {
           applyStatefulSets(manifests, current);
+          expandVolumes();
         }
       } catch (KubernetesClientException e) {
         conditions.addCondition("Applied", "RequestFailed", List.of(describeFailure(e)));
@@ -227,7 +228,7 @@ public final class Reconciler {
       for (Role role : Role.values()) {
         int firstId = manifests.getFirstId(role);
         int replicaCount = role == Role.BROKER ? plan.replicaCount() : 1;
-        StatefulSet desired = manifests.buildStatefulSet(role, replicaCount);
+        StatefulSet desired = manifests.buildStatefulSet(role, replicaCount, current.get(role));
         Optional<String> revision = workloads.applyStatefulSet(role, desired, current.get(role));
         statefulSets.put(role, desired);
         if (revision.isEmpty()) {
@@ -256,6 +257,34 @@ public final class Reconciler {
       }
       conditions.addCondition("Scaled", "ScalingDown", scaleWaits);
       conditions.addCondition("UpToDate", "RollingOut", rolloutWaits);
+    }
+
+    /**
+     * Skips the claims of removed brokers, because a file system grows only while it is mounted.
+     */
+    private void expandVolumes() {
+      List<PersistentVolumeClaim> allClaims = workloads.listClaims();
+      List<String> waits = new ArrayList<>();
+      for (Role role : Role.values()) {
+        String storageSize = spec.getPodOptions(role).storageSize();
+        List<PersistentVolumeClaim> claims =
+            allClaims.stream().filter(claim -> hasPod(claim, role)).toList();
+        claims.stream()
+            .filter(claim -> VolumeExpansion.needsLargerRequest(claim, storageSize))
+            .forEach(claim ->
+                executeCall(
+                    "expand volume claim " + claim.getMetadata().getName(),
+                    () -> workloads.expandClaim(claim, storageSize)));
+        waits.addAll(VolumeExpansion.describeWaits(claims, storageSize));
+      }
+      conditions.addCondition("VolumesExpanded", "Expanding", waits);
+    }
+
+    private boolean hasPod(PersistentVolumeClaim claim, Role role) {
+      return pods.stream()
+          .filter(pod -> pod.role() == role)
+          .anyMatch(
+              pod -> Role.formatClaimName(pod.getName()).equals(claim.getMetadata().getName()));
     }
 
     private void collectOutages(Role role, StatefulSet statefulSet) {

@@ -62,6 +62,16 @@ public final class Workloads {
     return client.persistentVolumeClaims().withLabels(SELECTOR).list().getItems();
   }
 
+  void expandClaim(PersistentVolumeClaim claim, String storageSize) {
+    client
+        .persistentVolumeClaims()
+        .withName(claim.getMetadata().getName())
+        .patch(
+            PatchContext.of(PatchType.JSON_MERGE),
+            "{\"spec\":{\"resources\":{\"requests\":{\"storage\":\"%s\"}}}}"
+                .formatted(storageSize));
+  }
+
   /** Returns by name the claims that were deleted and that only their pods still keep. */
   Map<String, PersistentVolumeClaim> listDeletedClaims() {
     return listClaims().stream()
