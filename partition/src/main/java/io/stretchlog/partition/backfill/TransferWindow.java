@@ -36,13 +36,6 @@ final class TransferWindow {
   /** A larger allowance can overflow the link's queue, whose losses then pass for more jitter. */
   private static final long MAX_JITTER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
-  // Under noise, a delay counts as a queue only once it has lasted this many times the noise.
-  private static final int HOLD_TIME_FACTOR = Integer.getInteger("H", 400);
-  private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(2_000);
-
-  /** A delay of this many times the noise counts at once. */
-  private static final int MAX_NOISE_FACTOR = Integer.getInteger("F", 4);
-
   /** Below 1, so that the window limits the rate: only the window reacts within a round trip. */
   private static final double SPACING_FACTOR = 0.9;
 
@@ -80,7 +73,6 @@ final class TransferWindow {
   private final WindowedMinimum pathRtt = new WindowedMinimum(PATH_RTT_PERIOD_NANOS);
   private final JitterEstimator jitter = new JitterEstimator();
   private final HostDelayDetector host = new HostDelayDetector();
-  private final NoiseEstimator noise = new NoiseEstimator();
   private double windowBytes;
   private boolean isProbing;
   private long rttNanos;
@@ -105,12 +97,6 @@ final class TransferWindow {
 
   /** The latest consecutive samples that exceeded the allowed delay. */
   private int delayedSampleCount;
-
-  // Since the last round without a delay, or the last decrease.
-  private long delayStartNanos;
-  private double maxTolerantBytes = MAX_BYTES;
-  private long queueNanos;
-  private long delayMinRttNanos = Long.MAX_VALUE;
 
   // The current round.
   private long roundStartNanos;
@@ -158,10 +144,7 @@ final class TransferWindow {
 
   /** Returns the delay above the base RTT that counts as a queue. */
   private long getAllowedDelayNanos() {
-    long jitterDelayNanos =
-        Math.max(
-            jitter.getJitterNanos() - IGNORED_JITTER_NANOS,
-            getToleratedNoiseNanos() / Integer.getInteger("D", 1));
+    long jitterDelayNanos = jitter.getJitterNanos() - IGNORED_JITTER_NANOS;
     return Math.max(targetNanos, Math.min(jitterDelayNanos, MAX_JITTER_DELAY_NANOS));
   }
 
@@ -240,14 +223,12 @@ final class TransferWindow {
     if (isConclusive && nowNanos - roundStartNanos >= Math.max(roundMinRttNanos, MIN_ROUND_NANOS)) {
       rttNanos = roundMinRttNanos;
       host.addRound(rttNanos, heartbeatRttNanos);
-      noise.addRound(
-          nowNanos, rttNanos, hasRoundProbeSample ? getProbeBytes() : windowBytes, windowBytes);
       if (!hasRoundProbeSample) {
         unqueuedFraction = (double) baseNanos / rttNanos;
       }
       // The window includes a queue. Sending it in less time would refill that queue in a burst.
       spacingRttNanos = Math.max(rttNanos, baseNanos + targetNanos);
-      adjustWindow(nowNanos, baseNanos);
+      adjustWindow(baseNanos);
       startRound(nowNanos);
     }
   }
@@ -265,52 +246,25 @@ final class TransferWindow {
   }
 
   private double getLimitBytes() {
-    return isProbing ? getProbeBytes() : windowBytes;
+    // A probe must drain the queue however long it is, or the queue would pass for jitter.
+    return isProbing
+        ? Math.max(MIN_BYTES, windowBytes * PROBE_FACTOR * unqueuedFraction)
+        : windowBytes;
   }
 
-  /** A probe must drain the queue however long it is, or the queue would pass for jitter. */
-  private double getProbeBytes() {
-    return Math.max(MIN_BYTES, windowBytes * PROBE_FACTOR * unqueuedFraction);
-  }
-
-  private void adjustWindow(long nowNanos, long baseNanos) {
+  private void adjustWindow(long baseNanos) {
     double minHostLoadBytes = MIN_HOST_LOAD_BYTES_PER_SECOND * rttNanos / 1e9;
     long linkRttNanos = windowBytes < minHostLoadBytes ? host.getLinkRttNanos(rttNanos) : rttNanos;
     // A stall of an event loop can delay one whole round, but rarely two.
     long standingRttNanos = Math.min(linkRttNanos, previousLinkRttNanos);
     previousLinkRttNanos = linkRttNanos;
     long allowedRttNanos = baseNanos + getAllowedDelayNanos();
-    if (linkRttNanos <= allowedRttNanos) {
-      restartDelay(nowNanos);
-    } else {
-      delayMinRttNanos = Math.min(delayMinRttNanos, linkRttNanos);
-    }
-    if (nowNanos - queueNanos > 20_000_000_000L) {
-      maxTolerantBytes = MAX_BYTES;
-    }
-    long noiseNanos = getToleratedNoiseNanos();
-    boolean mayBeNoise =
-        noiseNanos > 0 && standingRttNanos <= allowedRttNanos + MAX_NOISE_FACTOR * noiseNanos;
     if (isRoundDiskCongested && windowBytes > minHostLoadBytes) {
       windowBytes = Math.max(minHostLoadBytes, windowBytes * MIN_FACTOR);
-    } else if (mayBeNoise && linkRttNanos > allowedRttNanos) {
-      if (nowNanos - delayStartNanos < Math.min(HOLD_TIME_FACTOR * noiseNanos, MAX_HOLD_NANOS)) {
-        growthRoundCount =
-            Math.min(
-                growthRoundCount + (maxTolerantBytes == MAX_BYTES ? 1 : 0), MAX_GROWTH_ROUND_COUNT);
-        return;
-      }
-      windowBytes *= Math.max(MIN_FACTOR, (double) baseNanos / delayMinRttNanos);
-      growthRoundCount = 0;
-      maxTolerantBytes = windowBytes * Integer.getInteger("T", 95) / 100;
-      queueNanos = nowNanos;
-      restartDelay(nowNanos);
     } else if (standingRttNanos > allowedRttNanos) {
       decreaseWindow((double) allowedRttNanos / standingRttNanos);
     } else if (linkRttNanos > allowedRttNanos
-        || (!mayBeNoise
-            && delayedSampleCount >= DELAYED_SAMPLES_TO_HOLD
-            && linkRttNanos == rttNanos)) {
+        || (delayedSampleCount >= DELAYED_SAMPLES_TO_HOLD && linkRttNanos == rttNanos)) {
       undoLastIncrease();
     } else if (!hasRoundProbeSample) {
       increaseWindow((double) allowedRttNanos / linkRttNanos);
@@ -323,15 +277,6 @@ final class TransferWindow {
           Math.sqrt(Math.min(windowBytes, (double) roundMaxInFlightBytes)) * jitterWeight;
     }
     windowBytes = Math.clamp(windowBytes, MIN_BYTES, MAX_BYTES);
-  }
-
-  private long getToleratedNoiseNanos() {
-    return windowBytes <= maxTolerantBytes ? noise.getNoiseNanos() : 0;
-  }
-
-  private void restartDelay(long nowNanos) {
-    delayStartNanos = nowNanos;
-    delayMinRttNanos = Long.MAX_VALUE;
   }
 
   private void decreaseWindow(double rttRatio) {
