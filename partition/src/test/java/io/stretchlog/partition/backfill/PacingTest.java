@@ -63,6 +63,18 @@ class PacingTest {
     assertThat(busy.liveP99Millis() - idle.liveP99Millis()).isLessThan(10);
   }
 
+  /** A known issue: this test fails once such a delay no longer passes for a queue. */
+  @Test
+  void knownIssueSlowlyVaryingDelayStillThrottlesBackfill() {
+    var simulation =
+        new SharedLinkSimulation(1, 3, LINK_BYTES_PER_SECOND / 2, 40, BackfillConfig.DEFAULT);
+    simulation.varyRoundTrip(40, 15, 100);
+    simulation.startBackfill(0);
+    simulation.measureFor(5_000);
+
+    assertThat(simulation.measureFor(5_000).spareFraction()).isBetween(0.001, 0.2);
+  }
+
   @Test
   void queueThatJitterAllowedDrainsWhenTheJitterEnds() {
     var simulation =

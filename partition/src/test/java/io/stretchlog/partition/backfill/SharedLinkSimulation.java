@@ -83,6 +83,17 @@ final class SharedLinkSimulation {
     scheduler.scheduleMillis(pauseMillis + 1, () -> pauseReceiversRepeatedly(pauseMillis));
   }
 
+  /**
+   * From now on, the round trip is {@code baseMillis} plus up to {@code maxMillis}, whatever the
+   * load. Each value lasts for up to {@code maxDurationMillis}.
+   */
+  void varyRoundTrip(double baseMillis, double maxMillis, long maxDurationMillis) {
+    network.setRoundTripMillis("a", "b", baseMillis + scheduler.getRandom().nextDouble(maxMillis));
+    scheduler.scheduleMillis(
+        scheduler.getRandom().nextLong(1, maxDurationMillis),
+        () -> varyRoundTrip(baseMillis, maxMillis, maxDurationMillis));
+  }
+
   /** Tells the first receiver that its source has failed, but keeps that source running. */
   void reportSourceLoss() {
     clients.getFirst().onSourceLost(0);
