@@ -51,7 +51,9 @@ class RebuildExperiment(Experiment):
             )
 
 
-def build_report(experiment: RebuildExperiment, workload: Workload, wipe_s: int) -> dict[str, object]:
+def build_report(
+    experiment: RebuildExperiment, workload: Workload, wipe_s: int
+) -> dict[str, object]:
     """Times count from the wipe, so they include the broker's start."""
     recording, inbound = experiment.read_recording(), experiment.inbound_bytes
     end_s = len(inbound) - 1
@@ -60,7 +62,9 @@ def build_report(experiment: RebuildExperiment, workload: Workload, wipe_s: int)
     spare_rate = 2 * 125_000 * workload.get_number("link.mbit") - live_rate
     seconds = range(wipe_s + 1, min(end_s, int(filled_s)) + 1)
     used = [(inbound[second] - inbound[second - 1] - live_rate) / spare_rate for second in seconds]
-    copy_rates = [recording.get_rate(REGION, COPIED_BYTES, second - 1, second) for second in seconds]
+    copy_rates = [
+        recording.get_rate(REGION, COPIED_BYTES, second - 1, second) for second in seconds
+    ]
     first_copy_s = next((s for s, rate in zip(seconds, copy_rates, strict=True) if rate > 0), end_s)
     copied_bytes = recording.get_increase(REGION, COPIED_BYTES, wipe_s, end_s)
     return {
@@ -94,7 +98,9 @@ def main() -> int:
     if workload.get_number("link.mbit") <= 0:
         raise ValueError("link.mbit is 0; expected the capacity of each link")
     if not BASELINE_S < options.wipe_s < workload.get_number("duration.s"):
-        raise ValueError(f"--wipe-s is {options.wipe_s}; expected above {BASELINE_S} and below duration.s")
+        raise ValueError(
+            f"--wipe-s is {options.wipe_s}; expected above {BASELINE_S} and below duration.s"
+        )
     with tempfile.TemporaryDirectory(prefix="harness-reports-") as directory:
         experiment, has_passed = run_experiment(
             RebuildExperiment, "stretchlog", workload, Path(directory) / "report.json", options

@@ -15,6 +15,7 @@ ROLE_PATTERNS = {
     "collector": re.compile(r"Z[A-Z]|G1 |GC Thread|Shenandoah|VM Thread"),
     "compiler": re.compile(r"C[12] Compiler"),
     "storage-background": re.compile(r"storage-backgro"),
+    "storage-codec": re.compile(r"storage-codec"),
 }
 NUMBER_PATTERN = re.compile(r"[-#]?\d+|-$")
 
