@@ -39,14 +39,22 @@ final class PacingLimit {
   private double sentBytesPerSecond;
   private int quietIntervalCount;
 
-  /** Returns the limit after an interval, or infinity. {@code sentBytes} has the resent ones. */
-  double recordInterval(long sentBytes, long resentBytes) {
+  /**
+   * Returns the limit after an interval, or infinity.
+   *
+   * @param sentBytes includes the resent ones
+   * @param isCatchingUp whether the peer has just returned. No write waits for the entries that it
+   *     has missed, so its socket yields to all others, at the least loss.
+   */
+  double recordInterval(long sentBytes, long resentBytes, boolean isCatchingUp) {
     double loss = sentBytes < MIN_SAMPLE_BYTES ? 0 : (double) resentBytes / (double) sentBytes;
     double bytesPerSecond = 1e3 * (double) sentBytes / INTERVAL_MILLIS;
     sentBytesPerSecond += (bytesPerSecond - sentBytesPerSecond) / SMOOTHING_INTERVAL_COUNT;
     quietIntervalCount = loss > TOLERATED_LOSS ? 0 : quietIntervalCount + 1;
     if (quietIntervalCount > MAX_QUIET_INTERVAL_COUNT) {
       limitBytesPerSecond = Double.POSITIVE_INFINITY;
+    } else if (isCatchingUp && loss > TOLERATED_LOSS) {
+      limitBytesPerSecond = (1 - MAX_DECREASE) * Math.min(limitBytesPerSecond, bytesPerSecond);
     } else if (Double.isFinite(limitBytesPerSecond)) {
       double change =
           TOLERATED_LOSS

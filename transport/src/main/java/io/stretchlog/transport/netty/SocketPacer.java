@@ -5,6 +5,7 @@ import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link PacingLimit} to one Linux socket. Confined to the channel's event loop. */
@@ -19,7 +20,11 @@ final class SocketPacer {
   private static final RawUnixChannelOption TCP_INFO =
       new RawUnixChannelOption("TCP_INFO_BYTES", 6, 11, BYTES_RETRANSMITTED_OFFSET + Long.BYTES);
 
+  /** A new connection carries the entries that its peer has missed, for up to about this long. */
+  private static final long CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   private final SocketChannel channel;
+  private final long startNanos = System.nanoTime();
   private @Nullable PacingLimit limit;
   private long sentBytes;
   private long resentBytes;
@@ -47,7 +52,8 @@ final class SocketPacer {
     if (limit == null) {
       limit = new PacingLimit();
     } else {
-      double rate = limit.recordInterval(newSentBytes, newResentBytes);
+      boolean isCatchingUp = System.nanoTime() - startNanos < CATCH_UP_NANOS;
+      double rate = limit.recordInterval(newSentBytes, newResentBytes, isCatchingUp);
       setRate(rate > Integer.MAX_VALUE ? UNLIMITED : (int) rate);
     }
   }

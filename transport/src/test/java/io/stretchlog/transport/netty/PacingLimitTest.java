@@ -15,6 +15,7 @@ class PacingLimitTest {
   private final List<PacingLimit> limits = Stream.generate(PacingLimit::new).limit(4).toList();
   private final double[] unlimitedRates = {2e6, 3e6, 5e6, 8e6};
   private final double[] rates = unlimitedRates.clone();
+  private final boolean[] areCatchingUp = new boolean[4];
 
   /** Returns the loss of the last interval. */
   private double runForSeconds(int seconds, double linkBytesPerSecond, double pathLoss) {
@@ -23,7 +24,10 @@ class PacingLimitTest {
       loss = pathLoss + Math.max(0, 1 - linkBytesPerSecond / Arrays.stream(rates).sum());
       for (int index = 0; index < rates.length; index++) {
         long sentBytes = (long) (rates[index] * INTERVAL_SECONDS);
-        double limit = limits.get(index).recordInterval(sentBytes, (long) (loss * sentBytes));
+        double limit =
+            limits
+                .get(index)
+                .recordInterval(sentBytes, (long) (loss * sentBytes), areCatchingUp[index]);
         rates[index] = Math.min(unlimitedRates[index], limit);
       }
     }
@@ -47,6 +51,24 @@ class PacingLimitTest {
     rates[0] = 0.2e6;
     runForSeconds(5, LINK_BYTES_PER_SECOND, 0);
     assertThat(rates[0]).isGreaterThan(0.8e6);
+  }
+
+  @Test
+  void theSocketOfAReturnedPeerYieldsToLiveOnes() {
+    areCatchingUp[3] = true;
+    runForSeconds(3, LINK_BYTES_PER_SECOND, 0);
+    assertThat(rates[0] + rates[1] + rates[2]).isGreaterThan(9.5e6);
+  }
+
+  @Test
+  void theSocketsOfAReturnedRegionUseMostOfTheLink() {
+    Arrays.fill(areCatchingUp, true);
+    double totalRate = 0;
+    for (int second = 0; second < 20; second++) {
+      runForSeconds(1, LINK_BYTES_PER_SECOND, 0);
+      totalRate += Math.min(LINK_BYTES_PER_SECOND, Arrays.stream(rates).sum());
+    }
+    assertThat(totalRate / 20).isGreaterThan(0.9 * LINK_BYTES_PER_SECOND);
   }
 
   @Test
