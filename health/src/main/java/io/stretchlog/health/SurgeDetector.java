@@ -23,6 +23,12 @@ final class SurgeDetector {
   private final HealthTimeouts timeouts;
   private final ThroughputShortfall shortfall;
   private double usualBytesPerSecond;
+
+  // The usual throughput at the starts of the present and the previous period without delays.
+  private double periodStartBytesPerSecond;
+  private double earlierBytesPerSecond;
+  private long periodNanos;
+
   private double surplusSeconds;
   private long promptNanos = Long.MAX_VALUE / 2;
 
@@ -37,6 +43,13 @@ final class SurgeDetector {
     // Admission makes the delays of an overload intermittent.
     boolean hasDelays =
         promptNanos < (isSurging() ? timeouts.holdNanos() : timeouts.impairmentNanos());
+    if (hasDelays && periodNanos >= 0) {
+      // A surge precedes the first delay that it causes, and must not count as usual.
+      usualBytesPerSecond = Math.min(usualBytesPerSecond, earlierBytesPerSecond);
+      periodNanos = -1;
+    } else if (!hasDelays) {
+      advancePeriod(elapsedNanos);
+    }
     shortfall.recordTick(newBytes, hasDelays, elapsedNanos);
     double smoothingNanos = hasDelays ? DELAYED_SMOOTHING_NANOS : SMOOTHING_NANOS;
     usualBytesPerSecond +=
@@ -49,6 +62,15 @@ final class SurgeDetector {
         hasDelays
             ? Math.clamp(surplusSeconds + addedSeconds, -MAX_SURPLUS_SECONDS, MAX_SURPLUS_SECONDS)
             : 0;
+  }
+
+  private void advancePeriod(long elapsedNanos) {
+    periodNanos += elapsedNanos;
+    if (periodNanos >= timeouts.idleTickNanos()) {
+      periodNanos = 0;
+      earlierBytesPerSecond = periodStartBytesPerSecond;
+      periodStartBytesPerSecond = usualBytesPerSecond;
+    }
   }
 
   boolean isSurging() {
