@@ -1,4 +1,4 @@
-"""When 6,000 groups join at once, every member must get an assignment and none may be evicted.
+"""When 6,000 groups join at once, every member must be assigned, and none be evicted or disconnected.
 
 Each group has one member in each region, with a connection of its own. With --control, 60 groups join.
 """
@@ -115,7 +115,7 @@ async def run_members(bootstraps: list[str], group_count: int) -> tuple[bool, st
         task.result()
     assigned_count = sum(member.is_assigned for member in members)
     return (
-        assigned_count == len(members) and not counts["evictions"],
+        assigned_count == len(members) and not counts.total(),
         f"{assigned_count} of {len(members)} members were assigned, the last after"
         f" {unassigned_s:.0f} s, with {counts['evictions']} evictions and"
         f" {counts['disconnections']} disconnections",
