@@ -171,3 +171,26 @@ A backlog also got an equal share after the survivors had waited for 2 s, which 
 minimum rate never occurred, because the rate flickers, and the goodput of a lasting overload stayed at 0.76. The intervals now add up while the others wait.
 
 With all of these, the smaller variant waited 1.6 s on four saturated cores. `outage-at-peak` on 16 idle cores waited 0.56, 0.42 and 0.56 s.
+
+## A restart at peak
+
+A rolling restart of nine brokers on links that were 52% full made writes wait 2 to 6 s, in three runs on ten cores. A smaller variant showed a cause in `ss`. The restarted broker
+gets up to 12 s of retained entries unpaced. That socket took 4.5 to 5 MB/s of a link of 6.25. Its loss started the limits of the two live sockets, at 0.8 to 1.0 MB/s for a demand of 1.1, and
+limits converge only in about 7 s. Their queues grew to 1.1 s.
+
+| Option | Outcome |
+| --- | --- |
+| Pace the replay at a multiple of the live rate | Not built. On links with room it would add about 10 s to each restart. |
+| A higher gain of the limits | Not built. A small socket's loss is measured on about 20 packets, so it is noise already. |
+| **A socket that is under 20 s old loses 15% per interval with over 1% loss** | 1.6 s became 0.66 s in the smaller variant (one run each, on a busy machine) |
+
+**Not traced:** at full size, the restarting region's producers waited 8 to 19 s. The brokers' metrics rule out admission: requests took 50 to 160 ms, and about 1 MB was buffered per broker.
+The waits began with the drain, affected about 3% of the messages, and ended when the broker took its clients back. So some partitions advance at about a fifth of their rate through a substitute.
+With one draining broker of two and round trips of 60 ms, light and Java producers waited only 0.95 and 1.3 s. The large run drained five brokers at once.
+
+## Surges and joins
+
+`SurgeDetector` averaged the 250 ms before a surge's first delay into the usual throughput, so the overloaded node then seemed to carry no more than usual. It now goes back to the value of 250 to 500 ms earlier.
+
+`group-join-burst` joins 6,000 groups of three members within 10 s, at three brokers on four busy cores. All were assigned after 41 s, without an eviction or a disconnection.
+0.2.1 took 62 s, with 1,942 disconnections and no eviction, so the script does not show the evictions that another client once caused there (one run each).
