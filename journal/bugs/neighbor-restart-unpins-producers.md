@@ -9,6 +9,7 @@ A broker learned pins only from their owner, so the new process had none, and it
 | Store the pins on disk | A write before each connection's first batch, and it misses the pins from while it was down. |
 | **The other brokers relay their copies, with the remaining lease** | Chosen. They send them when the session starts, which is before the broker serves, and again when it serves. The owner's own update replaces a copy. |
 
-`PeerPinExchangeTest` has both schedules.
+`PeerPinExchangeTest` has both schedules, and fails without the relay. The script is weaker evidence: it showed the duplicates once, on saturated cores, and then
+passed three times without the fix. It passed once with the fix, and its control once without. So this gap is real, but it is not proven to have caused those duplicates.
 
 **Not covered:** no other broker of the region is running, or the new process answers Metadata before it has a session with one that knew its predecessor.
