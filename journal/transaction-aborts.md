@@ -4,8 +4,7 @@
 
 The invariant: a committed transaction has exactly the records that its producer was told were sent in it, once. Version 1 of the
 protocol keeps the epoch across an abort, so a batch does not say which transaction it belongs to. Transactions were enabled once the
-simulator and seven applications had passed, and within the hour a model tester lost committed records. They were refused again until
-the changes below. The simulated clients had not pipelined, and the design had excepted "a client that reuses sequences without an
+simulator and seven applications had passed, and within the hour a model tester lost committed records. They were refused again. The simulated clients had not pipelined, and the design had excepted "a client that reuses sequences without an
 epoch bump" without noticing that librdkafka is one.
 
 | Script in `system-tests/exactly-once` | Before | Apache Kafka 4.4 (`--kafka`), one run each | Now |
@@ -64,3 +63,11 @@ gives a counterexample.
 The simulator's clients now follow five libraries, and their connections fail with batches that are stored or delayed. Of 40 seeds,
 the planted bug `cumulative-success-after-abort` fails 4, and `stamp-for-first-batch-only` 1. The latter failed none until the next
 transaction returned to the abandoned batches' topic. The simulated KafkaJS does not repartition.
+
+With transactions enabled and the default loops, `system-tests/exactly-once/run` gave exact output for all seven applications.
+
+## Still refused
+
+No independent tester has attacked these rules, so brokers refuse transactions unless `JAVA_TOOL_OPTIONS` has
+`-Dstretchlog.transactions=true`. To enable them, revert the commit "Refuse transactions until aborted sequences are safe", and keep
+its scripts.

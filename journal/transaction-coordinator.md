@@ -74,6 +74,6 @@ The first Flink scenario passed without proving much, because the last checkpoin
 
 librdkafka's tests 0098, 0103 and 0129 (`a0b50d36e`) pass against a local cluster with `kafka.auto_create_topics`; 0103 needs that setting. Their runner then aborts in `munmap_chunk` while it exits, also when its only test was skipped.
 
-## Withdrawn once
+## Withdrawn
 
 The first version lost records after aborts; see [transaction-aborts.md](transaction-aborts.md).

@@ -57,7 +57,8 @@ missed [two losses](transaction-aborts.md).
 
 The history checker's librdkafka jobs ran for 55 s against a local cluster, with a region cut and a broker kill: 199 commits, 28
 fences, no violation. The one `check_promises.py --transactions` run had four shared cores. It had 7,405 elections and no commit,
-and so shows nothing.
+and so shows nothing. A later one on four cores, with `--java-rate 10`, `-XX:TieredStopAtLevel=1` and the short schedule, had 105
+transactions of 30 instances, 72 commits and no violation. So the first was most likely short of CPU; its logs were not kept.
 
 ## A bound for the broker
 
