@@ -28,6 +28,7 @@ import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.network.Send;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.AppInfoParser;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -58,6 +59,7 @@ public final class SimulatedClient {
   public static final long RETRY_BACKOFF_MILLIS = 100;
 
   private static final long METADATA_MAX_AGE_MILLIS = 300_000;
+  private static final long METADATA_REPEAT_MILLIS = 300;
   private static final long CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final long POLL_INTERVAL_MILLIS = 20;
 
@@ -116,6 +118,7 @@ public final class SimulatedClient {
   private Runnable requestSender;
   private List<Node> listedBrokers = List.of();
   private boolean isPollScheduled;
+  private long metadataRequestMillis;
   private String softwareVersion = AppInfoParser.getVersion();
 
   /** {@code clientIndex}, from 1 to 255, makes the address and the client id unique. */
@@ -202,7 +205,37 @@ public final class SimulatedClient {
   }
 
   public void requestMetadataUpdate() {
+    long nowMillis = scheduler.getWallClockMillis();
+    if (!metadata.updateRequested()) {
+      metadataRequestMillis = nowMillis;
+    } else if (library == Library.LIBRDKAFKA
+        && nowMillis - metadataRequestMillis >= METADATA_REPEAT_MILLIS) {
+      repeatMetadataRequest(nowMillis);
+    }
     metadata.requestUpdate(false);
+  }
+
+  /** Unlike the Java client, librdkafka does not wait for a Metadata request that is stuck. */
+  private void repeatMetadataRequest(long nowMillis) {
+    Node broker = network.leastLoadedNode(nowMillis).node();
+    if (broker == null || !network.isReady(broker, nowMillis)) {
+      return;
+    }
+    metadataRequestMillis = nowMillis;
+    var request = metadata.newMetadataRequestAndVersion(nowMillis);
+    send(
+        broker,
+        request.requestBuilder,
+        response -> {
+          if (response.responseBody() instanceof MetadataResponse body
+              && !body.brokers().isEmpty()) {
+            metadata.update(
+                request.requestVersion,
+                body,
+                request.isPartialUpdate,
+                scheduler.getWallClockMillis());
+          }
+        });
   }
 
   /** Returns whether {@code broker} can take a request now, and connects to it if needed. */
