@@ -194,3 +194,8 @@ With one draining broker of two and round trips of 60 ms, light and Java produce
 
 `group-join-burst` joins 6,000 groups of three members within 10 s, at three brokers on four busy cores. All were assigned after 41 s, without an eviction or a disconnection.
 0.2.1 took 62 s, with 1,942 disconnections and no eviction, so the script does not show the evictions that another client once caused there (one run each).
+
+## A backlog's minimum rate
+
+In `PeakOutageTest`, the survivors' wait rose for as long as the backlog lasted, to 518 ms: three brokers at the minimum rate overfilled the link. The minimum now falls to half
+between rises of 100 and 200 ms, which gives 371 ms. Starting at the minimum gave 392 ms, but slows every return.

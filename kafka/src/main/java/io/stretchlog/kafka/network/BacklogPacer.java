@@ -53,8 +53,10 @@ final class BacklogPacer {
   }
 
   double getBytesPerSecond() {
-    return Math.max(
-        minBytesPerSecond, capacityBytesPerSecond / (1 + riseMillis / HALVING_RISE_MILLIS));
+    double riseRatio = riseMillis / HALVING_RISE_MILLIS;
+    // On a nearly full link, even the minimum rates of a region's brokers lengthen the queue.
+    double floorBytesPerSecond = minBytesPerSecond / Math.clamp(riseRatio, 1, 2);
+    return Math.max(floorBytesPerSecond, capacityBytesPerSecond / (1 + riseRatio));
   }
 
   boolean isAtMinimum() {
