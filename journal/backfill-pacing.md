@@ -181,3 +181,26 @@ retransmission as congestion.
 
 The second design had the same 40 ms. Simulated with 90 connections and 3 s of heavy jitter at the start, it
 needed 16 s to drain the queue, and the third 8 s. The limit came after most runs in the documentation.
+
+## Delay that varies slowly
+
+At full size, returning brokers copied 2 to 4 MB/s on links that were not full. Part of that had another cause, but the simulation reproduces such a collapse once the
+round trip varies for tens of milliseconds at a time, whatever the load (`varyRoundTrip`). Jitter per packet does not, up to 15 ms, and neither do random pauses of the loops: some sample of each round is still fast.
+
+`dbb5cad3` estimates this noise from falls of the round trip that no smaller window explains. Under noise, a window grows in each round without delay, and shrinks only after
+up to 2 s without one. Spare capacity used and rise of the live p99 in seconds 12 to 20, at 200 Mbit/s and 40 ms, one seed:
+
+| Receivers, noise | Current | First variant | Half the allowance, growth continues while held | No tolerance near a confirmed limit (`dbb5cad3`, `-DH=100000 -DD=2 -DF=3`) |
+| --- | --- | --- | --- | --- |
+| 30, none | 96%, +5 ms | 96%, +6 | 96%, +5 | 96%, +6 |
+| 3, 10 ms per packet | 97%, +11 | 98%, +13 | 97%, +15 | 98%, +15 |
+| 30, 15 ms per packet | 96%, +10 | 96%, +14 | 96%, +23 | 96%, +18 |
+| 3, 6 ms for up to 100 ms | 5%, +0 | 11%, +1 | 23%, +4 | 51%, +4 |
+| 3, 15 ms for up to 100 ms | 1%, +0 | 93%, +13 | 92%, +10 | 84%, +6 |
+| 30, 15 ms for up to 100 ms | 8%, +0 | 96%, +12 | 95%, +12 | 95%, +15 |
+| 30, 30 ms for up to 200 ms | 10%, +0 | 95%, +22 | 95%, +18 | 89%, +7 |
+| 30, 30 ms for up to 600 ms | 5%, +2 | 7%, +2 | 14%, +2 | 5%, +2 |
+
+Every variant breaks the bound of 10 ms in cases that meet it today, and none reaches 85% within 5 s with three receivers. None ran on real TCP, where earlier allowances ran away. So it
+was removed. Subtracting the jitter estimate from the noise restores the bound, but also the collapse. Untried: deciding by whether the delivered rate
+follows the window, which noise does not affect.

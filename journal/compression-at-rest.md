@@ -1,9 +1,5 @@
 # Compression at rest, and of backfill
 
-Both are built, but only tests enable them. With both on, the storage and partition tests, `SimulationTest` and the cluster run below
-passed. The simulator's other scenarios, the planted bugs and the system tests have not run with them. Enabling needs those runs,
-a setting, metrics, and a call of `Compression.loadLibrary` at startup.
-
 ## Problem
 
 Disks are the largest cost at the target's size, and default producers send one uncompressed record per batch.
@@ -33,12 +29,12 @@ whose batches had several records, and a region cut off for 43 s. All checks pas
 
 | Question | Choice | Alternative, and why not |
 | --- | --- | --- |
-| When | A rewrite after the segment closes, with compaction's copy and swap (`SegmentCopy`) | In the write buffer: it would also save disk bandwidth, but changes extents, checkpoints and recovery. Not built. |
+| When | A rewrite after the segment closes, with compaction's copy and swap (`SegmentCopy`) | It remains for raw segments; new writes are [compressed first](#before-the-first-write). |
 | Reader | A view that presents the file as raw bytes (`BlockReader`), so one reader verifies batches in both formats | A second reader would repeat the checks and the handling of damage |
 | Large batches | A block decodes to at most 1 MiB, and a batch may span blocks | One block per index block: compaction can produce an 80 MiB batch, so a header could claim that much, and a read would hold three copies |
 | Scrub | Decodes, and checks every batch | Checking only block checksums is cheaper, but is a second path that proves less |
 | Native library | Loaded at startup; a failure is fatal unless the temporary directory is full | Loaded at first use, a `noexec` temporary directory would stop every broker just after `upgrade finalize`, when rollback is no longer possible |
-| Backfill | Each chunk is compressed on a worker, whatever its stored form | Sending stored blocks unchanged saves the CPU of two encodings and the target's temporary raw copy. Not built: the target needs a second way to write segments, and a returning region's gap is mostly in raw segments anyway. |
+| Backfill | Each chunk is compressed on a worker, whatever its stored form | Replaced by [unchanged blocks](#backfill-of-unchanged-blocks). |
 
 A chunk holds one partition, so its size reveals nothing about another topic. Requests grow by the last response's ratio, up to 4,
 because a transfer is sized to take a few round trips on the link.
@@ -51,3 +47,33 @@ because a transfer is sized to take a few round trips on the link.
 - In the cluster run, segments that backfill had extended up to their successor stayed raw, because only a new segment queued its log.
 - A raw segment accepts a misdirected sector whose batches are aligned with it, because no checksum covers a batch's position. See
   [misdirected-writes.md](misdirected-writes.md).
+
+## Before the first write
+
+A rewrite saves space but adds device writes. Compressing in the write buffer has one difficulty: a checkpoint transaction is built on the loop before its writes
+run, and now needs stored positions that are known only after compression.
+
+| Option | Result |
+| --- | --- |
+| Compress on the loop | A slice of 16 MiB would stall it for about 50 ms, by the rates above. Not built. |
+| Compress on the background queue | All loops share its one thread, which would limit a node to about 280 MB/s. Not built. |
+| Keep logical positions, and leave holes in sparse files | No change to the index, but each small extent becomes a write of its own. Not built. |
+| **Workers compress, and the loop assigns positions in the order of submission** (`WriteOrder`) | Chosen. A transaction is captured as before, and gets its stored positions in its turn. Nothing is shared between threads. |
+
+The [measured](../docs/performance.md#compression) device writes fell from 2.8 to between 1.7 and 1.9 per payload byte. The raw WAL is most of the rest. The figure is the machine's
+written bytes over the acknowledged values, at a mean of 1,032 bytes. The run with 1.7 acknowledged a backlog after a stall of 4.5 s, so its WAL writes were larger.
+The gains of link compression and of this change were not measured separately in CPU.
+
+An incompressible partition returns to raw files instead of storing raw blocks, which would cost two more copies and a checksum per write, and whole-block reads.
+
+Compression changed the premise of tests that fill a disk or a cap with repeated bytes; they now use random ones. It also shifted the timing of
+segment writes, so that one planted bug was no longer caught, and `PinnedProducerTest` missed its bound under packet loss in 2 of 12 seeds, one of them the test's.
+A later change shifted the timing again, and the test passes. That miss was not traced.
+
+## Backfill of unchanged blocks
+
+A response carries the zstd payloads of segment blocks. The source still decodes and verifies what it reads, so damage becomes its own gap, and compresses only batches outside whole
+blocks of 32 KiB or more. The target decodes and verifies each block, indexes its batches as any others, and passes the payload to the write buffer as a hint. There is
+no second way to write a segment: a block that overlaps covered offsets or a boundary of the index is compressed again. Its gain in CPU was not measured.
+
+Four transfers of 2 MiB per source would limit a fast link, since a transfer takes two round trips and now has a third of the bytes. Their number grows with the window, to 16. That was not measured either.
