@@ -31,3 +31,10 @@ Checking only the batches that a read passes would miss a higher offset: the rea
 
 A batch of another partition whose offsets fit into the overwritten range cannot be detected in such a file. The result is, byte for byte, the file that
 0.2.1 would have written had a producer sent that batch, with the same index. The active file is therefore closed when the format is raised.
+
+## The first version lost a record
+
+`UpgradeTest` lost a key on one replica. The scan of a block reads the file again, and all reads of a thread share one buffer. A read
+that began in the middle of a compacted, unsalted block then copied another batch of the same size from that buffer, with a valid CRC, and
+compaction took it for a later record of that key. The simulated disk allocated a buffer per read, so no test saw it. The reader now reloads
+its window after a scan, and the simulated disk erases a window at the next transfer: three cases of `MisdirectedWriteTest` fail without the reload.

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -386,6 +387,8 @@ public final class SimulatedDisk implements Disk {
   }
 
   private final class Handle implements DiskFile {
+    private static final ThreadLocal<ByteBuffer> LAST_WINDOW = new ThreadLocal<>();
+
     private final String path;
     private final SimulatedFile file;
     private final Mode mode;
@@ -400,12 +403,30 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void read(long position, ByteBuffer target) throws IOException {
       requireOwner();
+      invalidateWindow();
       file.read(position, target);
+    }
+
+    @Override
+    public ByteBuffer readWindow(long position, int length) throws IOException {
+      ByteBuffer window = DiskFile.super.readWindow(position, length);
+      LAST_WINDOW.set(window);
+      return window;
+    }
+
+    /** A real disk's windows share one buffer per thread, which the next transfer overwrites. */
+    private static void invalidateWindow() {
+      ByteBuffer window = LAST_WINDOW.get();
+      if (window != null) {
+        Arrays.fill(window.array(), (byte) 0);
+        LAST_WINDOW.remove();
+      }
     }
 
     @Override
     public void write(long position, ByteBuffer source) throws IOException {
       requireOwner();
+      invalidateWindow();
       boolean isSynchronous = mode == Mode.SYNCHRONOUS;
       if (mode == Mode.READ
           || (isSynchronous && (position | source.remaining()) % BLOCK_BYTES != 0)) {

@@ -31,18 +31,24 @@ final class OffsetOrder {
     this.expectedOffset = expectedOffset;
   }
 
-  /** Call it for each header that is read, before its offsets are used. */
-  void verifyBatch(long position, long baseOffset, long endOffset, HeaderScanner scanner)
+  /**
+   * Call it for each header that is read, before its offsets are used. Returns whether it has
+   * called {@code scanner}.
+   */
+  boolean verifyBatch(long position, long baseOffset, long endOffset, HeaderScanner scanner)
       throws IOException {
+    boolean hasScanned = false;
     if (baseOffset != expectedOffset) {
       int match = Arrays.binarySearch(positions, 0, positions.length - 1, position);
       int block = match >= 0 ? match : -match - 2;
       if (block != verifiedBlock) {
         verifyBlock(block, scanner);
         verifiedBlock = block;
+        hasScanned = true;
       }
     }
     expectedOffset = endOffset;
+    return hasScanned;
   }
 
   private void verifyBlock(int block, HeaderScanner scanner) throws IOException {

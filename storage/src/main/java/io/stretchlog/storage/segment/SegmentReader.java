@@ -97,6 +97,9 @@ final class SegmentReader {
   private enum Action {
     SKIP,
     COLLECT,
+
+    /** The visitor has read from a file, which overwrites the window. Visit the header again. */
+    RELOAD,
     STOP
   }
 
@@ -117,8 +120,8 @@ final class SegmentReader {
     OffsetOrder.HeaderScanner scanner = (from, to) -> readEndOffsets(disk, source, from, to);
     HeaderVisitor visitor =
         (batchPosition, baseOffset, endOffset, batchBytes) -> {
-          if (order != null) {
-            order.verifyBatch(batchPosition, baseOffset, endOffset, scanner);
+          if (order != null && order.verifyBatch(batchPosition, baseOffset, endOffset, scanner)) {
+            return Action.RELOAD;
           }
           return selectAction(collector, baseOffset, endOffset, batchBytes);
         };
@@ -224,6 +227,10 @@ final class SegmentReader {
     Action action = visitor.visitHeader(position, baseOffset, endOffset, batchBytes);
     if (action == Action.STOP) {
       return false;
+    }
+    if (action == Action.RELOAD) {
+      window = ByteBuffer.allocate(0);
+      return true;
     }
     if (action == Action.COLLECT) {
       byte[] bytes = new byte[batchBytes];
