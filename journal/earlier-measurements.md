@@ -171,7 +171,7 @@ journal. A capped disk has 125 MiB/s and 3,000 IOPS. The figures were measured n
 The device wrote 2.8 to 3.1 bytes per byte of batches at format version 2. `ReplayBenchmark` read the first
 row's 13 GB from the device at 1.7 to 2.0 GB/s, 64 to 86% of eight parallel `dd` reads. Batches of 500 KB
 on 36 partitions saturate at 590 to 820 MB/s, and replay at 2.5 GB/s or more.
-[Performance](../docs/performance.md#replay) has replay through Kafka consumers.
+[Performance](#replay) has replay through Kafka consumers.
 
 | Opening storage with an empty page cache; idle 32-core machine, three runs | Time | Extra heap |
 | --- | --- | --- |
