@@ -199,3 +199,22 @@ With one draining broker of two and round trips of 60 ms, light and Java produce
 
 In `PeakOutageTest`, the survivors' wait rose for as long as the backlog lasted, to 518 ms: three brokers at the minimum rate overfilled the link. The minimum now falls to half
 between rises of 100 and 200 ms, which gives 371 ms. Starting at the minimum gave 392 ms, but slows every return.
+
+## Latest runs
+
+Nine brokers per cluster, and two or three clusters side by side on 32 cores. With three, the machine was 70 to 83% busy, so CPU shortage is a part of those figures. Each case ran three times.
+
+| Case | Build | Result |
+| --- | --- | --- |
+| 3 times for 45 s | Just before `67246122` | Goodput 0.93, 0.898, 0.96; no election |
+| 3 times for 120 s, heaps of 1 GiB | `3b84a720` | 0.89, 0.93, 0.92; 0, 24 and 27 elections; 221, 45 and 48 snapshots. In the first, peers lost their connections to one broker and 216 proposals failed; whether it exited was not checked. The last two checks were incomplete, with 3 s to read back. |
+| Two regions killed in turn, with moved producers | `088e7643` | Survivors waited 0.5 to 0.6 s at each kill. About 20 s after the second start, they waited 5.5, 4.7 and 0.1 s. |
+| Rolling restart for 95 s | `088e7643` | 3.8, 2.6 and 6.1 s |
+| | `3b84a720` | 2.4, 0.9 and **16.4 s**, the last when two brokers of the restarting region were judged to respond late. Before the first broker's restart, the cold clusters waited 17.5, 0.9 and 7.6 s. |
+| 150,000 partitions in 1,500 topics, 11 cores | `3b84a720` | The creation had not finished after 140 to 150 s, so no region's loss was measured. |
+
+- The elections of the long overload came without a broker's verdict on itself. Rebalancing by bytes starts after 60 s and was new in that build, but that was not checked.
+- The runs of `outage-at-peak` had 5 s to drain, and two ended with `FAIL`. Their violations were not printed; consumers that were still behind would explain it. The runs with two kills had 20 s, and passed.
+- On `088e7643`, all three clusters stalled together after about 105 s of each run, probably because heaps and tmpfs had filled the memory. Those seconds are left out. The two figures of 0.01 further above look the same.
+
+A later run of `group-join-burst`, with the loops' new defaults and on a saturated machine, failed and was not traced: `FAIL: 18000 of 18000 members were assigned, the last after 66 s, with 0 evictions and 2487 disconnections`
