@@ -140,7 +140,7 @@ Brokers used 0.8 to 1.4 of their 4 cores throughout, and their mean Produce late
 | Waits of 35 to 47 s in the outage | Only on the three client machines whose send lag was 12 to 28 s. They used 3.5 to 4.4 cores meanwhile and the others 6.7 of 8, so a thread of the generator is the suspect. | Not traced. Use 12 client machines per region. |
 | 1.2 to 1.7 s at the kill, up to 4.5 s in the outage | Waits of 0.9 to 1.6 s occurred without any fault, on client machines with 5.5 busy cores, one of them a saturated tunnel process. | Not separated from the machines' noise. |
 | 13 to 19.5 s in the rolling restart | On every client machine of the restarting region, with a send lag of at most 0.5 s. Its brokers had no long queues, so the time passes in the clients, during handovers. The output does not tell Java from light clients. | Not traced |
-| 12,574 sends failed in `c` | `OUT_OF_ORDER_SEQUENCE_NUMBER`, on two machines. The Java client retries every such error. The light one gave up if the batch's predecessor had been acknowledged meanwhile, and then failed all later ones of the partition. Inferred from reading. | It retries now. |
+| 12,574 sends failed in `c` | `OUT_OF_ORDER_SEQUENCE_NUMBER`, on two machines. The Java client retries every such error. The light one gave up if the batch's predecessor had been acknowledged meanwhile, and then failed all later ones of the partition. Inferred from reading. | It now fails only a batch that had no unacknowledged predecessor when it was sent. |
 | 1.5 million sends failed in `a` | Timeouts behind the paced gateways. | |
 
 The second question is open: the generator limits this set-up before the brokers do.
