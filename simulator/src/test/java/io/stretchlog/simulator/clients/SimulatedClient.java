@@ -217,10 +217,13 @@ public final class SimulatedClient {
 
   /** Unlike the Java client, librdkafka does not wait for a Metadata request that is stuck. */
   private void repeatMetadataRequest(long nowMillis) {
-    Node broker = network.leastLoadedNode(nowMillis).node();
-    if (broker == null || !network.isReady(broker, nowMillis)) {
+    List<Node> brokers =
+        metadata.fetch().nodes().stream().filter(node -> network.isReady(node, nowMillis)).toList();
+    if (brokers.isEmpty()) {
       return;
     }
+    // It may choose the stuck broker again.
+    Node broker = brokers.get(scheduler.getRandom().nextInt(brokers.size()));
     metadataRequestMillis = nowMillis;
     var request = metadata.newMetadataRequestAndVersion(nowMillis);
     send(
