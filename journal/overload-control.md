@@ -218,3 +218,8 @@ Nine brokers per cluster, and two or three clusters side by side on 32 cores. Wi
 - On `088e7643`, all three clusters stalled together after about 105 s of each run, probably because heaps and tmpfs had filled the memory. Those seconds are left out. The two figures of 0.01 further above look the same.
 
 A later run of `group-join-burst`, with the loops' new defaults and on a saturated machine, failed and was not traced: `FAIL: 18000 of 18000 members were assigned, the last after 66 s, with 0 evictions and 2487 disconnections`
+
+## The median of two gateways
+
+The shared delay first took each region's lower median. With two brokers per region that is the shorter delay, and a backlog drained at 0.88 to 0.92 of the
+capacity in four simulated seeds, which failed `LinkOverloadTest`. The upper median gives 0.96 to 0.98 in the same seeds. The window's headroom was the wrong guess: without it the runs were identical.

@@ -213,7 +213,8 @@ public final class CongestionMonitor {
     int delayMillis = localDelayMillis;
     for (IntArrayList delays : delaysByRegion.values()) {
       delays.sort(null);
-      delayMillis = Math.max(delayMillis, delays.getInt((delays.size() - 1) / 2));
+      // The lower median of two would ignore the longer queue, and cost a tenth of the goodput.
+      delayMillis = Math.max(delayMillis, delays.getInt(delays.size() / 2));
     }
     return MILLISECONDS.toNanos(delayMillis);
   }
