@@ -30,3 +30,10 @@ An earlier close after 9.6 s was reverted, because @platformatic/kafka once need
 | A mark on `client_port` too | Brokers of 0.2.1 would refuse it during an upgrade, and that port would have to guess each connection's protocol. |
 
 So a route without the PROXY protocol has no backups, and the chart's bootstrap Service has its own listener.
+
+## The late close was withdrawn
+
+In one of several runs of `GatewayChangeTest`, a kafka-python consumer read nothing for 171 s after the close at 10.2 s. Its log ends with `CommitFailedError`:
+its default session timeout is 10 s, so it presumably lost its membership while its heartbeats waited at the silent broker. Closing after 1.3 s with the rest of this design
+failed too: sarama's producer gave up while the backups refused its writes. So `481529c5` is reverted as a whole, and both rows are open again. One close time cannot
+serve both needs. Either the proxy keeps only the pinned connections, or the coordinator keeps members whose gateway is silent until the close.
