@@ -1,12 +1,15 @@
 package io.stretchlog.bench.light;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -23,6 +26,7 @@ final class ClientMetadata {
   private boolean isStale = true;
   private int bootstrapIndex;
   private long nextRequestMillis;
+  private long refreshMillis;
 
   ClientMetadata(ClientLoop loop) {
     this.loop = loop;
@@ -50,6 +54,7 @@ final class ClientMetadata {
             if (received.topics().containsAll(topics)) {
               cluster = received;
               isStale = false;
+              refreshMillis = loop.getTimeMillis();
             }
           });
     }
@@ -76,6 +81,16 @@ final class ClientMetadata {
       return null;
     }
     return getConnection(leader);
+  }
+
+  String describeRoute(TopicPartition partition) {
+    PartitionInfo info = cluster.partition(partition);
+    return "leader=%s replicas=%s metadata-age-ms=%d bootstrap-index=%d"
+        .formatted(
+            info.leader() == null ? "none" : info.leader().idString(),
+            Arrays.stream(info.replicas()).map(Node::idString).collect(Collectors.joining(",")),
+            loop.getTimeMillis() - refreshMillis,
+            bootstrapIndex);
   }
 
   /** Like {@link ClientLoop#isReady}; a failed connection also makes the metadata stale. */

@@ -5,6 +5,7 @@ import io.stretchlog.bench.check.Payload;
 import io.stretchlog.bench.check.SendProgress;
 import io.stretchlog.bench.client.LoadProducer;
 import io.stretchlog.bench.light.LightProducer;
+import io.stretchlog.bench.workload.Key;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.concurrent.CountDownLatch;
@@ -12,13 +13,22 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends the messages of one producer on schedule. */
 final class ProducerTask {
+  private static final Logger LOG = LoggerFactory.getLogger(ProducerTask.class);
+
   private final ShardContext context;
   private final RunClock clock;
   private final long deadlineMicros;
+
+  /** A longer wait is logged, at most once in this time. 0 disables that. */
+  private final long slowSendMicros;
+
   private final Metrics metrics;
   private final MessageSource source;
   private final LoadProducer producer;
@@ -34,12 +44,14 @@ final class ProducerTask {
   private boolean hasStarted;
   private boolean isSending;
   private volatile boolean isSealed;
+  private volatile long nextLogMicros;
 
   ProducerTask(ShardContext context, MessageSource source, LoadProducer producer) {
     this.context = context;
     this.source = source;
     clock = context.clock();
     deadlineMicros = context.getSendDeadlineMicros();
+    slowSendMicros = context.workload().getLong(Key.SLOW_SEND_MS) * 1000;
     metrics = context.metrics();
     this.producer = producer;
     progress = context.clients().isIdempotenceDisabled() ? SendProgress.createEmpty() : null;
@@ -186,6 +198,19 @@ final class ProducerTask {
       }
     }
     metrics.recordAck(send.scheduledMicros(), send.sendMicros(), nowMicros, send.payloadBytes());
+    if (slowSendMicros > 0
+        && nowMicros - send.sendMicros() > slowSendMicros
+        && nowMicros >= nextLogMicros) {
+      nextLogMicros = nowMicros + slowSendMicros;
+      TopicPartition partition = new TopicPartition(metadata.topic(), metadata.partition());
+      LOG.warn(
+          "Slow send: producer={} partition={} sent-s={} wait-ms={} {}",
+          getProducerId(),
+          partition,
+          (send.sendMicros() - clock.getWindowStartMicros()) / 1_000_000,
+          (nowMicros - send.sendMicros()) / 1000,
+          producer.describeSend(partition));
+    }
   }
 
   private synchronized void handleFailure(Send send, Exception error) {

@@ -50,6 +50,7 @@ public enum Key {
   DRAIN_TIMEOUT_S("120", ValueType.ofInteger(1, 86_400)),
   READBACK_TIMEOUT_S("300", ValueType.ofInteger(1, 86_400)),
   FAULT_MARGIN_MS("2000", ValueType.ofInteger(0, 3_600_000)),
+  SLOW_SEND_MS("0", ValueType.ofInteger(0, 3_600_000)),
   MAX_WAIT_MS("0", ValueType.ofInteger(0, 3_600_000));
 
   /** Null for a required key. */
