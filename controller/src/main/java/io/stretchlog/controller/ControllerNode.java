@@ -86,6 +86,7 @@ public final class ControllerNode {
   private final ClusterFormation formation;
   private final ControllerRecovery recovery;
   private final Consumer<Throwable> onFatalError;
+  private final boolean isStartedFromCopy;
   private @Nullable ControllerLeader leader;
 
   /**
@@ -102,6 +103,7 @@ public final class ControllerNode {
     this.loop = loop;
     this.options = options;
     this.onFatalError = onFatalError;
+    isStartedFromCopy = storage.isUnverifiedCopy();
     release = transport.getRelease();
     NodeInfo local = transport.getLocalNode();
     self = new ReplicaId(local.nodeId(), local.diskId(), local.region(), 0);
@@ -402,7 +404,8 @@ public final class ControllerNode {
               loop,
               options,
               release,
-              new MetadataWriter(loop, groups, state, term),
+              new MetadataWriter(
+                  loop, groups, state, term, isStartedFromCopy && !agent.isRegistered()),
               reports,
               state.getAuditTrail(),
               new Prober(loop, agent.getAgentRpc()),

@@ -102,6 +102,11 @@ public record MetadataDelta(
       putSetting(MetadataHistory.BRANCHES_KEY, history.formatWithBranch(version, branchId));
     }
 
+    /** Records that this delta is the first of a cluster that was restored from a backup. */
+    public void recordRestore() {
+      putSetting(MetadataHistory.RESTORE_VERSION_KEY, Long.toString(version));
+    }
+
     /** Records that this delta recovers {@code source}. Call {@link #advanceCounters} first. */
     public void recordRecovery(MetadataImage source) {
       history = source.getHistory();

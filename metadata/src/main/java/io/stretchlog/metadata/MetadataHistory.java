@@ -16,11 +16,12 @@ public final class MetadataHistory {
   /** A recovery of the controllers continues at a multiple of this version, or above it. */
   public static final long VERSIONS_PER_EPOCH = 1_000_000_000_000L;
 
-  static final MetadataHistory EMPTY = new MetadataHistory(List.of(), 0);
+  static final MetadataHistory EMPTY = new MetadataHistory(List.of(), 0, 0);
 
   // Settings, because every release preserves those that it does not know.
   static final String BRANCHES_KEY = "cluster/history";
   static final String RECOVERY_VERSION_KEY = "cluster/recovery_version";
+  static final String RESTORE_VERSION_KEY = "cluster/restore_version";
 
   private static final int MAX_BRANCH_COUNT = 128;
 
@@ -57,16 +58,29 @@ public final class MetadataHistory {
   private final List<Branch> branches;
 
   private final long recoveryVersion;
+  private final long restoreVersion;
 
-  private MetadataHistory(List<Branch> branches, long recoveryVersion) {
+  private MetadataHistory(List<Branch> branches, long recoveryVersion, long restoreVersion) {
     this.branches = branches;
     this.recoveryVersion = recoveryVersion;
+    this.restoreVersion = restoreVersion;
   }
 
-  static MetadataHistory parse(@Nullable String branches, @Nullable String recoveryVersion) {
+  static MetadataHistory parse(
+      @Nullable String branches,
+      @Nullable String recoveryVersion,
+      @Nullable String restoreVersion) {
     return new MetadataHistory(
         branches == null ? List.of() : Stream.of(branches.split(",")).map(Branch::parse).toList(),
-        recoveryVersion == null ? 0 : Long.parseLong(recoveryVersion));
+        recoveryVersion == null ? 0 : Long.parseLong(recoveryVersion),
+        restoreVersion == null ? 0 : Long.parseLong(restoreVersion));
+  }
+
+  /**
+   * Returns whether the controllers have started from copied directories since {@code position}.
+   */
+  public boolean isRestoredSince(Wire.MetadataPosition position) {
+    return position.getVersion() > 0 && position.getVersion() < restoreVersion;
   }
 
   /** Returns the id of the first branch; 0 until a leader of release 0.2.1 has made a change. */

@@ -69,7 +69,8 @@ public final class MetadataImage {
             ? base.history
             : MetadataHistory.parse(
                 settings.get(MetadataHistory.BRANCHES_KEY),
-                settings.get(MetadataHistory.RECOVERY_VERSION_KEY));
+                settings.get(MetadataHistory.RECOVERY_VERSION_KEY),
+                settings.get(MetadataHistory.RESTORE_VERSION_KEY));
     permits = base.permits.minusAll(delta.removedPermitIds());
     delta.nodes().forEach(node -> nodes = nodes.plus(node.nodeId(), node));
     countsByNodeId =
@@ -184,6 +185,12 @@ public final class MetadataImage {
   public boolean descendsFrom(Wire.MetadataPosition position) {
     return compareCopy(position) == MetadataHistory.Relation.ANCESTOR
         && history.isBranchKnown(position.getVersion());
+  }
+
+  /** Returns whether {@code partition}, which may be the controller group, has a tiered topic. */
+  public boolean usesObjectStorage(Partition partition) {
+    Topic topic = findTopic(partition.topicId());
+    return topic != null && topic.config().usesObjectStorage();
   }
 
   /** Returns the lowest unused group id. A lower id without a partition has been deleted. */

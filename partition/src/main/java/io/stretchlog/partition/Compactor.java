@@ -81,7 +81,8 @@ final class Compactor {
   /** Returns whether the log exceeds its size limit, and another replica's may be smaller. */
   private static boolean isRetentionBlocked(PartitionReplica replica) {
     long startOffset = replica.getLogStartOffset();
-    return !replica.isFullyCompactedFrom(startOffset) && replica.findOversizeOffset() > startOffset;
+    return !replica.isFullyCompactedFrom(startOffset)
+        && replica.getReplicaLog().findOversizeOffset() > startOffset;
   }
 
   /** Repeats the other replicas' passes, whatever {@code cleanup.policy} says by now. */
@@ -136,7 +137,7 @@ final class Compactor {
 
   /** A record of an open transaction may yet be aborted, and so supersedes none. */
   private static long getCompactableOffset(PartitionReplica replica) {
-    return Math.min(replica.getGapFreeOffset(), replica.getLastStableOffset());
+    return Math.min(replica.getReplicaLog().getGapFreeOffset(), replica.getLastStableOffset());
   }
 
   private static long getDirtyOffset(PartitionReplica replica) {
@@ -252,6 +253,7 @@ final class Compactor {
     } else {
       candidate
           .replica()
+          .getReplicaLog()
           .findOffsetByTimestamp(
               candidate.confirmedTimeMillis() - lagMillis,
               offset -> callback.accept(Math.min(offset, candidate.endOffset())));

@@ -36,7 +36,7 @@ final class InheritedLog {
     checkedMarkOffset = markOffset;
     isUnchecked = false;
     if (replica.getLog().getSizeBytes() > 0 && replica.isJoining()) {
-      replica.replaceLog(state.getLogStartOffset());
+      replica.getReplicaLog().replaceLog(state.getLogStartOffset());
     }
   }
 }

@@ -118,7 +118,7 @@ final class MaintenanceSweep {
     if (settings.isDeleteEnabled()) {
       retention.deleteExpiredRecords(replica, confirmedTimeMillis);
     }
-    ReplicaTier tier = replica.findTier();
+    ReplicaTier tier = replica.getReplicaLog().findTier();
     if (tier != null) {
       tier.runMaintenance(featureLevels.getClusterLevel(), clock.getTimeMillis());
     }

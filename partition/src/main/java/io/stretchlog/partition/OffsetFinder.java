@@ -39,7 +39,7 @@ final class OffsetFinder {
     services = replica.getServices();
     this.callback = callback;
     startGapEpoch = replica.getCompaction().getGapEpoch();
-    startGapFreeOffset = replica.getGapFreeOffset();
+    startGapFreeOffset = replica.getReplicaLog().getGapFreeOffset();
     hadGaps = replica.hasGaps();
     limitOffset =
         isolation == IsolationLevel.READ_COMMITTED ? replica.getLastStableOffset() : Long.MAX_VALUE;
@@ -117,7 +117,7 @@ final class OffsetFinder {
   private void queueSearch(long timestamp, Consumer<OffsetResult> consumer) {
     // A bucket that hangs must not delay the lookups of other topics.
     LookupQueue lookups =
-        replica.findTier() == null ? services.lookups() : services.remoteLookups();
+        replica.getReplicaLog().findTier() == null ? services.lookups() : services.remoteLookups();
     Consumer<OffsetResult> finish =
         result -> {
           lookups.finishLookup();

@@ -95,6 +95,7 @@ public final class PartitionHost implements Partitions {
     remoteServices =
         new RemoteTier.LoopServices(
             loop,
+            transport.getLocalNode(),
             node.loopCount(),
             clock::getTimeMillis,
             () -> storage.getStats().freeBytes(),
@@ -479,7 +480,7 @@ public final class PartitionHost implements Partitions {
         forwardLookup,
         result -> {
           if (result.error() == PartitionError.UNAVAILABLE
-              && (replica.hasGaps() || replica.findTier() != null)) {
+              && (replica.hasGaps() || replica.getReplicaLog().findTier() != null)) {
             forwardLookup.run();
           } else {
             callback.accept(result);

@@ -14,7 +14,6 @@ import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.records.BatchHeader;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.replication.api.StateMachine;
-import io.stretchlog.storage.api.LocalLog;
 import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.PartitionLog;
 import io.stretchlog.storage.api.SegmentStore;
@@ -25,7 +24,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,10 +59,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   private final InheritedLog inheritedLog = new InheritedLog(this);
   private final ReadLease readLease;
   private final PublishedReplica published;
-  private PartitionLog log;
-
-  /** Null unless the log may have objects. */
-  private @Nullable ReplicaTier tier;
+  private final ReplicaLog replicaLog;
 
   /** Null until the partition archives a producer. */
   private @Nullable ProducerArchive archive;
@@ -83,28 +78,11 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     this.settings = settings;
     this.services = services;
     readLease = new ReadLease(services.loop(), services.groups(), groupId);
-    log = openLog();
-    published = new PublishedReplica(readLease, log);
-    compaction.addDirtyBytes(log.getSizeBytes());
+    replicaLog = new ReplicaLog(this);
+    published = new PublishedReplica(readLease, getLog());
+    compaction.addDirtyBytes(getLog().getSizeBytes());
     connectState();
-    openTierIfNeeded();
-  }
-
-  /** Extends the log by its objects, once it may have any. */
-  private void openTierIfNeeded() {
-    if (log instanceof LocalLog local && !isDeleted && ReplicaTier.isNeeded(this, local)) {
-      tier = new ReplicaTier(this, local);
-      log = tier.getLog();
-    }
-  }
-
-  private void deleteLog() {
-    services.backfill().cancelGaps(groupId);
-    log.delete();
-    if (tier != null) {
-      tier.close();
-      tier = null;
-    }
+    replicaLog.openTierIfNeeded();
   }
 
   private void connectState() {
@@ -131,13 +109,6 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     }
   }
 
-  private PartitionLog openLog() {
-    PartitionLog opened = services.segments().openLog(groupId);
-    opened.setSegmentBytes(settings.getSegmentFileBytes());
-    opened.setDamageListener(gaps::handleNewGaps);
-    return opened;
-  }
-
   @Override
   public long apply(long index, byte[] command) {
     long result = applyCommand(index, command);
@@ -149,18 +120,18 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     if (!BatchHeader.isBatch(command)) {
       long result =
           state.applyControlCommand(index, parseMessage(ControlCommand.parser(), command));
-      if (state.getLogStartOffset() > log.getStartOffset()) {
-        log.deleteBefore(state.getLogStartOffset());
+      if (state.getLogStartOffset() > getLog().getStartOffset()) {
+        getLog().deleteBefore(state.getLogStartOffset());
         gaps.updateGapFreeIndex();
       }
       if (archive != null) {
         archive.deleteExpiredBlocks();
       }
       inheritedLog.discardIfUnsafe();
-      openTierIfNeeded();
+      replicaLog.openTierIfNeeded();
       return result;
     }
-    lowerLogStartToStateEnd();
+    replicaLog.lowerLogStartToStateEnd();
     long baseOffset = state.getEndOffset();
     long result = state.applyBatch(command);
     if (result == baseOffset) {
@@ -170,23 +141,9 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   }
 
   private void appendBatch(long baseOffset, byte[] batch) {
-    storeBatch(baseOffset, batch);
+    replicaLog.storeBatch(baseOffset, batch);
     compaction.addDirtyBytes(batch.length);
     listeners.notifyListeners(groupId);
-  }
-
-  /**
-   * Entries that are applied again hold uncompacted batches. Stored in place of a lost file, they
-   * could restore values whose tombstones the later files no longer have, so that range stays a
-   * gap.
-   */
-  private void storeBatch(long baseOffset, byte[] batch) {
-    boolean mayBeCompacted = baseOffset < log.getUndamagedEndOffset() && mayBeCompacted();
-    if (!mayBeCompacted || baseOffset < log.getStartOffset() || log.isCovered(baseOffset)) {
-      log.append(baseOffset, batch);
-    } else {
-      gaps.scheduleCheck();
-    }
   }
 
   @Override
@@ -248,44 +205,23 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     // The log start is committed whether or not the snapshot is installed, and it frees space.
     // The state's end assigns the offsets if this copy is ever the only one, so it is the limit.
     long startOffset = parseMessage(PartitionSnapshot.parser(), snapshot).getLogStartOffset();
-    log.deleteBefore(Math.min(startOffset, state.getEndOffset()));
+    getLog().deleteBefore(Math.min(startOffset, state.getEndOffset()));
     gaps.updateGapFreeIndex();
     publishView();
-    return log.syncBatches() && (archive == null || archive.getLog().syncBatches());
+    return getLog().syncBatches() && (archive == null || archive.getLog().syncBatches());
   }
 
   private void loadSnapshot(PartitionSnapshot snapshot) {
     inheritedLog.markUnchecked();
     state = new PartitionState(snapshot);
     timeline.restoreSamples(snapshot.getLocalProgress());
-    log.deleteBefore(state.getLogStartOffset());
+    getLog().deleteBefore(state.getLogStartOffset());
     connectState();
-    openTierIfNeeded();
+    replicaLog.openTierIfNeeded();
     if (state.getProducers().hasArchive()
         || services.segments().containsLog(SegmentStore.getAuxiliaryLogId(groupId))) {
       openArchive().deleteExpiredBlocks();
     }
-    gaps.handleNewGaps();
-  }
-
-  /**
-   * A full disk under 0.1.0 or 0.2.0 can have left an empty log that starts after the state's end.
-   * Replay or catch-up normally ends that, but after a single-copy recovery the log would drop the
-   * new batches.
-   */
-  private void lowerLogStartToStateEnd() {
-    if (log.getStartOffset() > state.getEndOffset()
-        && log.getEndOffset() == log.getStartOffset()
-        && services.groups().hasCaughtUpWithLeader(groupId)) {
-      replaceLog(state.getEndOffset());
-    }
-  }
-
-  void replaceLog(long startOffset) {
-    deleteLog();
-    log = openLog();
-    openTierIfNeeded();
-    log.deleteBefore(startOffset);
     gaps.handleNewGaps();
   }
 
@@ -308,7 +244,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   @Override
   public void onLeadershipGained(long term) {
     leaderTerm = term;
-    lowerLogStartToStateEnd();
+    replicaLog.lowerLogStartToStateEnd();
     publishView();
   }
 
@@ -349,7 +285,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   private void publishView() {
     long subscriberMask =
-        published.publishState(isDeleted ? null : createView(), log, isLeaseRequired());
+        published.publishState(isDeleted ? null : createView(), getLog(), isLeaseRequired());
     services.published().notifySubscribers(groupId, subscriberMask);
   }
 
@@ -373,24 +309,23 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   @Override
   public PartitionLog getLog() {
-    return log;
+    return replicaLog.getLog();
   }
 
   @Override
   public List<OffsetRange> getGaps() {
-    List<OffsetRange> logGaps =
-        tier == null ? getLogGaps() : tier.excludeUnprovenGaps(getLogGaps());
+    List<OffsetRange> logGaps = replicaLog.getProvenGaps();
     return archive == null ? logGaps : OffsetRange.uniteRanges(logGaps, archive.getLogGaps());
   }
 
   @Override
   public List<OffsetRange> getLogGaps() {
-    return log.getGaps(state.getEndOffset());
+    return getLog().getGaps(state.getEndOffset());
   }
 
   @Override
   public List<OffsetRange> getGapsToCopy() {
-    return tier == null ? getLogGaps() : tier.excludeDeferredGaps(getLogGaps());
+    return replicaLog.getGapsToCopy();
   }
 
   @Override
@@ -423,7 +358,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     services.published().removeReplica(groupId);
     publishView();
     leaderTerm = NO_TERM;
-    deleteLog();
+    replicaLog.deleteLog();
     if (archive != null) {
       archive.deleteArchive();
     }
@@ -463,7 +398,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     return services.isUnverifiedCopy().getAsBoolean() && !services.groups().hasCaughtUp(groupId);
   }
 
-  private boolean mayBeCompacted() {
+  boolean mayBeCompacted() {
     return settings.isCompactEnabled() || state.getCleanup().getTombstoneMark().getOffset() > 0;
   }
 
@@ -486,11 +421,6 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     return hasGaps() ? 0 : state.getCleanup().getTombstoneHorizon();
   }
 
-  /** Returns the offset that {@code retention.bytes} follow in this log, or else its start. */
-  long findOversizeOffset() {
-    return log.findRetentionOffset(-1, settings.isDeleteEnabled() ? settings.retentionBytes() : -1);
-  }
-
   /**
    * Returns whether this replica has run every committed pass over the range from {@code offset}.
    */
@@ -500,36 +430,13 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
         .isFullyCompacted(offset, compaction.getCompactedOffset(), compaction.getPurgedHorizon());
   }
 
-  /** Returns the end of the gap-free prefix of the committed log. */
-  long getGapFreeOffset() {
-    List<OffsetRange> ranges = hasGaps() ? getLogGaps() : List.of();
-    return Math.min(
-        getEndOffset(), ranges.isEmpty() ? Long.MAX_VALUE : ranges.getFirst().fromOffset());
-  }
-
-  /**
-   * Passes an offset below which the log has no gap, and only timestamps below {@code timestamp}.
-   */
-  void findOffsetByTimestamp(long timestamp, LongConsumer callback) {
-    long searchedOffset = getGapFreeOffset();
-    log.findBatchByTimestamp(
-        0,
-        timestamp,
-        batch -> {
-          // The search skips the damage that it finds.
-          long offset = Math.min(searchedOffset, getGapFreeOffset());
-          callback.accept(batch == null ? offset : Math.min(offset, batch.baseOffset()));
-        },
-        () -> callback.accept(0));
-  }
-
   /** After a restart, the log may know a committed start that the state has not applied again. */
   long getLogStartOffset() {
-    return Math.max(state.getLogStartOffset(), log.getStartOffset());
+    return Math.max(state.getLogStartOffset(), getLog().getStartOffset());
   }
 
   long getEndOffset() {
-    return Math.max(state.getEndOffset(), log.getStartOffset());
+    return Math.max(state.getEndOffset(), getLog().getStartOffset());
   }
 
   /** Returns the offset below which every transaction has ended. */
@@ -558,8 +465,8 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     return inheritedLog;
   }
 
-  @Nullable ReplicaTier findTier() {
-    return tier;
+  ReplicaLog getReplicaLog() {
+    return replicaLog;
   }
 
   @Nullable ProducerArchive findArchive() {
@@ -593,8 +500,8 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   void setSettings(PartitionSettings settings) {
     this.settings = settings;
-    log.setSegmentBytes(settings.getSegmentFileBytes());
-    openTierIfNeeded();
+    getLog().setSegmentBytes(settings.getSegmentFileBytes());
+    replicaLog.openTierIfNeeded();
     publishView();
   }
 

@@ -57,7 +57,7 @@ final class ReplicaGaps {
     List<OffsetRange> gaps = replica.getLogGaps();
     if (!gaps.isEmpty()) {
       replica.getCompaction().recordGap(gaps.getFirst().fromOffset());
-      ReplicaTier tier = replica.findTier();
+      ReplicaTier tier = replica.getReplicaLog().findTier();
       if (tier != null) {
         tier.handleNewGaps();
       }

@@ -99,7 +99,7 @@ final class ReplicaServer implements RpcHandler<ReplicaRequest, ReplicaResponse>
           ReplicaResponse.Builder response = createResponse(PartitionError.UNAVAILABLE);
           if (!replica.isDeleted()) {
             long offset = replica.getLog().findRetentionOffset(-1, limit.getMaxBytes());
-            if (replica.getGapFreeOffset() >= limit.getEndOffset()) {
+            if (replica.getReplicaLog().getGapFreeOffset() >= limit.getEndOffset()) {
               response = createResponse(PartitionError.NONE).setOffset(offset);
             } else {
               response.setMinOversizeOffset(offset).setIsFullFollower(replica.isFullFollower());

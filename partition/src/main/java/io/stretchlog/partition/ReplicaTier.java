@@ -87,14 +87,12 @@ final class ReplicaTier implements TieredReplica {
       epochTerm = term;
       epochId = replica.getServices().loop().getRandom().nextLong();
     }
-    if (getEpochs().canSeal(epochId)) {
-      byte[] command = ControlCommand.newBuilder().setSealRecords(epochId).build().toByteArray();
-      // A forwarded entry could reach another history.
-      replica
-          .getServices()
-          .groups()
-          .proposeAsLeader(getGroupId(), term, command, ProposalAdapter.IGNORE_OUTCOME);
-    }
+    byte[] command = ControlCommand.newBuilder().setSealRecords(epochId).build().toByteArray();
+    // A forwarded entry could reach another history.
+    replica
+        .getServices()
+        .groups()
+        .proposeAsLeader(getGroupId(), term, command, ProposalAdapter.IGNORE_OUTCOME);
   }
 
   /** See {@link RemotePartition#handleNewGaps}. */

@@ -58,7 +58,8 @@ final class Retention {
     }
     PartitionState state = replica.getState();
     CompactionProgress progress = replica.getCompaction();
-    long offset = Math.min(replica.findOversizeOffset(), replica.getLastStableOffset());
+    long offset =
+        Math.min(replica.getReplicaLog().findOversizeOffset(), replica.getLastStableOffset());
     boolean countsUnrecordedRange =
         state.getFeatureLevel() < FeatureLevel.LEVEL_2
             || Math.max(offset, progress.getCompactedOffset())
@@ -104,13 +105,16 @@ final class Retention {
     PartitionSettings settings = replica.getSettings();
     long maxOffset =
         Math.min(
-            replica.getGapFreeOffset(),
+            replica.getReplicaLog().getGapFreeOffset(),
             replica.getTimeline().findOffsetOlderThan(settings.segmentMillis(), minTimestamp));
     if (maxOffset <= replica.getLogStartOffset()) {
       return;
     }
-    replica.findOffsetByTimestamp(
-        minTimestamp, offset -> requestLogStart(replica, settings, Math.min(offset, maxOffset)));
+    replica
+        .getReplicaLog()
+        .findOffsetByTimestamp(
+            minTimestamp,
+            offset -> requestLogStart(replica, settings, Math.min(offset, maxOffset)));
   }
 
   private void requestLogStart(PartitionReplica replica, PartitionSettings settings, long offset) {

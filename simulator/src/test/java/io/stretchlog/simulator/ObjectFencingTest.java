@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.admin.TopicInfo;
 import io.stretchlog.metadata.BucketState;
+import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.partition.TestBatches.DecodedRecord;
+import io.stretchlog.partition.remote.BucketOwner;
 import io.stretchlog.simulator.SimulatedObjectStore.Fault;
 import io.stretchlog.storage.SimulatedDisk;
 import io.stretchlog.storage.api.OffsetRange;
@@ -109,6 +111,124 @@ class ObjectFencingTest extends TieredFixture {
   }
 
   @Test
+  void rangeIsNotAbandonedWhileALostDisksBucketIsUnlisted() {
+    auditIntervalMillis = 30_000;
+    startWithEvictedHistory();
+    cluster.kill(3);
+    for (int brokerId : List.of(1, 2)) {
+      getBucket(brokerId).objects.remove(getBucket(brokerId).listDataKeys().getFirst());
+      waitUntil("broker " + brokerId + " has a gap", () -> hasGaps(brokerId));
+    }
+    cluster.wipeDisk(3);
+    cluster.start(3);
+
+    for (int attempt = 0; attempt < 1_000 && hasGaps(1); attempt++) {
+      assertThat(admin.recoverFromSingleCopy(1, false).partitions()).isEmpty();
+    }
+    awaitEviction(1, 2, 3);
+    assertRecords(1, 2, 3);
+  }
+
+  @Test
+  void rangeThatNoBucketHasIsAbandonedOnceALostDisksSuccessorHasListed() {
+    auditIntervalMillis = 30_000;
+    startWithEvictedHistory();
+    buckets.values().forEach(bucket -> bucket.objects.remove(bucket.listDataKeys().getFirst()));
+    waitUntil("all have a gap", () -> BROKER_IDS.stream().allMatch(this::hasGaps));
+    replaceDisk(3);
+    cluster.scheduler.runForMillis(30_000);
+
+    OffsetRange lost =
+        admin.recoverFromSingleCopy(1, true).partitions().getFirst().lostRanges().getFirst();
+    records.headMap(lost.toOffset()).clear();
+    awaitEviction(1, 2, 3);
+    cluster.awaitInSync();
+    assertRecords(1, 2, 3);
+  }
+
+  @Test
+  void recognizedCopyWithTheSameInstanceIdChangesNothingUntilItClaims() {
+    startWithEvictedHistory();
+    takeBackup();
+    Map<String, byte[]> objects = new TreeMap<>(getBucket(1).objects);
+    cluster.copiedNodeIds.addAll(NODE_IDS);
+    restoreBackup();
+    assertRecords(1, 2, 3);
+    waitUntil("the copies are confirmed", cluster.copiedNodeIds::isEmpty);
+    NODE_IDS.forEach(cluster::kill);
+    NODE_IDS.forEach(cluster::start);
+    replaceDisk(1);
+    cluster.awaitInSync();
+    deleteTopic();
+    cluster.scheduler.runForMillis(180_000);
+    assertThat(getStats(1).state()).isEqualTo(BucketState.NOT_OWNED);
+    assertThat(getBucket(1).objects).containsExactlyEntriesOf(objects);
+
+    getBucket(1).claimBucket("");
+    waitUntil("the objects are deleted", () -> getBucket(1).listDataKeys().isEmpty());
+  }
+
+  @Test
+  void copiedControllerInARunningClusterKeepsTheOwner() {
+    startWithEvictedHistory();
+    for (int controllerId : SimulatedCluster.CONTROLLER_IDS) {
+      cluster.kill(controllerId);
+      cluster.scheduler.runForMillis(10_000);
+      cluster.copiedNodeIds.add(controllerId);
+      cluster.start(controllerId);
+      cluster.scheduler.runForMillis(20_000);
+    }
+    appendRecords(1, 30);
+
+    awaitEviction(1, 2, 3);
+  }
+
+  @Test
+  void unrecognizedCopyDeletesNothingBeforeItsOriginalCanContest() {
+    startWithEvictedHistory();
+    takeBackup();
+    List<String> keys = getBucket(1).listDataKeys();
+    restoreBackup();
+    deleteTopic();
+    cluster.scheduler.runForMillis(40_000);
+    BucketOwner owner = readOwner();
+    writeOwner(new BucketOwner(owner.claimId(), "", owner.position(), /* isContested= */ true));
+    cluster.scheduler.runForMillis(180_000);
+
+    assertThat(getStats(1).state()).isEqualTo(BucketState.NOT_OWNED);
+    assertThat(getBucket(1).listDataKeys()).isEqualTo(keys);
+  }
+
+  @Test
+  void runningOwnerContestsARecordThatACopyHasAdvanced() {
+    startWithEvictedHistory();
+    long version = cluster.getImage().getVersion() + 1;
+    writePosition(
+        readOwner().position().toBuilder()
+            .setBranchId(7)
+            .setBranchStartVersion(version)
+            .setVersion(version)
+            .build());
+    cluster.scheduler.runForMillis(15_000);
+
+    assertThat(readOwner().isContested()).isTrue();
+  }
+
+  @Test
+  void brokerThatLagsBehindTheRecordDoesNotContestIt() {
+    startWithEvictedHistory();
+    cluster.network.isolateNode(1);
+    admin.call("POST", "/v1/topics", new TopicInfo.CreateRequest("later", 1, Map.of()));
+    writePosition(cluster.getImage().encodePosition());
+    awaitState(1, BucketState.NOT_OWNED);
+    cluster.scheduler.runForMillis(30_000);
+    cluster.network.heal();
+    cluster.scheduler.runForMillis(30_000);
+
+    assertThat(getStats(1).state()).isEqualTo(BucketState.HEALTHY);
+  }
+
+  @Test
   void copyOfTheClusterReadsItsOriginalsBucketsAndChangesNothing() {
     startWithEvictedHistory();
     takeBackup();
@@ -122,7 +242,7 @@ class ObjectFencingTest extends TieredFixture {
     deleteRecords(1, 300);
     cluster.scheduler.runForMillis(120_000);
     deleteTopic();
-    cluster.scheduler.runForMillis(60_000);
+    cluster.scheduler.runForMillis(120_000);
 
     assertThat(getBucket(1).objects).containsExactlyEntriesOf(objects);
   }
@@ -162,6 +282,18 @@ class ObjectFencingTest extends TieredFixture {
     replaceDisk(1);
     awaitEviction(1);
     assertRecords(1, 2, 3);
+  }
+
+  private BucketOwner readOwner() {
+    return BucketOwner.parse(getBucket(1).objects.get(BucketOwner.KEY));
+  }
+
+  private void writeOwner(BucketOwner owner) {
+    getBucket(1).objects.put(BucketOwner.KEY, owner.encode());
+  }
+
+  private void writePosition(Wire.MetadataPosition position) {
+    writeOwner(new BucketOwner(readOwner().claimId(), "", position, /* isContested= */ false));
   }
 
   private long createLaterTopic() {

@@ -44,8 +44,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -101,6 +103,9 @@ public final class SimulatedCluster {
 
   /** Receives each broker before it starts. */
   BiConsumer<Integer, BrokerNode> brokerInitializer = (nodeId, broker) -> {};
+
+  /** The nodes that recognize their directories as copies at their next start. */
+  final Set<Integer> copiedNodeIds = new HashSet<>();
 
   /** Receives a node id and the fatal error of its process, which it must end. */
   public BiConsumer<Integer, Throwable> fatalErrorHandler =
@@ -192,6 +197,9 @@ public final class SimulatedCluster {
             loops.createStorageLoops(),
             loop::nanoTime,
             loop.getRandom());
+    if (copiedNodeIds.contains(nodeId)) {
+      storage.markAsCopy(() -> copiedNodeIds.remove(nodeId));
+    }
     SimulatedNode node = network.startNode(loop, address, storage.getIdentity().diskId());
     Consumer<Throwable> onFatalError = error -> fatalErrorHandler.accept(nodeId, error);
     List<PeerAddress> controllers = configuredControllers;

@@ -255,7 +255,7 @@ final class StopGate {
     for (ReplicaId member : members) {
       if (reports.lacksBucket(member.nodeId())
           && (permit.wipesDisk() || !reports.lacksBucket(permit.nodeId()))
-          && image.getTopic(partition.topicId()).config().usesObjectStorage()) {
+          && image.usesObjectStorage(partition)) {
         blockers.addNode(member.nodeId(), "cannot read its region's bucket", partition);
       }
     }

@@ -151,6 +151,12 @@ final class MoveStep {
                         && RepairPlanner.isUnusable(image, voter)
                         && (evidence.findResponse(voter.nodeId()) == null
                             || (isDegraded.test(voter.nodeId()) && !view.isInSync(voter))));
+    // The learner adopts its region's objects, which may be the only copy of the others' gaps.
+    if (replacesLostReplica
+        && !view.learners().contains(newVoter)
+        && image.usesObjectStorage(partition)) {
+      return changeMembership(view.voters(), List.of(newVoter));
+    }
     if (!blockers.requireInSync(evidence, partition, view, remainingVoters)
         || !(replacesFailedReplica || requireNoPermit(remainingVoters))) {
       return null;

@@ -107,7 +107,8 @@ record RecoveryCandidate(
 
   /**
    * Finds the ranges that every member lacks, such as damage that shows only after a recovery. A
-   * member that merely has not answered may hold them; one on a lost disk does not.
+   * member that merely has not answered may hold them; one on a lost disk does not, but its
+   * region's bucket may.
    */
   private static Optional<RecoveryCandidate> findCommonGaps(
       MetadataImage image, Partition partition, int brokerId, Evidence evidence) {
@@ -124,6 +125,9 @@ record RecoveryCandidate(
         copies.add(answer.get());
       }
     }
+    if (image.usesObjectStorage(partition) && !coversEveryRegion(copies, partition)) {
+      return Optional.empty();
+    }
     List<OffsetRange> lostRanges =
         copies.stream()
             .map(RecoveryCandidate::listGaps)
@@ -133,6 +137,12 @@ record RecoveryCandidate(
         .filter(answer -> answer.replica().nodeId() == brokerId && !lostRanges.isEmpty())
         .map(answer -> new RecoveryCandidate(partition, answer, false, lostRanges))
         .findFirst();
+  }
+
+  private static boolean coversEveryRegion(List<Evidence.Answer> copies, Partition partition) {
+    return partition.getMembers().stream()
+        .allMatch(member ->
+            copies.stream().anyMatch(copy -> copy.replica().region().equals(member.region())));
   }
 
   /** A move's target has no log, and so no gap, before it has been added to the group. */

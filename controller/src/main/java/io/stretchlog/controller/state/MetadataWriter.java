@@ -42,13 +42,17 @@ public final class MetadataWriter {
   private final MetadataStateMachine state;
   private final long term;
   private final long branchId;
+  private final boolean isRestored;
   private final LinkedHashSet<Write> pendingWrites = new LinkedHashSet<>();
   private MetadataImage pendingImage;
   private long pendingEntryId;
   private long pendingBytes;
   private boolean isClosed;
 
-  public MetadataWriter(EventLoop loop, Groups groups, MetadataStateMachine state, long term) {
+  /** {@code isRestored} says that the leader's directory is a copy that has met no other leader. */
+  public MetadataWriter(
+      EventLoop loop, Groups groups, MetadataStateMachine state, long term, boolean isRestored) {
+    this.isRestored = isRestored;
     this.loop = loop;
     this.groups = groups;
     this.state = state;
@@ -136,6 +140,9 @@ public final class MetadataWriter {
     if (!builder.isEmpty()) {
       if (image.getHistory().getBranchId() != branchId) {
         builder.startBranch(branchId);
+        if (isRestored) {
+          builder.recordRestore();
+        }
       }
       proposeDelta(actor, image, LeaseVersion.buildDelta(image, builder), callback);
     } else if (pendingWrites.isEmpty()) {

@@ -1,7 +1,6 @@
 package io.stretchlog.partition.remote;
 
 import io.stretchlog.metadata.BucketState;
-import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.storage.remote.ObjectStore;
 import io.stretchlog.storage.remote.StoreResult;
 import io.stretchlog.storage.remote.StoreResult.Status;
@@ -14,16 +13,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * One loop's view of the region's bucket: whether it answers, and whether this cluster owns it.
- *
- * <p>The owner record follows the metadata. A restored cluster lacks the changes since its backup,
- * so it finds that another history owns the bucket, and only reads.
- */
+/** One loop's view of the region's bucket: whether it answers, and whether this cluster owns it. */
 final class Bucket {
   private static final Logger LOG = LoggerFactory.getLogger(Bucket.class);
 
@@ -46,6 +39,7 @@ final class Bucket {
 
   private final EventLoop loop;
   private final RemoteStorage storage;
+  private final BucketOwnership ownership;
 
   /** When each operation has last failed, unless it has succeeded since. */
   private final Map<Operation, Long> failureNanosByOperation = new EnumMap<>(Operation.class);
@@ -53,19 +47,12 @@ final class Bucket {
   private List<Runnable> waitingChecks = new ArrayList<>();
   private boolean isChecking;
 
-  /** The result of the last check of the owner; null before the first. Never {@code FAILING}. */
-  private @Nullable BucketState ownership;
-
-  private long claimId;
-
-  /** An image whose position the owner record has had. */
-  private MetadataImage ownedImage = MetadataImage.EMPTY;
-
   private long requestCount;
 
-  Bucket(EventLoop loop, RemoteStorage storage) {
-    this.loop = loop;
+  Bucket(RemoteStorage storage, RemoteTier.LoopServices services) {
+    loop = services.loop();
     this.storage = storage;
+    ownership = new BucketOwnership(this, services);
     loop.execute(this::pollOwner);
   }
 
@@ -94,7 +81,8 @@ final class Bucket {
         });
   }
 
-  private <T> void callStore(
+  /** Like {@link #sendRequest}, but a failure does not suspend other requests. */
+  <T> void callStore(
       BiConsumer<ObjectStore, Consumer<StoreResult<T>>> request,
       Consumer<StoreResult<T>> callback) {
     requestCount++;
@@ -127,7 +115,8 @@ final class Bucket {
 
   /** Returns whether a request of {@code operation} is likely to be answered. */
   boolean isAvailable(Operation operation) {
-    return ownership != BucketState.UNAVAILABLE && !hasFailedWithin(operation, SUSPENSION_NANOS);
+    return ownership.findState() != BucketState.UNAVAILABLE
+        && !hasFailedWithin(operation, SUSPENSION_NANOS);
   }
 
   /** Returns whether the last request of {@code operation} has failed, and is recent. */
@@ -142,11 +131,11 @@ final class Bucket {
 
   /** Returns whether the last check has found an owner, so that the bucket is the intended one. */
   boolean isClaimed() {
-    return isOwned() || ownership == BucketState.NOT_OWNED;
+    return isOwned() || ownership.findState() == BucketState.NOT_OWNED;
   }
 
   boolean isOwned() {
-    return ownership == BucketState.HEALTHY;
+    return ownership.findState() == BucketState.HEALTHY;
   }
 
   /**
@@ -154,20 +143,26 @@ final class Bucket {
    * objects, or a cluster from an earlier backup could take its topic for a deleted one.
    */
   boolean isOwnedFor(long groupId) {
-    return isOwned() && groupId < ownedImage.getNextGroupId();
+    return isOwned() && groupId < ownership.getOwnedImage().getNextGroupId();
+  }
+
+  /** Returns whether another history that uses the bucket has had the time to contest it. */
+  boolean mayDeleteObjects() {
+    return isOwned() && ownership.isEstablished();
   }
 
   boolean isChecked() {
-    return ownership != null;
+    return ownership.findState() != null;
   }
 
   long getClaimId() {
-    return claimId;
+    return ownership.getClaimId();
   }
 
   BucketState getState() {
-    if (ownership != null && !isOwned()) {
-      return ownership;
+    BucketState state = ownership.findState();
+    if (state != null && !isOwned()) {
+      return state;
     }
     return failureNanosByOperation.keySet().stream().anyMatch(this::isFailing)
         ? BucketState.FAILING
@@ -195,97 +190,10 @@ final class Bucket {
     isChecking = true;
     List<Runnable> callbacks = waitingChecks;
     waitingChecks = new ArrayList<>();
-    readOwner(
-        /* mayAdvance= */ true,
-        () -> {
-          isChecking = false;
-          callbacks.forEach(Runnable::run);
-          startCheck();
-        });
-  }
-
-  private void readOwner(boolean mayAdvance, Runnable onComplete) {
-    this.<ObjectStore.VersionedObject>callStore(
-        (store, callback) -> store.readObject(BucketOwner.KEY, callback),
-        result -> {
-          BucketOwner owner =
-              result.isSuccess() ? BucketOwner.parse(result.getValue().content()) : null;
-          if (owner == null) {
-            recordMissingOwner(result);
-            onComplete.run();
-            return;
-          }
-          claimId = owner.claimId();
-          MetadataImage image = storage.metadata().get();
-          if (compareOwner(owner, image) && mayAdvance) {
-            advanceOwner(owner, result.getValue().version(), image, onComplete);
-          } else {
-            onComplete.run();
-          }
-        });
-  }
-
-  private void recordMissingOwner(StoreResult<?> result) {
-    if (result.status() == Status.MISSING_KEY) {
-      setOwnership(BucketState.UNCLAIMED, "it has no owner: run 'stretchlog remote-storage claim'");
-    } else {
-      setOwnership(
-          BucketState.UNAVAILABLE,
-          result.isSuccess()
-              ? "its owner record is damaged: run 'stretchlog remote-storage claim --replace-owner'"
-              : result.message());
-    }
-  }
-
-  /** Sets the ownership, and returns whether the record is behind {@code image}. */
-  private boolean compareOwner(BucketOwner owner, MetadataImage image) {
-    if (!owner.instanceId().equals(storage.instanceId())) {
-      setOwnership(
-          BucketState.NOT_OWNED,
-          "it belongs to the cluster with instance id '" + owner.instanceId() + "'");
-      return false;
-    }
-    if (!image.descendsFrom(owner.position())) {
-      setOwnership(
-          BucketState.NOT_OWNED,
-          "this broker's metadata lacks changes that the owner has seen. That is brief at a start."
-              + " If it lasts after a restore or a recovery of the controllers, run 'stretchlog"
-              + " remote-storage claim --replace-owner'");
-      return false;
-    }
-    setOwnership(BucketState.HEALTHY, "");
-    boolean isBehind = owner.position().getVersion() < image.getVersion();
-    if (!isBehind) {
-      ownedImage = image;
-    }
-    return isBehind;
-  }
-
-  private void advanceOwner(
-      BucketOwner owner, String version, MetadataImage image, Runnable onComplete) {
-    byte[] content =
-        new BucketOwner(owner.claimId(), owner.instanceId(), image.encodePosition()).encode();
-    this.<String>callStore(
-        (store, callback) -> store.replaceObject(BucketOwner.KEY, content, version, callback),
-        result -> {
-          if (result.isSuccess()) {
-            ownedImage = image;
-            onComplete.run();
-            return;
-          }
-          if (result.status() == Status.UNAVAILABLE) {
-            recordFailure(Operation.WRITE, result.message());
-          }
-          readOwner(/* mayAdvance= */ false, onComplete);
-        });
-  }
-
-  private void setOwnership(BucketState state, String cause) {
-    if (state != ownership && state == BucketState.HEALTHY) {
-      LOG.info("Object storage {} is in use", storage.store());
-    } else if (state != ownership) {
-      LOG.warn("Object storage {} is {}: {}", storage.store(), state, cause);
-    }
-    ownership = state;
+    ownership.checkRecord(() -> {
+      isChecking = false;
+      callbacks.forEach(Runnable::run);
+      startCheck();
+    });
   }
 }

@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param claimId random for each claim. When it changes, replicas compare their objects again.
  * @param position of the newest metadata that the owner's brokers have seen; empty after a claim
+ * @param isContested two histories of the cluster have used this claim, so neither owns the bucket
  */
-public record BucketOwner(long claimId, String instanceId, Wire.MetadataPosition position) {
+public record BucketOwner(
+    long claimId, String instanceId, Wire.MetadataPosition position, boolean isContested) {
   public static final String KEY = "owner";
 
   private static final String FORMAT =
@@ -23,11 +25,21 @@ public record BucketOwner(long claimId, String instanceId, Wire.MetadataPosition
           + "history_id=%s\n"
           + "branch_id=%s\n"
           + "branch_start_version=%s\n"
-          + "version=%s\n";
+          + "version=%s\n"
+          + "is_contested=%s\n";
   private static final Pattern PATTERN = Pattern.compile(FORMAT.replace("%s", "(.*)"));
 
   public static BucketOwner createClaim(long claimId, String instanceId) {
-    return new BucketOwner(claimId, instanceId, Wire.MetadataPosition.getDefaultInstance());
+    return new BucketOwner(
+        claimId, instanceId, Wire.MetadataPosition.getDefaultInstance(), /* isContested= */ false);
+  }
+
+  BucketOwner withPosition(Wire.MetadataPosition newPosition) {
+    return new BucketOwner(claimId, instanceId, newPosition, isContested);
+  }
+
+  BucketOwner toContested() {
+    return new BucketOwner(claimId, instanceId, position, /* isContested= */ true);
   }
 
   public byte[] encode() {
@@ -38,7 +50,8 @@ public record BucketOwner(long claimId, String instanceId, Wire.MetadataPosition
             position.getHistoryId(),
             position.getBranchId(),
             position.getBranchStartVersion(),
-            position.getVersion())
+            position.getVersion(),
+            isContested)
         .getBytes(UTF_8);
   }
 
@@ -57,7 +70,8 @@ public record BucketOwner(long claimId, String instanceId, Wire.MetadataPosition
               .setBranchId(Long.parseLong(fields.group(4)))
               .setBranchStartVersion(Long.parseLong(fields.group(5)))
               .setVersion(Long.parseLong(fields.group(6)))
-              .build());
+              .build(),
+          !fields.group(7).equals("false"));
     } catch (NumberFormatException _) {
       return null;
     }

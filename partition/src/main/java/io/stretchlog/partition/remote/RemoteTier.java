@@ -2,6 +2,7 @@ package io.stretchlog.partition.remote;
 
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.NodeInfo;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ public final class RemoteTier {
    */
   public record LoopServices(
       EventLoop loop,
+      NodeInfo localNode,
       int loopCount,
       LongSupplier timeMillis,
       LongSupplier freeBytes,
@@ -45,7 +47,7 @@ public final class RemoteTier {
   public RemoteTier(RemoteStorage storage, LoopServices services) {
     this.services = services;
     int loopCount = services.loopCount();
-    bucket = new Bucket(services.loop(), storage);
+    bucket = new Bucket(storage, services);
     reader =
         new ObjectReader(
             bucket,
@@ -78,7 +80,7 @@ public final class RemoteTier {
    * a later history is among them. Passes whether it has deleted any.
    */
   void deleteIfConfirmed(List<String> keys, BooleanSupplier condition, Consumer<Boolean> callback) {
-    if (keys.isEmpty() || !bucket.isOwned()) {
+    if (keys.isEmpty() || !bucket.mayDeleteObjects()) {
       callback.accept(false);
       return;
     }
@@ -86,7 +88,7 @@ public final class RemoteTier {
         .refreshMetadata()
         .accept(isCurrent ->
             bucket.checkOwner(() -> {
-              if (isCurrent && bucket.isOwned() && condition.getAsBoolean()) {
+              if (isCurrent && bucket.mayDeleteObjects() && condition.getAsBoolean()) {
                 bucket.<Integer>sendRequest(
                     Bucket.Operation.DELETE,
                     (store, onResult) -> store.deleteObjects(keys, onResult),

@@ -3,6 +3,7 @@ package io.stretchlog.partition.remote;
 import io.stretchlog.partition.proto.PartitionProto.UploadSection;
 import io.stretchlog.storage.remote.RemoteObject;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -48,13 +49,31 @@ public final class UploadEpochs {
 
   /** Applies a seal of the records below {@code endOffset}. */
   public void sealRecords(long epochId, long endOffset) {
-    if (endOffset > getSealedOffset() && canSeal(epochId)) {
+    if (endOffset > getSealedOffset()) {
       endOffsetsById.putLast(epochId, endOffset);
+      if (endOffsetsById.size() > MAX_EPOCH_COUNT) {
+        removeShortestEpoch();
+      }
     }
   }
 
-  public boolean canSeal(long epochId) {
-    return endOffsetsById.size() < MAX_EPOCH_COUNT || endOffsetsById.containsKey(epochId);
+  /**
+   * The next epoch takes over the records. Catalogs keep the removed epoch's objects, but an empty
+   * disk copies those records from another region, so it is the one with the fewest. The first
+   * epoch's start is unknown, and the last one can grow.
+   */
+  private void removeShortestEpoch() {
+    List<Map.Entry<Long, Long>> epochs = List.copyOf(endOffsetsById.entrySet());
+    int shortestIndex = 1;
+    long minLength = Long.MAX_VALUE;
+    for (int index = 1; index < epochs.size() - 1; index++) {
+      long length = epochs.get(index).getValue() - epochs.get(index - 1).getValue();
+      if (length < minLength) {
+        minLength = length;
+        shortestIndex = index;
+      }
+    }
+    endOffsetsById.remove(epochs.get(shortestIndex).getKey());
   }
 
   public void removeEpochsBefore(long logStartOffset) {
