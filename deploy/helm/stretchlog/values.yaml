@@ -17,6 +17,7 @@ secrets:
   adminToken: stretchlog-admin-token # token; only the controller gets it
   schedulerToken: stretchlog-scheduler-token # token, from "stretchlog certificates scheduler-token"
   clientSecurity: "" # optional; the brokers get its files in /etc/stretchlog/client
+  remoteStorage: "" # credentials, in AWS's format; needed if the region has a remote_storage section
 
 brokers:
   count: 3

@@ -61,6 +61,7 @@ spec:
                     peerTls: {type: string, default: stretchlog-peer-tls, description: "Holds tls.crt, tls.key and ca.crt."}
                     adminToken: {type: string, default: stretchlog-admin-token, description: Holds token.}
                     clientSecurity: {type: string, description: The brokers get its files in /etc/stretchlog/client.}
+                    remoteStorage: {type: string, description: Its key credentials has the keys of the region's bucket.}
                 brokers:
                   type: object
                   required: [count, firstId]

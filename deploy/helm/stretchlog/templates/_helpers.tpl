@@ -26,6 +26,9 @@
 {{- fail (printf "clusterConfig has no numeric regions.%s.controller.%s" $region $key) -}}
 {{- end -}}
 {{- end -}}
+{{- if and (dig "regions" $region "remote_storage" "" $config) (not .Values.secrets.remoteStorage) -}}
+{{- fail (printf "clusterConfig has regions.%s.remote_storage: set secrets.remoteStorage" $region) -}}
+{{- end -}}
 {{- toJson $config -}}
 {{- end -}}
 

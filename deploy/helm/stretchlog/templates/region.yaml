@@ -15,6 +15,9 @@ spec:
     {{- with .Values.secrets.clientSecurity }}
     clientSecurity: {{ quote . }}
     {{- end }}
+    {{- with .Values.secrets.remoteStorage }}
+    remoteStorage: {{ quote . }}
+    {{- end }}
   brokers:
     count: {{ toJson .Values.brokers.count }}
     firstId: {{ include "stretchlog.firstBrokerId" . }}

@@ -323,6 +323,11 @@ final class Manifests {
           new SecretMount(
               "client-security", secrets.clientSecurity(), NodeConfigs.CLIENT_SECURITY_DIRECTORY));
     }
+    if (role == Role.BROKER && secrets.remoteStorage() != null) {
+      mounts.add(
+          new SecretMount(
+              "remote-storage", secrets.remoteStorage(), NodeConfigs.REMOTE_STORAGE_DIRECTORY));
+    }
     return mounts;
   }
 

@@ -27,6 +27,7 @@ final class NodeConfigs {
   static final String PEER_TLS_DIRECTORY = "/etc/stretchlog/peer-tls";
   static final String ADMIN_TOKEN_DIRECTORY = "/etc/stretchlog/admin";
   static final String CLIENT_SECURITY_DIRECTORY = "/etc/stretchlog/client";
+  static final String REMOTE_STORAGE_DIRECTORY = "/etc/stretchlog/remote-storage";
   static final int BROKER_CLIENT_PORT = 9092;
   static final int BROKER_PEER_PORT = 9093;
   static final int BROKER_PROXY_PORT = 9094;
@@ -55,6 +56,12 @@ final class NodeConfigs {
           "spec.clusterConfig lists brokers in region "
               + spec.region()
               + ": remove them and set spec.brokers.count");
+    }
+    if (hasRemoteStorage() && spec.secrets().remoteStorage() == null) {
+      throw new ConfigException(
+          "spec.clusterConfig has regions."
+              + spec.region()
+              + ".remote_storage: apply the chart's CRD, and set spec.secrets.remoteStorage");
     }
     hasAdminTls = config.findAdminTls(spec.region()).isPresent();
     int firstId = spec.brokers().firstId();
@@ -98,6 +105,10 @@ final class NodeConfigs {
     return config.adminTokenFile() != null;
   }
 
+  boolean hasRemoteStorage() {
+    return config.getRegion(spec.region()).remoteStorage() != null;
+  }
+
   String formatConfig(Role role) {
     try {
       // The kubelet reduces "$$" to "$", and expands nothing else in the user's text.
@@ -112,6 +123,11 @@ final class NodeConfigs {
         root.put("admin_token_file", ADMIN_TOKEN_DIRECTORY + "/token");
       }
       ObjectNode region = root.withObjectProperty("regions").withObjectProperty(spec.region());
+      if (hasRemoteStorage()) {
+        region
+            .withObjectProperty("remote_storage")
+            .put("credentials_file", REMOTE_STORAGE_DIRECTORY + "/credentials");
+      }
       ObjectNode node =
           role == Role.BROKER ? addBroker(region) : region.withObjectProperty("controller");
       node.put("listen_address", spec.listenAddress()).put("data_directory", DATA_DIRECTORY);

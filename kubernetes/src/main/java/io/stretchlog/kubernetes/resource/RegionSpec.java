@@ -29,7 +29,11 @@ public record RegionSpec(
 
   /** The names of Secrets in the resource's namespace. */
   @JsonIgnoreProperties(ignoreUnknown = true)
-  public record Secrets(String peerTls, String adminToken, @Nullable String clientSecurity) {}
+  public record Secrets(
+      String peerTls,
+      String adminToken,
+      @Nullable String clientSecurity,
+      @Nullable String remoteStorage) {}
 
   /**
    * The region's brokers, whose ids count up from {@code firstId}.

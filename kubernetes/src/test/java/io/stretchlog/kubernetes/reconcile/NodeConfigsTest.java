@@ -74,6 +74,20 @@ class NodeConfigsTest {
         "set spec.brokers.count");
   }
 
+  @Test
+  void bucketsCredentialsComeFromASecret() {
+    String text =
+        example
+            + "    remote_storage: {endpoint: 'http://127.0.0.1:1', signing_region: r, bucket:"
+            + " logs, credentials_file: keys}\n"
+            + IDENTITY;
+    RegionSpec spec = createSpec(text, "west", 3, 101, "s3-keys");
+
+    assertThat(new NodeConfigs(spec).formatConfig(Role.BROKER))
+        .contains("/etc/stretchlog/remote-storage/credentials");
+    assertInvalid(text, "west", 101, "set spec.secrets.remoteStorage");
+  }
+
   private static void assertInvalid(
       String clusterConfig, String region, int firstId, String expectedMessage) {
     assertThatThrownBy(() -> createConfigs(clusterConfig, region, 3, firstId))
@@ -83,10 +97,16 @@ class NodeConfigsTest {
 
   private static NodeConfigs createConfigs(
       String clusterConfig, String region, int count, int firstId) {
+    return new NodeConfigs(createSpec(clusterConfig, region, count, firstId, null));
+  }
+
+  private static RegionSpec createSpec(
+      String clusterConfig, String region, int count, int firstId, String bucketSecret) {
     RegionSpec.Brokers brokers =
         new RegionSpec.Brokers(
             count, firstId, "$(POD_IP)", "broker-$(NODE_ID).example.com", List.of("10.8.0.0/16"));
-    return new NodeConfigs(
-        new RegionSpec(region, clusterConfig, "image", null, "0.0.0.0", null, brokers, null, null));
+    RegionSpec.Secrets secrets = new RegionSpec.Secrets("tls", "token", null, bucketSecret);
+    return new RegionSpec(
+        region, clusterConfig, "image", null, "0.0.0.0", secrets, brokers, null, null);
   }
 }
