@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -20,8 +21,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
  * Runs the producers of one region for transactions.py. Each transaction writes two records to
- * random partitions and commits. Prints the duration of each measured transaction in microseconds,
- * and fails unless a read_committed consumer then gets each record once.
+ * random partitions and commits. Prints the duration of each measured transaction and of its writes
+ * in microseconds, and fails unless a read_committed consumer then gets each record once.
  *
  * <p>Arguments: bootstrap servers, topic, producer count, mean pause in milliseconds, warm-up in
  * seconds, duration in seconds.
@@ -30,6 +31,8 @@ public final class TransactionLoad {
   private static final int RECORD_COUNT = 2;
   private static final int VALUE_BYTES = 1_000;
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
+
+  private record Sample(long totalMicros, long writeMicros) {}
 
   private final String servers;
   private final String topic;
@@ -58,23 +61,26 @@ public final class TransactionLoad {
           thread.setDaemon(true);
           return thread;
         });
-    List<Future<List<Long>>> results = new ArrayList<>();
+    List<Future<List<Sample>>> results = new ArrayList<>();
     for (int index = 0; index < load.producerCount; index++) {
       results.add(executor.submit(load::runProducer));
     }
-    for (Future<List<Long>> result : results) {
-      result.get().forEach(micros -> System.out.println("duration_us " + micros));
+    for (Future<List<Sample>> result : results) {
+      for (Sample sample : result.get()) {
+        System.out.println("duration_us " + sample.totalMicros() + " " + sample.writeMicros());
+      }
     }
     load.checkRecords();
   }
 
-  private List<Long> runProducer() throws InterruptedException {
+  private List<Sample> runProducer() throws InterruptedException {
     var random = ThreadLocalRandom.current();
     Map<String, Object> config =
         Map.of("bootstrap.servers", servers, "transactional.id", "load-" + random.nextLong());
-    List<Long> durationsMicros = new ArrayList<>();
-    try (var producer =
-        new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer())) {
+    List<Sample> samples = new ArrayList<>();
+    var producer =
+        new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+    try {
       int partitionCount;
       try {
         producer.initTransactions();
@@ -86,28 +92,37 @@ public final class TransactionLoad {
       long windowStartNanos = System.nanoTime() + warmUp.toNanos();
       while (true) {
         Thread.sleep(random.nextInt(2 * pauseMillis + 1));
-        long startNanos = System.nanoTime();
-        if (startNanos - windowStartNanos >= duration.toNanos()) {
-          return durationsMicros;
+        long elapsedNanos = System.nanoTime() - windowStartNanos;
+        if (elapsedNanos >= duration.toNanos()) {
+          return samples;
         }
-        runTransaction(producer, partitionCount);
-        if (startNanos - windowStartNanos >= 0) {
-          durationsMicros.add((System.nanoTime() - startNanos) / 1_000);
+        Sample sample = runTransaction(producer, partitionCount);
+        if (elapsedNanos >= 0) {
+          samples.add(sample);
         }
       }
+    } finally {
+      // Without a timeout, close would wait for a failed transaction and hide its exception.
+      producer.close(Duration.ZERO);
     }
   }
 
-  private void runTransaction(KafkaProducer<byte[], byte[]> producer, int partitionCount) {
+  private Sample runTransaction(KafkaProducer<byte[], byte[]> producer, int partitionCount) {
     var random = ThreadLocalRandom.current();
+    long startNanos = System.nanoTime();
+    AtomicLong lastAckNanos = new AtomicLong();
     producer.beginTransaction();
     for (int index = 0; index < RECORD_COUNT; index++) {
       byte[] value = new byte[VALUE_BYTES];
       random.nextBytes(value);
       committedIds.add(ByteBuffer.wrap(value).getLong());
-      producer.send(new ProducerRecord<>(topic, random.nextInt(partitionCount), null, value));
+      producer.send(
+          new ProducerRecord<>(topic, random.nextInt(partitionCount), null, value),
+          (metadata, error) -> lastAckNanos.set(System.nanoTime()));
     }
     producer.commitTransaction();
+    return new Sample(
+        (System.nanoTime() - startNanos) / 1_000, (lastAckNanos.get() - startNanos) / 1_000);
   }
 
   private void checkRecords() {

@@ -24,6 +24,8 @@ from workload import HARNESS_DIRECTORY
 
 RTT_MS = [20, 30, 40]
 PARTITION_COUNT = 36
+# Beyond a phase's duration. Exceeds the clients' own timeouts, whose errors say more.
+LOAD_TIMEOUT_S = 180
 OLD_CLIENT_VERSION = "3.9.1"
 OLD_CLIENT_JAR = HARNESS_DIRECTORY / f"build/kafka-clients-{OLD_CLIENT_VERSION}.jar"
 
@@ -76,17 +78,23 @@ def run_phase(system: System, network: Network, phase: Phase, options: argparse.
         command += map(str, [producer_count, phase.pause_ms, options.warmup_s, options.duration_s])
         log_file = system.deployment.directory / f"logs/{phase.name}-{region}.log"
         processes[log_file] = network.start_process(region, command, log_file)
-    durations_ms = []
+    samples = []
     for log_file, process in processes.items():
-        if process.wait() != 0:
+        if process.wait(options.warmup_s + options.duration_s + LOAD_TIMEOUT_S) != 0:
             raise ChildProcessError(f"the load has failed: {log_file.read_text()[-1000:]}")
         lines = [line.split() for line in log_file.read_text().splitlines()]
-        durations_ms += [int(words[1]) / 1000 for words in lines if words[:1] == ["duration_us"]]
-    percentiles = statistics.quantiles(durations_ms, n=100)
+        samples += [(int(each[1]), int(each[2])) for each in lines if each[:1] == ["duration_us"]]
     return (
-        f"{len(durations_ms) / options.duration_s:.0f} transactions/s, "
-        f"p50 {percentiles[49]:.1f} ms, p99 {percentiles[98]:.1f} ms"
+        f"{len(samples) / options.duration_s:.0f} transactions/s, "
+        f"{format_percentiles([total_us for total_us, _ in samples])} "
+        f"(writes {format_percentiles([write_us for _, write_us in samples])}; "
+        f"commit {format_percentiles([total_us - write_us for total_us, write_us in samples])})"
     )
+
+
+def format_percentiles(durations_us: list[int]) -> str:
+    percentiles = statistics.quantiles(durations_us, n=100)
+    return f"p50 {percentiles[49] / 1000:.0f} ms, p99 {percentiles[98] / 1000:.0f} ms"
 
 
 def run_system(system_name: str, directory: Path, options: argparse.Namespace) -> None:
