@@ -190,7 +190,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
       List<ReplicaId> initialVoters,
       int preferredLeaderNodeId,
       TopicConfig config) {
-    OffsetsStateMachine state = new OffsetsStateMachine(groupId, host, quotas);
+    OffsetsStateMachine state = new OffsetsStateMachine(groupId, host, quotas, loop::nanoTime);
     statesByGroupId.put(groupId, state);
     groups.openGroup(groupId, self, initialVoters, preferredLeaderNodeId, state);
   }

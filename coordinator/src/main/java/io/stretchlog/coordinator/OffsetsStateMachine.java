@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.apache.kafka.coordinator.group.generated.CoordinatorRecordType;
 import org.jspecify.annotations.Nullable;
 
@@ -63,14 +64,16 @@ final class OffsetsStateMachine implements StateMachine {
   /** The number of commands that have changed the state. */
   private long version;
 
-  OffsetsStateMachine(long raftGroupId, Listener listener, StateQuota.Quotas quotas) {
+  OffsetsStateMachine(
+      long raftGroupId, Listener listener, StateQuota.Quotas quotas, LongSupplier nanoClock) {
     this.quotas = quotas;
     this.raftGroupId = raftGroupId;
     this.listener = listener;
     transactions =
         new TransactionTable(
             byteCount -> addBytes(quotas.transactionalIds(), byteCount),
-            (id, decision, region) -> listener.onDecision(getTransactions(), id, decision, region));
+            (id, decision, region) -> listener.onDecision(getTransactions(), id, decision, region),
+            nanoClock);
   }
 
   TransactionTable getTransactions() {

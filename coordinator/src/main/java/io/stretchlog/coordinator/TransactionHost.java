@@ -49,7 +49,6 @@ final class TransactionHost implements OffsetsStateMachine.Listener {
   public void onLeadershipGained(Leadership leadership) {
     var sweeper =
         new TransactionSweeper(
-            loop,
             clock,
             client,
             markers,

@@ -7,10 +7,7 @@ import io.stretchlog.coordinator.proto.TransactionalIdRecord;
 import io.stretchlog.coordinator.transaction.TransactionClient;
 import io.stretchlog.coordinator.transaction.TransactionTable;
 import io.stretchlog.transport.ClusterClock;
-import io.stretchlog.transport.EventLoop;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -25,7 +22,9 @@ final class TransactionSweeper {
   private static final Logger LOG = LoggerFactory.getLogger(TransactionSweeper.class);
   private static final int MAX_EXPIRED_ID_COUNT = 100;
 
-  private final EventLoop loop;
+  /** A start time may be behind the regions' last reported clocks, which are behind too. */
+  private static final long MAX_CLOCK_ERROR_MILLIS = 2 * ClusterClock.TOLERANCE_MILLIS;
+
   private final ClusterClock clock;
   private final TransactionClient client;
   private final MarkerSender markers;
@@ -35,19 +34,14 @@ final class TransactionSweeper {
   /** The ids with a proposal in flight. */
   private final Set<String> proposingIds = new HashSet<>();
 
-  /** When this leader first saw each transaction that was open at the last sweep. */
-  private Map<TransactionKey, Long> firstSeenNanosByKey = Map.of();
-
   private Set<TransactionKey> pendingKeys = Set.of();
 
   TransactionSweeper(
-      EventLoop loop,
       ClusterClock clock,
       TransactionClient client,
       MarkerSender markers,
       TransactionTable table,
       BooleanSupplier isLeader) {
-    this.loop = loop;
     this.clock = clock;
     this.client = client;
     this.markers = markers;
@@ -56,16 +50,11 @@ final class TransactionSweeper {
   }
 
   void sweepTransactions() {
-    Map<TransactionKey, Long> previousNanosByKey = firstSeenNanosByKey;
     Set<TransactionKey> previousKeys = pendingKeys;
-    firstSeenNanosByKey = new HashMap<>();
     pendingKeys = new HashSet<>();
     for (TransactionalIdRecord record : table.listActiveRecords()) {
       if (record.hasOpen()) {
-        TransactionKey key = new TransactionKey(record.getProducerId(), record.getNumber());
-        long firstSeenNanos = previousNanosByKey.getOrDefault(key, loop.nanoTime());
-        firstSeenNanosByKey.put(key, firstSeenNanos);
-        abortIfTimedOut(record, firstSeenNanos);
+        abortIfTimedOut(record);
       }
       for (Decision decision : record.getPendingDecisionsList()) {
         TransactionKey key = new TransactionKey(decision.getProducerId(), decision.getNumber());
@@ -95,12 +84,14 @@ final class TransactionSweeper {
                     .setExpiredUpdateMillis(record.getUpdateMillis())));
   }
 
-  /** The monotonic clock covers a start time in the future, and a cluster without agreed time. */
-  private void abortIfTimedOut(TransactionalIdRecord record, long firstSeenNanos) {
+  /** Both ages are lower bounds. The cluster clock's counts after this replica's restart. */
+  private void abortIfTimedOut(TransactionalIdRecord record) {
     long ageMillis =
         Math.max(
-            clock.getConfirmedTimeMillis() - record.getOpen().getStartMillis(),
-            TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - firstSeenNanos));
+            clock.getConfirmedTimeMillis()
+                - record.getOpen().getStartMillis()
+                - MAX_CLOCK_ERROR_MILLIS,
+            table.measureLocalAgeMillis(record.getTransactionalId()));
     if (ageMillis > record.getTimeoutMillis()
         && proposeOnce(
             TransactionClient.createCommand(record.getTransactionalId())

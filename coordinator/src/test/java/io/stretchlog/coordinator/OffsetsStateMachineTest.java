@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /** The replicated key-value state of an offsets shard. */
 class OffsetsStateMachineTest {
   private final OffsetsStateMachine state =
-      new OffsetsStateMachine(1, null, StateQuota.Quotas.readFrom(Tuning.DEFAULTS));
+      new OffsetsStateMachine(1, null, StateQuota.Quotas.readFrom(Tuning.DEFAULTS), () -> 0);
 
   @Test
   void transactionCommandsKeepTheVersionAndSurviveASnapshot() {
@@ -25,14 +25,14 @@ class OffsetsStateMachineTest {
     init.getInitBuilder().setNewProducerId(1_024);
     state.apply(1, OffsetsCommand.newBuilder().setTransaction(init).build().toByteArray());
     var quotas = StateQuota.Quotas.readFrom(Tuning.DEFAULTS);
-    var copy = new OffsetsStateMachine(1, null, quotas);
+    var copy = new OffsetsStateMachine(1, null, quotas, () -> 0);
 
     copy.restoreSnapshot(1, state.takeSnapshot());
 
     assertThat(copy.getVersion()).isZero();
     assertThat(copy.getTransactions().findRecord("id").getProducerId()).isEqualTo(1_024);
     assertThat(quotas.transactionalIds().getUsage().getUsedBytes()).isPositive();
-    copy.restoreSnapshot(2, new OffsetsStateMachine(1, null, quotas).takeSnapshot());
+    copy.restoreSnapshot(2, new OffsetsStateMachine(1, null, quotas, () -> 0).takeSnapshot());
     assertThat(copy.getTransactions().getRecords()).isEmpty();
     assertThat(quotas.transactionalIds().getUsage().getUsedBytes()).isZero();
   }

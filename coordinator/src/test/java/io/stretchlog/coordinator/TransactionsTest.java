@@ -226,6 +226,19 @@ class TransactionsTest {
   }
 
   @Test
+  void slowClockOfTheGatewayDoesNotShortenTheTimeout() {
+    cluster.setClockOffset(1, -4_500);
+    TestProducer producer = new TestProducer(cluster, Version.V2, 1, ID);
+    producer.timeoutMillis = 10_000;
+    assertThat(producer.initProducer()).isEqualTo(Errors.NONE);
+    producer.beginWithPartitions(0);
+
+    long waitMillis = cluster.scheduler.runUntil(() -> !first.listMarkers().isEmpty(), 20_000);
+
+    assertThat(waitMillis).isBetween(9_900L, 11_000L);
+  }
+
+  @Test
   void wrongClockOfTheLeaderAbortsNothing() {
     TestProducer producer = TestProducer.start(cluster, Version.V2, 1, ID);
     producer.beginWithPartitions(0);

@@ -84,11 +84,16 @@ final class ParticipantHost implements PartitionTransactions {
   public void resolveOrphan(
       long groupId, long producerId, short maxEpoch, Consumer<OrphanOutcome> callback) {
     findConfirmedTransaction(
-        groupId, producerId, maxEpoch, callback, open -> abortIfOrphan(groupId, open, callback));
+        groupId,
+        producerId,
+        maxEpoch,
+        callback,
+        open -> abortIfOrphan(groupId, open, Long.MAX_VALUE, callback));
   }
 
-  /** {@code transaction} must have been open before this call. */
-  void abortIfOrphan(long groupId, OpenTransaction transaction, Consumer<OrphanOutcome> callback) {
+  /** {@code transaction} must have been open for at least {@code ageMillis} before this call. */
+  void abortIfOrphan(
+      long groupId, OpenTransaction transaction, long ageMillis, Consumer<OrphanOutcome> callback) {
     CoordinatorClient shards = findCoordinator();
     if (shards == null) {
       callback.accept(OrphanOutcome.UNAVAILABLE);
@@ -101,7 +106,11 @@ final class ParticipantHost implements PartitionTransactions {
         open -> {
           if (open.equals(transaction)) {
             shards.fenceOrphan(
-                producerId, open.epoch(), groupId, runIfUnlisted(abortTransaction, callback));
+                producerId,
+                open.epoch(),
+                groupId,
+                ageMillis,
+                runIfUnlisted(abortTransaction, callback));
           } else {
             callback.accept(OrphanOutcome.ENDED);
           }

@@ -28,10 +28,12 @@ final class TransactionMaintenance {
   private record TransactionKey(long groupId, OpenTransaction transaction) {}
 
   private static final class Observation {
+    final long firstSeenNanos;
     long nextCheckNanos;
     boolean isChecking;
 
     Observation(long nowNanos) {
+      firstSeenNanos = nowNanos;
       nextCheckNanos = nowNanos;
     }
   }
@@ -84,6 +86,7 @@ final class TransactionMaintenance {
     transactions.abortIfOrphan(
         key.groupId(),
         key.transaction(),
+        TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - observation.firstSeenNanos),
         outcome -> {
           observation.isChecking = false;
           if (outcome == OrphanOutcome.LISTED) {

@@ -27,6 +27,7 @@ class OrphanTest {
   private final PartitionCluster partitions = fixture.partitions;
   private final Queue<Consumer<CoordinatorResult>> listingCalls = new ArrayDeque<>();
   private final Queue<Consumer<CoordinatorResult>> fenceCalls = new ArrayDeque<>();
+  private long fenceAgeMillis;
 
   @BeforeEach
   void openTransaction() {
@@ -46,6 +47,23 @@ class OrphanTest {
 
     assertThat(fixture.getLastStableOffset(2)).isEqualTo(2);
     assertThat(fixture.consumeCommittedValues(2)).isEmpty();
+  }
+
+  @Test
+  void orphanWithinItsTimeoutStaysOpenAndIsCheckedAgainWithItsAge() {
+    long startMillis = partitions.scheduler.getNowMillis();
+    answerCall(listingCalls, Listing.UNLISTED);
+    long firstAgeMillis = fenceAgeMillis;
+    assertThat(firstAgeMillis).isBetween(1L, partitions.scheduler.getNowMillis() - startMillis);
+    waitForCall(fenceCalls)
+        .accept(
+            new CoordinatorResult(
+                CoordinatorResult.Status.CONCURRENT, Listing.UNLISTED, 1, (short) 0));
+
+    answerCall(listingCalls, Listing.UNLISTED);
+
+    assertThat(fenceAgeMillis - firstAgeMillis).isBetween(4_000L, 6_000L);
+    assertThat(fixture.getLastStableOffset(2)).isZero();
   }
 
   @Test
@@ -158,7 +176,12 @@ class OrphanTest {
 
     @Override
     public void fenceOrphan(
-        long producerId, short epoch, long groupId, Consumer<CoordinatorResult> callback) {
+        long producerId,
+        short epoch,
+        long groupId,
+        long ageMillis,
+        Consumer<CoordinatorResult> callback) {
+      fenceAgeMillis = ageMillis;
       fenceCalls.add(callback);
     }
   }

@@ -108,9 +108,16 @@ public final class TransactionClient implements CoordinatorClient {
 
   @Override
   public void fenceOrphan(
-      long producerId, short epoch, long groupId, Consumer<CoordinatorResult> callback) {
+      long producerId,
+      short epoch,
+      long groupId,
+      long ageMillis,
+      Consumer<CoordinatorResult> callback) {
     proposeCommand(
-        createProducerCommand(producerId, epoch).setOrphanedParticipant(groupId), callback);
+        createProducerCommand(producerId, epoch)
+            .setOrphanedParticipant(groupId)
+            .setOrphanAgeMillis(ageMillis),
+        callback);
   }
 
   public void proposeCommand(

@@ -12,7 +12,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ public final class TransactionTable {
 
   private final LongConsumer growthListener;
   private final DecisionListener decisionListener;
+  private final LongSupplier nanoClock;
 
   /** In the order of their last changes. */
   private final Map<String, TransactionalIdRecord> records = new LinkedHashMap<>();
@@ -40,8 +43,13 @@ public final class TransactionTable {
   /** Has the current producer ids, and those of pending decisions. */
   private final Map<Long, TransactionalIdRecord> recordsByProducerId = new HashMap<>();
 
+  /** When this replica learned of each open transaction. It has no effect on any command. */
+  private final Map<String, Long> openNanosById = new HashMap<>();
+
   /** {@code growthListener} gets each change of the counted size in bytes. */
-  public TransactionTable(LongConsumer growthListener, DecisionListener decisionListener) {
+  public TransactionTable(
+      LongConsumer growthListener, DecisionListener decisionListener, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.growthListener = growthListener;
     this.decisionListener = decisionListener;
   }
@@ -63,7 +71,15 @@ public final class TransactionTable {
     return List.copyOf(activeRecords.values());
   }
 
+  /** Returns a lower bound of the age of the id's open transaction, which no wall clock affects. */
+  public long measureLocalAgeMillis(String transactionalId) {
+    long nowNanos = nanoClock.getAsLong();
+    return TimeUnit.NANOSECONDS.toMillis(
+        nowNanos - openNanosById.getOrDefault(transactionalId, nowNanos));
+  }
+
   public void replaceRecords(List<TransactionalIdRecord> newRecords) {
+    openNanosById.clear();
     List.copyOf(records.values()).forEach(this::removeRecord);
     newRecords.forEach(this::addRecord);
   }
@@ -129,6 +145,12 @@ public final class TransactionTable {
     records.put(record.getTransactionalId(), record);
     if (isActive(record)) {
       activeRecords.put(record.getTransactionalId(), record);
+    }
+    // No command both ends a transaction and opens the next.
+    if (record.hasOpen()) {
+      openNanosById.putIfAbsent(record.getTransactionalId(), nanoClock.getAsLong());
+    } else {
+      openNanosById.remove(record.getTransactionalId());
     }
     recordsByProducerId.put(record.getProducerId(), record);
     for (Decision decision : record.getPendingDecisionsList()) {

@@ -136,7 +136,11 @@ final class Transition {
 
   private Status fenceOrphan(long participant) {
     listing = findListing(participant);
-    return fenceIf(listing == Listing.UNLISTED && isCurrentEpoch());
+    boolean mayBeRegistered = listing == Listing.UNLISTED && isCurrentEpoch();
+    // Until its timeout, the producer may retry the batch, and so register the participant.
+    return mayBeRegistered && command.getOrphanAgeMillis() < state.getTimeoutMillis()
+        ? Status.CONCURRENT
+        : fenceIf(mayBeRegistered);
   }
 
   private Status fenceMember(TransactionCommand.FenceMember fence) {

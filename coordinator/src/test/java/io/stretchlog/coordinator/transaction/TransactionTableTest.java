@@ -17,12 +17,13 @@ class TransactionTableTest {
   private static final String ID = "id";
   private static final long PRODUCER_ID = ProducerIds.createId(123_456_789, 7);
   private static final long PARTITION = 40;
+  private static final int TIMEOUT_MILLIS = 60_000;
 
   private final List<Decision> decisions = new ArrayList<>();
   private long usedBytes;
   private final TransactionTable table =
       new TransactionTable(
-          bytes -> usedBytes += bytes, (_, decision, _) -> decisions.add(decision));
+          bytes -> usedBytes += bytes, (_, decision, _) -> decisions.add(decision), () -> 0);
 
   @BeforeEach
   void createId() {
@@ -86,6 +87,20 @@ class TransactionTableTest {
   }
 
   @Test
+  void orphanWithinTheTimeoutCanBeRegisteredUnlessItsEpochHasEnded() {
+    register(0, PARTITION);
+
+    assertThat(fenceOrphan(0, PARTITION + 1, TIMEOUT_MILLIS - 1).status())
+        .isEqualTo(Status.CONCURRENT);
+
+    assertThat(register(0, PARTITION + 1).status()).isEqualTo(Status.OK);
+    assertThat(end(0, true).status()).isEqualTo(Status.OK);
+    assertThat(fenceOrphan(0, PARTITION + 2, 0))
+        .extracting("status", "listing")
+        .containsExactly(Status.OK, Listing.UNLISTED);
+  }
+
+  @Test
   void exhaustedEpochContinuesWithAnotherProducerIdOfTheSameShard() {
     int epoch = ProducerIds.MAX_EPOCH;
     table.replaceRecords(List.of(table.findRecord(ID).toBuilder().setEpoch(epoch).build()));
@@ -138,7 +153,11 @@ class TransactionTableTest {
 
   private CoordinatorResult init(int epoch, boolean hasExpectedEpoch) {
     TransactionCommand.Builder command = createCommand(epoch);
-    command.getInitBuilder().setNewProducerId(PRODUCER_ID).setHasExpectedEpoch(hasExpectedEpoch);
+    command
+        .getInitBuilder()
+        .setNewProducerId(PRODUCER_ID)
+        .setTimeoutMillis(TIMEOUT_MILLIS)
+        .setHasExpectedEpoch(hasExpectedEpoch);
     return apply(command);
   }
 
@@ -155,7 +174,15 @@ class TransactionTableTest {
   }
 
   private CoordinatorResult fenceOrphan(int epoch, long participant) {
-    return apply(createCommand(epoch).clearTransactionalId().setOrphanedParticipant(participant));
+    return fenceOrphan(epoch, participant, TIMEOUT_MILLIS);
+  }
+
+  private CoordinatorResult fenceOrphan(int epoch, long participant, long ageMillis) {
+    return apply(
+        createCommand(epoch)
+            .clearTransactionalId()
+            .setOrphanedParticipant(participant)
+            .setOrphanAgeMillis(ageMillis));
   }
 
   private static TransactionCommand.Builder createCommand(int epoch) {

@@ -45,8 +45,12 @@ public record BridgedCoordinatorClient(LoopBridge bridge, CoordinatorClient core
 
   @Override
   public void fenceOrphan(
-      long producerId, short epoch, long groupId, Consumer<CoordinatorResult> callback) {
+      long producerId,
+      short epoch,
+      long groupId,
+      long ageMillis,
+      Consumer<CoordinatorResult> callback) {
     bridge.callOnCore(
-        responder -> core.fenceOrphan(producerId, epoch, groupId, responder), callback);
+        responder -> core.fenceOrphan(producerId, epoch, groupId, ageMillis, responder), callback);
   }
 }

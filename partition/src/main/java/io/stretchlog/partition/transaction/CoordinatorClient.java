@@ -43,9 +43,14 @@ public interface CoordinatorClient {
 
   /**
    * Ends {@code epoch} with an abort if it is the current one and does not list the participant.
-   * After OK with UNLISTED, no transaction of that epoch can ever list it. The only error is
-   * UNAVAILABLE.
+   * After OK with UNLISTED, no transaction of that epoch can ever list it. The errors are
+   * UNAVAILABLE, and CONCURRENT if the epoch continues because {@code ageMillis}, the orphan's age,
+   * is less than the producer's transaction timeout.
    */
   void fenceOrphan(
-      long producerId, short epoch, long groupId, Consumer<CoordinatorResult> callback);
+      long producerId,
+      short epoch,
+      long groupId,
+      long ageMillis,
+      Consumer<CoordinatorResult> callback);
 }
