@@ -42,6 +42,16 @@ A member's record names the transactional id and number of its last TxnOffsetCom
 
 Not built: aborting configured id prefixes early when their region is lost.
 
+## Timeouts use no wall clock
+
+The leader first compared the confirmed cluster time with the start time that the gateway had proposed. A model tester aborted transactions early with a gateway whose clock was 4.5 s slow, and with one that had been paused: its peers' last reported clocks outvote its own.
+
+| Option | Verdict |
+| --- | --- |
+| Subtract twice the clock's tolerance | Our first fix. A longer pause defeats it. |
+| The leader's monotonic clock | Each leader change starts the timeout again |
+| Every replica's monotonic clock, from its apply; the leader records the age in the log every 10 s | Chosen. Each measure is a lower bound. A restart loses up to 10 s and the downtime. It costs one proposal per 10 s of an open transaction. |
+
 ## Model
 
 `model/transactions.pml` has one producer, a partition, an offsets shard, connections, timeouts, a second instance and the orphan check. It found no violation in the rules as built: 375,141 states for version 1 and 159,167 for version 2 with two transactions and two faults, and 4,309,712 and 3,179,880 with three transactions. Each of twelve removed rules gives a counterexample. It omits several producers, storage, eviction, and the gateway's caches.

@@ -74,6 +74,10 @@ idempotent producers: an aborted range is needed until its records are deleted.
 The budget is about 4% of the heap. It is soft: an index keeps the entries that it has, every index may have 64, and no limit refuses
 a marker, which can add a producer. No metric shows the entries; a full broker logs a warning.
 
+## Orphans within their timeout
+
+The sweep fenced an orphan's producer after 5 to 10 s. A model tester isolated a region between the append and the registration of Java 4 producers, which then lost transactions with a timeout of ten minutes. The fence now carries the orphan's age, and the coordinator refuses it while the epoch continues and the timeout has not passed. So an orphan blocks consumers as long as any open transaction. The model never depended on when the check runs.
+
 ## Orphans of an earlier epoch
 
 An orphan refused its producer's next epoch until two sweeps had seen it, up to 10 s. The first refused batch now starts the check.

@@ -22,8 +22,8 @@ final class TransactionSweeper {
   private static final Logger LOG = LoggerFactory.getLogger(TransactionSweeper.class);
   private static final int MAX_EXPIRED_ID_COUNT = 100;
 
-  /** A start time may be behind the regions' last reported clocks, which are behind too. */
-  private static final long MAX_CLOCK_ERROR_MILLIS = 2 * ClusterClock.TOLERANCE_MILLIS;
+  /** A replica's restart loses at most this much of an open transaction's age. */
+  private static final long AGE_RECORD_INTERVAL_MILLIS = 10_000;
 
   private final ClusterClock clock;
   private final TransactionClient client;
@@ -54,7 +54,7 @@ final class TransactionSweeper {
     pendingKeys = new HashSet<>();
     for (TransactionalIdRecord record : table.listActiveRecords()) {
       if (record.hasOpen()) {
-        abortIfTimedOut(record);
+        checkAge(record);
       }
       for (Decision decision : record.getPendingDecisionsList()) {
         TransactionKey key = new TransactionKey(decision.getProducerId(), decision.getNumber());
@@ -84,22 +84,21 @@ final class TransactionSweeper {
                     .setExpiredUpdateMillis(record.getUpdateMillis())));
   }
 
-  /** Both ages are lower bounds. The cluster clock's counts after this replica's restart. */
-  private void abortIfTimedOut(TransactionalIdRecord record) {
-    long ageMillis =
-        Math.max(
-            clock.getConfirmedTimeMillis()
-                - record.getOpen().getStartMillis()
-                - MAX_CLOCK_ERROR_MILLIS,
-            table.measureLocalAgeMillis(record.getTransactionalId()));
-    if (ageMillis > record.getTimeoutMillis()
-        && proposeOnce(
-            TransactionClient.createCommand(record.getTransactionalId())
-                .setTimedOutNumber(record.getNumber()))) {
-      LOG.info(
-          "Aborting the transaction of producer {} after its timeout of {} ms",
-          record.getProducerId(),
-          record.getTimeoutMillis());
+  /** Uses no wall clock, whose error would abort a transaction early. */
+  private void checkAge(TransactionalIdRecord record) {
+    long ageMillis = table.measureLocalAgeMillis(record.getTransactionalId());
+    TransactionCommand.Builder command =
+        TransactionClient.createCommand(record.getTransactionalId());
+    if (ageMillis > record.getTimeoutMillis()) {
+      if (proposeOnce(command.setTimedOutNumber(record.getNumber()))) {
+        LOG.info(
+            "Aborting the transaction of producer {} after its timeout of {} ms",
+            record.getProducerId(),
+            record.getTimeoutMillis());
+      }
+    } else if (ageMillis - record.getOpen().getMinAgeMillis() >= AGE_RECORD_INTERVAL_MILLIS) {
+      command.getRecordAgeBuilder().setNumber(record.getNumber()).setMinAgeMillis(ageMillis);
+      proposeOnce(command);
     }
   }
 

@@ -225,17 +225,36 @@ class TransactionsTest {
     producer.beginWithPartitions(0);
   }
 
-  @Test
-  void slowClockOfTheGatewayDoesNotShortenTheTimeout() {
-    cluster.setClockOffset(1, -4_500);
+  @ParameterizedTest
+  @ValueSource(longs = {-4_500, -3_600_000})
+  void earlyStartTimeDoesNotShortenTheTimeout(long offsetMillis) {
+    IntStream.range(0, 3).forEach(index -> cluster.setClockOffset(index, offsetMillis));
     TestProducer producer = new TestProducer(cluster, Version.V2, 1, ID);
     producer.timeoutMillis = 10_000;
     assertThat(producer.initProducer()).isEqualTo(Errors.NONE);
     producer.beginWithPartitions(0);
+    IntStream.range(0, 3).forEach(index -> cluster.setClockOffset(index, 0));
 
     long waitMillis = cluster.scheduler.runUntil(() -> !first.listMarkers().isEmpty(), 20_000);
 
     assertThat(waitMillis).isBetween(9_900L, 11_000L);
+  }
+
+  @Test
+  void timeoutContinuesAfterEveryReplicaHasRestarted() {
+    TestProducer producer = new TestProducer(cluster, Version.V2, 1, ID);
+    producer.timeoutMillis = 60_000;
+    assertThat(producer.initProducer()).isEqualTo(Errors.NONE);
+    producer.beginWithPartitions(0);
+    cluster.scheduler.runForMillis(45_000);
+    IntStream.range(0, 3).forEach(cluster::kill);
+    IntStream.range(0, 3).forEach(cluster::startBroker);
+    cluster.scheduler.runForMillis(1_000);
+    MarkerRecorder reopened = cluster.openPartition(0);
+
+    long waitMillis = cluster.scheduler.runUntil(() -> !reopened.listMarkers().isEmpty(), 70_000);
+
+    assertThat(waitMillis).isBetween(13_000L, 24_000L);
   }
 
   @Test

@@ -43,7 +43,7 @@ public final class TransactionTable {
   /** Has the current producer ids, and those of pending decisions. */
   private final Map<Long, TransactionalIdRecord> recordsByProducerId = new HashMap<>();
 
-  /** When this replica learned of each open transaction. It has no effect on any command. */
+  /** A time at which each open transaction had started. It has no effect on any command. */
   private final Map<String, Long> openNanosById = new HashMap<>();
 
   /** {@code growthListener} gets each change of the counted size in bytes. */
@@ -148,7 +148,11 @@ public final class TransactionTable {
     }
     // No command both ends a transaction and opens the next.
     if (record.hasOpen()) {
-      openNanosById.putIfAbsent(record.getTransactionalId(), nanoClock.getAsLong());
+      long minAgeNanos = TimeUnit.MILLISECONDS.toNanos(record.getOpen().getMinAgeMillis());
+      openNanosById.merge(
+          record.getTransactionalId(),
+          nanoClock.getAsLong() - minAgeNanos,
+          (known, latest) -> known - latest < 0 ? known : latest);
     } else {
       openNanosById.remove(record.getTransactionalId());
     }

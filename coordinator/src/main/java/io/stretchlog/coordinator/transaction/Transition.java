@@ -40,6 +40,7 @@ final class Transition {
               fenceIf(state.hasOpen() && state.getNumber() == command.getTimedOutNumber());
           case ORPHANED_PARTICIPANT -> fenceOrphan(command.getOrphanedParticipant());
           case FENCE_MEMBER -> fenceMember(command.getFenceMember());
+          case RECORD_AGE -> recordAge(command.getRecordAge());
           case EXPIRED_UPDATE_MILLIS, OPERATION_NOT_SET -> Status.INVALID_STATE;
         };
     return new CoordinatorResult(status, listing, state.getNumber(), (short) state.getEpoch());
@@ -130,6 +131,15 @@ final class Transition {
         state.removePendingDecisions(index);
         break;
       }
+    }
+    return Status.OK;
+  }
+
+  private Status recordAge(TransactionCommand.RecordAge age) {
+    if (state.hasOpen()
+        && state.getNumber() == age.getNumber()
+        && state.getOpen().getMinAgeMillis() < age.getMinAgeMillis()) {
+      state.getOpenBuilder().setMinAgeMillis(age.getMinAgeMillis());
     }
     return Status.OK;
   }
