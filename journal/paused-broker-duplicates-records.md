@@ -50,4 +50,26 @@ Timings are from a busy machine.
 - **Slow tasks.** With 19 ms per task (`--degraded 0`), a broker needed 4.5 s for its first response, and two stored batches were unanswered when the pinned producer left after 9.4 s. Moving it within the scenario's 3 s would abandon more stored batches, so that fault now has the lease's bound, and an idempotent librdkafka producer keeps the 3 s.
 - **HAProxy.** Clients need up to 6 s after its close: @platformatic/kafka waited 12.6 and 15.6 s, which misses the 15 s, and Java 4.4 once 13.8 s. A close after 6.5 s kept the waits under 9.4 s, but the broker resumed within its 9 s and executed queued writes that the clients had resent, so it was reverted. [The final design](proxy-closes.md) traces that wait. For any other proxy, a resumed broker reads the socket's state, and discards the writes of a connection that is closed.
 - **Reordering in a handover.** `librdkafka-reordered-at-handover` reordered 375 of 9,576 messages, with a refresh every 200 ms. The other brokers cannot tell a periodic refresh from one that follows a refusal; a fix needs the degraded broker to report each client's handover.
-- **Two pauses.** An independent model tester paused a broker for 6 s twice, with 0.2 s between (`two-pauses-duplicate-records`). The one tick in between was late and renewed nothing, so the lease spanned both pauses. Ticks now come every 20 ms for a second after a pause; the last case of `PinnedProducerTest` fails without that. On a machine with a load average of 110 the script still failed in one of two runs, presumably because the sessions did not reopen in time, so the row stays.
+- **Two pauses.** An independent model tester paused a broker for 6 s twice, with 0.2 s between (`two-pauses-duplicate-records`). The one tick in between was late and renewed nothing, so the lease spanned both pauses. Ticks now come every 20 ms for a second after a pause; the last case of `PinnedProducerTest` fails without that. On a machine with a load average of 110 the script still failed in one of two runs, presumably because the sessions did not reopen in time.
+
+## Two pauses without a renewal
+
+Six producers, two pauses of 6 s, nine JVMs on two busy cores, one run each:
+
+| Time between the pauses | 10 ms | 30 ms | 60 ms | 100 ms |
+| --- | --- | --- | --- | --- |
+| Duplicates that were sent before the first pause | 18 | 0 | 18 | 12 |
+| Duplicates that were sent later | 0 | 0 | 0 | 0 |
+
+On four idle cores, the session with the neighbor reopened 82 ms after SIGCONT, twice, and the first remote one after 155 and 170 ms. The broker needs the former for a renewal, and the latter for the results of its batches.
+
+**A wrong guess.** The broker measures its absence by its own ticks, so it takes two such pauses for two short ones, and we expected it to store queued writes after its lease had expired. We built a clock that only an acknowledged renewal restarts. It changed nothing, in those runs (12, 0, 0 and 18) or for 18 intervals from 1 to 160 ms in the simulator, because a second pause starts a handover, which refuses librdkafka's queued writes. It was not committed. `RepeatedPauseTest` keeps that property.
+
+**No server can decide the rest.** Gateway G forwards batch X, which has no producer id. X is committed, and G stops at time 0 without a response.
+
+1. G has lost power.
+2. G runs at times, but too briefly to deliver a message, and resumes after 12 s.
+
+For 12 s, the client and all other nodes receive the same bytes in both histories. In the first, a write must succeed within 15 s, and a move takes up to 2 s in simulation and 6 s behind HAProxy, so they move the client at 10 s in both. It resends X. The new gateway cannot drop that batch, because there is a third history: G never read the client's X, and the committed one was an earlier, acknowledged batch with the same records. librdkafka also rebuilds its batches for a retry.
+
+A longer lease, or a sign of life that needs less time than a renewal, only changes the two durations. Apache Kafka has the same limit at `broker.session.timeout.ms`, by its design; we did not run it.

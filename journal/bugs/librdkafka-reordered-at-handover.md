@@ -28,14 +28,36 @@ Script: `librdkafka-reordered-at-handover`, which reordered 375 of 9,576 message
 - librdkafka cannot bootstrap at a degraded broker that has a substitute, as if that were down.
 - After a crash, librdkafka without idempotence waits for that second and its next refresh.
 
-## Open: the return
+## The return
 
-Script: `librdkafka-reordered-at-recovery`. The substitute returns the partitions as [after a restart](librdkafka-reordered-at-restart.md), but Apache Kafka has no such change after a degradation.
+Script: `librdkafka-reordered-at-recovery`. The substitute returned the partitions as [after a restart](librdkafka-reordered-at-restart.md), but Apache Kafka has no such change after a degradation.
 
 With two brokers per region, two runs reordered nothing: the client gets its metadata from the substitute, in order with the refusals. With three, and a pause of the substitute for 0.5 s at the return, 32 of 33,804 messages were reordered.
 
-| Option, none built | Finding |
+| Option | Finding |
 | --- | --- |
 | The same fence at the substitute | It needs its other clients, so it must accept handshakes again while some client still has old metadata. |
 | No leader for a while | A timer, which a client that does not refresh in that time misses. |
-| No return for a key while it has a connection at a substitute | Safe by reading. One false verdict then leaves such producers at the substitute for as long as they run, and new processes of that key too. |
+| No return for a key while it has a connection at a substitute | Chosen. One false verdict then leaves such producers at the substitute for as long as they run, and new processes of that key too. |
+
+**Invariant:** a recovery moves no partition of librdkafka without idempotence while the connection is open on which that producer learned of a substitute, or wrote to one.
+
+- On such a connection, `SubstitutePins` announces a key derived from the client's key and the degraded broker's id, and withdraws it at the close. It uses the existing `PinUpdate` and its lease.
+- While a broker of the region holds that key, Metadata selects that client's gateways without the recovered broker, and the substitutes do not redirect it.
+- A connection that has fetched or written with idempotence gets the usual Metadata, but is not redirected either. Its client may also refresh on a connection of unknown kind, and would be sent back and refused without end.
+- A restarting broker is not degraded, so it takes its clients back as before.
+
+The first version held the key only from a write during the degradation. It had two gaps, which `ProducerPinTest` now covers: a producer whose first write to the substitute follows the recovery, and a later producer with the same key, which was moved when the first one ended. `SubstitutePinTest` checks the gateways in the simulator.
+
+**Cost.** Each degradation takes such producers from one broker for as long as they run. Their writes are forwarded, and their share of the load moves to the other brokers. Neither was measured.
+
+### What no server can decide
+
+Broker D has recovered. A client asks broker B for Metadata on a new connection, and then sends batch Y to the leader that it gets.
+
+1. It has just started.
+2. It learned of substitute S during the degradation, and has had no connection since on which it wrote. It has just sent batch X to S, and the network delays X.
+
+Until X arrives, no open connection shows a difference. To keep the order in the second history, B must name S in both, so no client of that address and id could ever use D again. That includes consumers, whose Metadata requests are the same, and whose reads at S cross the WAN. If B names D, Y is stored first, and [X can only follow it](librdkafka-reordered-at-restart.md#no-broker-can-decide-it).
+
+Two producers with one key, of which one has kept its metadata from before the degradation and writes to D, send equal Metadata requests too. Any answer moves one of them.

@@ -65,7 +65,7 @@ final class ClientLoop {
       coreView.addListener(this::relayDrainState);
     }
     PinExchange pinExchange = new RelayedPinExchange(link, backend.pins());
-    ConnectionPins pins = new ConnectionPins(view, pinExchange, shared.localPins());
+    ConnectionPins pins = new ConnectionPins(loop, view, pinExchange, shared.localPins());
     view.setPinPolicy(pins);
     connections = createConnectionSet(pins);
     ClientFailover failover =

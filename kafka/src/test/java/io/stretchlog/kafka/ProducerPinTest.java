@@ -186,6 +186,83 @@ class ProducerPinTest {
     }
   }
 
+  /** Broker 1 holds the keys that it has announced, as the real exchange would record. */
+  private void publishOwnKeys() {
+    broker.runOnLoop(() ->
+        broker
+            .pins
+            .getPinsByNodeId()
+            .computeIfAbsent(1, _ -> new BrokerPins(System.nanoTime()))
+            .applyUpdate(
+                PinUpdate.newBuilder()
+                    .setIsSnapshot(true)
+                    .setRenewsLease(true)
+                    .addAllAddedKeys(broker.pins.announcedKeys)
+                    .build(),
+                System.nanoTime()));
+  }
+
+  private void recoverSecondBroker() {
+    broker.runOnLoop(() -> broker.health.setDegraded(Reason.SLOW_DISK));
+  }
+
+  private static Errors produceToSecondPartition(RawClient client) {
+    return Errors.forCode(client.produceBatch("t", 1, createBatch(1)).errorCode());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void producerThatHasLearnedOfTheSubstituteStaysThere(boolean usesUnknownConnection) {
+    assertThat(produceBatch()).isEqualTo(Errors.NONE);
+    publishOwnKeys();
+    failSecondBroker(Reason.SLOW_DISK, PinUpdate.Mode.HANDING_OVER, Duration.ZERO);
+    RawClient metadataClient = usesUnknownConnection ? otherClient : producer;
+    assertThat(getSecondLeaderId(requestMetadata(metadataClient))).isOne();
+    broker.waitUntil(() -> broker.pins.announcedKeys.size() == 2);
+    publishOwnKeys();
+    recoverSecondBroker();
+
+    assertThat(getSecondLeaderId(requestMetadata(producer))).isOne();
+    assertThat(getSecondLeaderId(requestMetadata(otherClient))).isOne();
+    assertThat(produceToSecondPartition(producer)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void laterProducerWithTheSameKeyStaysAtTheSubstituteAfterTheFirstHasEnded() throws Exception {
+    failSecondBroker(Reason.SLOW_DISK, PinUpdate.Mode.HANDING_OVER, LEASE);
+    assertThat(produceToSecondPartition(producer)).isEqualTo(Errors.NONE);
+    broker.waitUntil(() -> broker.pins.announcedKeys.size() == 2);
+    publishOwnKeys();
+    recoverSecondBroker();
+    assertThat(produceToSecondPartition(otherClient)).isEqualTo(Errors.NONE);
+
+    producer.close();
+    broker.waitUntil(() -> broker.pins.announcedKeys.size() == 2);
+    publishOwnKeys();
+    assertThat(getSecondLeaderId(requestMetadata(otherClient))).isOne();
+
+    otherClient.close();
+    broker.waitUntil(broker.pins.announcedKeys::isEmpty);
+    publishOwnKeys();
+    try (RawClient successor = broker.connect()) {
+      successor.identifyAs("librdkafka", "2.0.2");
+      assertThat(getSecondLeaderId(requestMetadata(successor))).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void idempotentProducerWithTheSameKeyReturnsToTheRecoveredBroker() {
+    assertThat(produceIdempotentBatch()).isEqualTo(Errors.NONE);
+    failSecondBroker(Reason.SLOW_DISK, PinUpdate.Mode.HANDING_OVER, LEASE);
+    assertThat(produceToSecondPartition(producer)).isEqualTo(Errors.NONE);
+    broker.waitUntil(() -> broker.pins.announcedKeys.size() == 2);
+    publishOwnKeys();
+    recoverSecondBroker();
+
+    assertThat(getSecondLeaderId(requestMetadata(producer))).isOne();
+    assertThat(getSecondLeaderId(requestMetadata(otherClient))).isEqualTo(2);
+  }
+
   @Test
   void idempotentProducerWithTheSameKeyMovesAtOnce() throws Exception {
     assertThat(produceBatch()).isEqualTo(Errors.NONE);

@@ -3,6 +3,8 @@ package io.stretchlog.kafka.pinning;
 import io.stretchlog.kafka.api.Connection;
 import java.net.InetAddress;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a connection's requests have shown about the idempotence of its client. */
@@ -30,6 +32,11 @@ final class ConnectionPin implements Connection.Attachment {
   /** Identifies the last expired lease for which the client was made to refresh its metadata. */
   @Nullable Long handledExpiryNanos;
 
+  /** Withdraws the keys of {@link SubstitutePins}, by the id of the degraded broker. */
+  final Map<Integer, Runnable> substituteWithdrawalsByNodeId = new TreeMap<>();
+
+  boolean isClosed;
+
   static ConnectionPin of(Connection connection) {
     return connection.getAttachment(ConnectionPin.class, ConnectionPin::new);
   }
@@ -40,8 +47,15 @@ final class ConnectionPin implements Connection.Attachment {
         | Integer.toUnsignedLong(clientId.hashCode());
   }
 
+  void withdrawSubstituteKeys() {
+    substituteWithdrawalsByNodeId.values().forEach(Runnable::run);
+    substituteWithdrawalsByNodeId.clear();
+  }
+
   @Override
   public void onClose() {
+    isClosed = true;
+    withdrawSubstituteKeys();
     if (withdrawal != null) {
       withdrawal.run();
     }

@@ -5,6 +5,7 @@ import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.pinning.ConnectionPin.Kind;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.PinPolicy;
+import io.stretchlog.transport.EventLoop;
 import java.net.InetAddress;
 
 /** Applies the broker's {@link LocalPins} to the connections of one loop. */
@@ -12,11 +13,13 @@ public final class ConnectionPins implements PinPolicy {
   private final ClusterView view;
   private final PinExchange exchange;
   private final LocalPins lease;
+  private final SubstitutePins substitutePins;
 
-  public ConnectionPins(ClusterView view, PinExchange exchange, LocalPins lease) {
+  public ConnectionPins(EventLoop loop, ClusterView view, PinExchange exchange, LocalPins lease) {
     this.view = view;
     this.exchange = exchange;
     this.lease = lease;
+    substitutePins = new SubstitutePins(loop, exchange);
   }
 
   /**
@@ -61,6 +64,16 @@ public final class ConnectionPins implements PinPolicy {
             && !connection.isClosedByPeer()
         ? lease.getLastLongAbsenceNanos()
         : brokerAbsenceNanos;
+  }
+
+  @Override
+  public void recordSubstituteWrite(Connection connection, int nodeId) {
+    substitutePins.recordSubstitution(connection, nodeId);
+  }
+
+  @Override
+  public boolean avoidsBroker(Connection connection, int nodeId) {
+    return substitutePins.avoidsBroker(connection, nodeId);
   }
 
   @Override

@@ -44,12 +44,14 @@ public final class PinnedRouting {
   private final ClusterView view;
   private final HealthView health;
   private final PinExchange exchange;
+  private final SubstitutePins substitutePins;
 
   public PinnedRouting(EventLoop loop, ClusterView view, HealthView health, PinExchange exchange) {
     this.loop = loop;
     this.view = view;
     this.health = health;
     this.exchange = exchange;
+    substitutePins = new SubstitutePins(loop, exchange);
   }
 
   /** Call it for every request, before its handler starts. */
@@ -66,6 +68,7 @@ public final class PinnedRouting {
         && ClientSoftware.of(request.getConnection()).getLibrary()
             != ClientSoftware.Library.OTHER) {
       pin.kind = Kind.UNPINNED;
+      pin.withdrawSubstituteKeys();
     }
   }
 
@@ -133,9 +136,39 @@ public final class PinnedRouting {
         listBroker(response, view.describeBroker(nodeId));
       }
     }
-    if (candidateIds.size() > gatewayIds.size()) {
-      response.topics().forEach(topic -> assignLeaders(request, topic, candidateIds));
+    List<Integer> leaderIds = excludeAvoidedBrokers(connection, candidateIds, gatewayIds);
+    for (int nodeId : exchange.getPinsByNodeId().keySet()) {
+      // Its first write to a substitute may follow the recovery.
+      if (!leaderIds.contains(nodeId)
+          && health.getStatus(nodeId).isDegraded()
+          && !isLeaving(nodeId)) {
+        substitutePins.recordSubstitution(connection, nodeId);
+      }
     }
+    if (!leaderIds.equals(gatewayIds)) {
+      response.topics().forEach(topic -> assignLeaders(request, topic, leaderIds));
+    }
+  }
+
+  /** A former gateway that still has a connection with the client's key completes its handover. */
+  private List<Integer> excludeAvoidedBrokers(
+      Connection connection, List<Integer> candidateIds, List<Integer> gatewayIds) {
+    if (ConnectionPin.of(connection).kind == Kind.UNPINNED) {
+      return candidateIds;
+    }
+    List<Integer> nodeIds =
+        candidateIds.stream()
+            .filter(nodeId ->
+                !substitutePins.avoidsBroker(connection, nodeId)
+                    || (!gatewayIds.contains(nodeId) && hasClientKey(connection, nodeId)))
+            .toList();
+    return nodeIds.isEmpty() ? candidateIds : nodeIds;
+  }
+
+  private boolean hasClientKey(Connection connection, int nodeId) {
+    BrokerPins pins = exchange.getPinsByNodeId().get(nodeId);
+    Long clientKey = ConnectionPin.of(connection).clientKey;
+    return pins != null && clientKey != null && pins.hasKey(clientKey);
   }
 
   /** A drain has its own handover. */

@@ -404,7 +404,7 @@ public final class ClusterView implements RoutingView {
   /**
    * Returns why this broker will not serve a partition's records to the request's client, or {@code
    * NONE}. A broker without a replica forwards only until the region's replica serves again, except
-   * for {@link SingleGatewayClients}.
+   * for {@link SingleGatewayClients} and {@link PinPolicy#avoidsBroker}. Call it for each write.
    *
    * @param route null if the topic is unknown
    * @param name the topic's name in the request, or null if the request identifies it by id
@@ -432,16 +432,33 @@ public final class ClusterView implements RoutingView {
       return Errors.UNKNOWN_TOPIC_OR_PARTITION;
     }
     int replicaNodeId = route.getLocalReplicaNodeId(partitionIndex);
+    boolean isPinnedSubstitute =
+        replicaNodeId != self.id() && updateSubstitutePin(request, operation, replicaNodeId);
     boolean hasBetterGateway =
         replicaNodeId != self.id()
             && !SingleGatewayClients.mayUseSingleGateway(request)
             && getGatewayIds(localRegion).contains(replicaNodeId)
             && !health.getStatus(replicaNodeId).withholdsGroup(route.getGroupId(partitionIndex))
+            && !isPinnedSubstitute
             // The source of a move may know of its end first, and would redirect back.
             && !getImage().getPartition(route.getGroupId(partitionIndex)).hasMemberOn(self.id());
     return hasBetterGateway || shouldRedirect(request)
         ? Errors.NOT_LEADER_OR_FOLLOWER
         : Errors.NONE;
+  }
+
+  /** Returns whether the client may stay at the substitutes of broker {@code nodeId}. */
+  private boolean updateSubstitutePin(KafkaRequest request, AclOperation operation, int nodeId) {
+    boolean isAvoided = pinPolicy.avoidsBroker(request.getConnection(), nodeId);
+    NodeStatus status = health.getStatus(nodeId);
+    if (operation == AclOperation.WRITE
+        && (isAvoided
+            || (status.isDegraded()
+                && !status.isDraining()
+                && !getGatewayIds(localRegion).contains(nodeId)))) {
+      pinPolicy.recordSubstituteWrite(request.getConnection(), nodeId);
+    }
+    return isAvoided;
   }
 
   /** Only LEADER_NOT_AVAILABLE makes a client look for another broker. */

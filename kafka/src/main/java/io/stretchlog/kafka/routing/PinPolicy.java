@@ -13,6 +13,14 @@ public interface PinPolicy {
         }
 
         @Override
+        public void recordSubstituteWrite(Connection connection, int nodeId) {}
+
+        @Override
+        public boolean avoidsBroker(Connection connection, int nodeId) {
+          return false;
+        }
+
+        @Override
         public boolean keepsProducer(Connection connection) {
           return false;
         }
@@ -23,6 +31,17 @@ public interface PinPolicy {
    * repeated elsewhere. {@code brokerAbsenceNanos} is the end of the last one of any length.
    */
   long getLastAbsenceNanos(Connection connection, long brokerAbsenceNanos);
+
+  /**
+   * Records a write on {@code connection} to a partition of broker {@code nodeId}, which is
+   * degraded or avoided.
+   */
+  void recordSubstituteWrite(Connection connection, int nodeId);
+
+  /**
+   * Returns whether the client of {@code connection} stays at the substitutes of {@code nodeId}.
+   */
+  boolean avoidsBroker(Connection connection, int nodeId);
 
   /** Returns whether to execute the writes of {@code connection} although others are redirected. */
   boolean keepsProducer(Connection connection);

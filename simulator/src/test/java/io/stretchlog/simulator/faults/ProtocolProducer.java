@@ -84,6 +84,12 @@ final class ProtocolProducer extends ProtocolClient {
     isStopped = true;
   }
 
+  /** Reverts {@link #stop}. */
+  void resume() {
+    isStopped = false;
+    sendMessage();
+  }
+
   @Override
   public List<Long> listGroupIds() {
     return queues.stream().map(queue -> queue.log.groupId).toList();
