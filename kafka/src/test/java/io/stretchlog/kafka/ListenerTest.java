@@ -9,11 +9,14 @@ import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
@@ -65,6 +68,42 @@ class ListenerTest {
       for (int index = 0; index < 50; index++) {
         assertThat(client.receiveProduceResult().index()).isEqualTo(index);
         assertThat(client.<MetadataResponseData>receiveResponse().brokers()).hasSize(1);
+      }
+    }
+  }
+
+  /** A busy loop makes few passes, and a restarted broker gets hundreds of clients at once. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void acceptsAllWaitingConnectionsInOnePassOfTheLoop(int loopCount) throws Exception {
+    int clientCount = 100;
+    List<RawClient> clients = new ArrayList<>();
+    try (var broker = new TestBroker(withThreads(loopCount))) {
+      IntSupplier connectionCount = () -> broker.service.getListener().getStats().connectionCount();
+      CompletableFuture<Integer> countAfterFirstPass = new CompletableFuture<>();
+      broker.runOnLoop(() -> {
+        IntStream.range(0, clientCount).forEach(_ -> clients.add(broker.connect()));
+        broker.loop.scheduleMillis(
+            1,
+            new Runnable() {
+              @Override
+              public void run() {
+                if (connectionCount.getAsInt() == 0) {
+                  broker.loop.scheduleNanos(1, this);
+                  return;
+                }
+                // Client loops register the accepted sockets while this task blocks the next pass.
+                try {
+                  TestBroker.waitOutsideLoop(() -> connectionCount.getAsInt() == clientCount);
+                } finally {
+                  countAfterFirstPass.complete(connectionCount.getAsInt());
+                }
+              }
+            });
+      });
+      assertThat(countAfterFirstPass.get()).isEqualTo(clientCount);
+      for (RawClient client : clients) {
+        client.close();
       }
     }
   }

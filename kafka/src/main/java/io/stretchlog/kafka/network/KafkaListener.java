@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -42,6 +43,9 @@ import org.agrona.collections.MutableInteger;
 public final class KafkaListener {
   /** Lets a loop read the client sockets that became readable together with a query. */
   private static final long ANSWER_DELAY_MILLIS = 2;
+
+  /** Bounds the time for which a burst of connections delays the loop's other work. */
+  private static final int MAX_ACCEPTS_PER_PASS = 128;
 
   /** Counters since the start, and gauges. */
   public record Stats(
@@ -127,6 +131,12 @@ public final class KafkaListener {
             .channel(NettyChannels.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, 4096)
+            // By default the epoll transport accepts one connection per pass, whatever the maximum.
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator()
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(MAX_ACCEPTS_PER_PASS))
             // It takes each socket before the bootstrap would, whose child handler stays unused.
             .handler(
                 new ChannelInboundHandlerAdapter() {
