@@ -202,5 +202,39 @@ up to 2 s without one. Spare capacity used and rise of the live p99 in seconds 1
 | 30, 30 ms for up to 600 ms | 5%, +2 | 7%, +2 | 14%, +2 | 5%, +2 |
 
 Every variant breaks the bound of 10 ms in cases that meet it today, and none reaches 85% within 5 s with three receivers. None ran on real TCP, where earlier allowances ran away. So it
-was removed. Subtracting the jitter estimate from the noise restores the bound, but also the collapse. Untried: deciding by whether the delivered rate
-follows the window, which noise does not affect.
+was removed. Subtracting the jitter estimate from the noise restores the bound, but also the collapse.
+
+## Fourth design: follow the delivered rate under noise
+
+Without noise, the third design is unchanged. `NoiseEstimator` looks for delay that backfill cannot have caused: it remains after all
+windows have shrunk by more than it takes to drain such a queue, as in a probe. `RateFollower` then sizes the window as the highest delivered
+rate of the last 1.5 to 3 s, times the path's RTT plus a small queue. A slow round no longer shrinks it.
+
+Simulated at 200 Mbit/s and 40 ms. "Before" has two seeds and seconds 6 to 18; "after" has five seeds and seconds 12 to 28.
+
+| Receivers, noise | Before | After | Rise of the live p99, ms | Seeds at 85% in seconds 4.5 to 6 |
+| --- | --- | --- | --- | --- |
+| 3, 10 ms per packet | 94 to 95% | 94 to 96% | 8 to **11** | 5 |
+| 30, 15 ms per packet | 95 to 96% | 95 to 96% | 8 to 9 | 5 |
+| 3, 6 ms for up to 100 ms | 5 to 24% | 85 to 97% | 8 to **11** | 3 |
+| 3, 15 ms for up to 100 ms | 2 to 5% | 94 to 96% | 7 to 10 | 5 |
+| 30, 15 ms for up to 100 ms | 11 to 29% | 94 to 95% | 7 to **21** | 5 |
+| 3, 30 ms for up to 200 ms | 1% | **82** to 90% | 5 to 9 | 3 |
+| 30, 30 ms for up to 200 ms | 8 to 11% | 86 to 90% | 6 to 9 | 5 |
+| 30, 30 ms for up to 600 ms | 5% | **78** to 88% | 2 to **16** | 5 |
+| 3, 80 ms for up to 200 ms | 0 to 1% | **61 to 66%** | 1 to 8 | 0 |
+| 6, log-normal: median 25 ms, p99 84 | Not run | **69** to 86% | At most 6 | 1 |
+
+Without noise, 18 runs with 30 and 90 receivers gave the same figures as before. The search at the start raises the p99 of the first 4.5 s by up to 74 ms.
+
+| Variant | Why it failed |
+| --- | --- |
+| Hold the window while a delay is within the estimate of unexplained falls | Own oscillations count as noise: +15 to +27 ms in cases that met 10, and noise of 600 ms still collapsed. |
+| A hold time that follows the length of past delays, and undoing spurious decreases | +22 ms without noise. The growth had been reset before the noise was known. |
+| Search again whenever a window falls to a third, or rises by a quarter | One receiver's rate follows its window even on a full link, because it takes from the others. They then search too: +50 to +200 ms for good. **Only a signal that all receivers share is safe.** So the search runs once, and later growth needs rounds with an empty queue. |
+| Rounds just after a probe as samples of the rate | The queue has not refilled, so they overstate it every 2 s: +130 ms with 90 receivers. |
+| A delay that outlasts a decrease counts before the first probe | Receivers that join hold the queue: +90 ms with 90 receivers and no noise. Waiting for a probe costs up to 2 s. |
+| A search ends at the first round with a long delay | One outlier left a window at a tenth of its share. |
+
+**What stands in the way.** A window that fills the link through a delay of N ms makes a queue of N ms when the delay ends. So 85% and +10 ms
+can both be met only up to about 30 ms of noise. Receivers also detect noise at different times, and a late one finds the link full: the slowest got 1 to 98% of the mean rate.

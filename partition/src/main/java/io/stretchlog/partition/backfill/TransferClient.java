@@ -52,6 +52,8 @@ final class TransferClient implements Transfers {
     /** The flow's turn under the operator's cap. Taking turns keeps one from starving another. */
     long capDeadlineNanos = loop.nanoTime();
 
+    final FlowLog log = new FlowLog(loop.nanoTime());
+
     long inFlightBytes;
     boolean isReadTurn;
     boolean hasTimer;
@@ -228,19 +230,29 @@ final class TransferClient implements Transfers {
           if (response == null) {
             transfer.fail();
           } else {
-            boolean isCongested = isDiskCongested.getAsBoolean() || response.getIsDiskCongested();
-            flow.window.addSample(
-                loop.nanoTime(),
-                departure,
-                transport.getRoundTripTime(transfer.getNodeId()).recentNanos(),
-                isCongested);
-            if (areWritesDelayed.getAsBoolean()) {
-              flow.window.restartGrowth(loop.nanoTime());
-            }
+            updateWindow(flow, transfer.getNodeId(), departure, response);
             transfer.receiveSlice(slice, response.getData());
           }
           requestSlices(flow);
         });
+  }
+
+  private void updateWindow(
+      Flow flow, int nodeId, TransferWindow.Departure departure, TransferResponse response) {
+    long nowNanos = loop.nanoTime();
+    boolean isReceiverBusy = isDiskCongested.getAsBoolean();
+    boolean isPaused = areWritesDelayed.getAsBoolean();
+    flow.window.addSample(
+        nowNanos,
+        departure,
+        transport.getRoundTripTime(nodeId).recentNanos(),
+        isReceiverBusy || response.getIsDiskCongested());
+    if (isPaused) {
+      flow.window.restartGrowth(nowNanos);
+    }
+    flow.log.recordSlice(
+        response.getData().size(), isReceiverBusy, response.getIsDiskCongested(), isPaused);
+    flow.log.writeIfDue(nowNanos, nodeId, flow.window);
   }
 
   private void callSource(

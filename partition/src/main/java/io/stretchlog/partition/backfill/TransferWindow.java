@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
  * The bytes that one receiver may have in flight from one source. It grows while the link's queue
  * drains in every round trip, slowly at first and then ever faster, and shrinks when the queue
  * stands for two. All windows on a link see the same queue and apply the same factors, so they add
- * up to just under the spare capacity, however many there are. See journal/backfill-pacing.md.
+ * up to just under the spare capacity, however many there are. While a {@link NoiseEstimator} finds
+ * delays of another cause, a {@link RateFollower} sizes it instead. See journal/backfill-pacing.md.
  */
 final class TransferWindow {
   static final int MIN_SLICE_BYTES = 1 << 10;
@@ -36,8 +37,14 @@ final class TransferWindow {
   /** A larger allowance can overflow the link's queue, whose losses then pass for more jitter. */
   private static final long MAX_JITTER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
+  /** Noise counts from this much above the mean of the target and the allowed delay. */
+  private static final long IGNORED_NOISE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   /** Below 1, so that the window limits the rate: only the window reacts within a round trip. */
   private static final double SPACING_FACTOR = 0.9;
+
+  /** Under noise, the end of a delay would otherwise refill the queue in a burst. */
+  private static final double NOISY_SPACING_FACTOR = 1.05;
 
   // The growth per round. A full link is near after a decrease, so it stays small for some rounds.
   private static final double MIN_GROWTH = 0.004;
@@ -73,9 +80,12 @@ final class TransferWindow {
   private final WindowedMinimum pathRtt = new WindowedMinimum(PATH_RTT_PERIOD_NANOS);
   private final JitterEstimator jitter = new JitterEstimator();
   private final HostDelayDetector host = new HostDelayDetector();
+  private final NoiseEstimator noise = new NoiseEstimator();
+  private final RateFollower follower;
   private double windowBytes;
   private boolean isProbing;
   private long rttNanos;
+  private long pathRttNanos;
 
   /** The smallest RTT since the start of the last finished probe. */
   private long recentMinRttNanos = Long.MAX_VALUE;
@@ -101,6 +111,7 @@ final class TransferWindow {
   // The current round.
   private long roundStartNanos;
   private long roundMinRttNanos = Long.MAX_VALUE;
+  private Departure roundFastestDeparture = new Departure(0, 0, 0, false);
   private int roundSampleCount;
   private long roundMaxInFlightBytes;
   private boolean isRoundDiskCongested;
@@ -110,17 +121,26 @@ final class TransferWindow {
    * The state in which a slice was requested.
    *
    * @param inFlightBytes includes the slice itself
+   * @param limitBytes the limit of {@code inFlightBytes}, which one slice can exceed
    */
-  record Departure(long sentNanos, long inFlightBytes, boolean isProbe) {}
+  record Departure(long sentNanos, long inFlightBytes, double limitBytes, boolean isProbe) {}
 
   /** A {@code targetNanos} of 0 gives a constant window of {@link #MAX_BYTES}. */
   TransferWindow(long targetNanos) {
     this.targetNanos = targetNanos;
+    follower = new RateFollower(targetNanos);
     windowBytes = targetNanos == 0 ? MAX_BYTES : INITIAL_BYTES;
   }
 
   int getBytes() {
     return (int) windowBytes;
+  }
+
+  /** Describes what sizes the window, for the log. */
+  String describeState() {
+    return "window %d KiB, round trip %.1f ms (at best %.1f), noise %.1f ms"
+        .formatted(
+            getBytes() >> 10, rttNanos / 1e6, pathRttNanos / 1e6, noise.getNoiseNanos() / 1e6);
   }
 
   /** Starts or ends a probe at wall-clock {@code nowMillis}, and returns the in-flight limit. */
@@ -154,7 +174,7 @@ final class TransferWindow {
   }
 
   Departure createDeparture(long nowNanos, long inFlightBytes) {
-    return new Departure(nowNanos, inFlightBytes, isProbing);
+    return new Departure(nowNanos, inFlightBytes, getLimitBytes(), isProbing);
   }
 
   /**
@@ -185,6 +205,8 @@ final class TransferWindow {
       windowBytes = Math.min(windowBytes, INITIAL_BYTES);
       growthRoundCount = MAX_GROWTH_ROUND_COUNT;
       previousLinkRttNanos = 0;
+      noise.discardRounds();
+      follower.restart(nowNanos);
       startRound(nowNanos);
     }
   }
@@ -213,7 +235,10 @@ final class TransferWindow {
       jitter.finishSeries();
     }
     // The minimum of a round ignores short stalls and bursts, and keeps the standing queue.
-    roundMinRttNanos = Math.min(roundMinRttNanos, sampleNanos);
+    if (sampleNanos < roundMinRttNanos) {
+      roundMinRttNanos = sampleNanos;
+      roundFastestDeparture = departure;
+    }
     roundMaxInFlightBytes = Math.max(roundMaxInFlightBytes, departure.inFlightBytes());
     isRoundDiskCongested |= isDiskCongested;
     hasRoundProbeSample |= departure.isProbe();
@@ -228,7 +253,7 @@ final class TransferWindow {
       }
       // The window includes a queue. Sending it in less time would refill that queue in a burst.
       spacingRttNanos = Math.max(rttNanos, baseNanos + targetNanos);
-      adjustWindow(baseNanos);
+      finishRound(nowNanos, baseNanos);
       startRound(nowNanos);
     }
   }
@@ -241,8 +266,8 @@ final class TransferWindow {
       probeMinRttNanos = Long.MAX_VALUE;
     }
     recentMinRttNanos = Math.min(recentMinRttNanos, sampleNanos);
-    return Math.min(
-        recentMinRttNanos, pathRtt.addSample(nowNanos, sampleNanos) + MAX_BASE_DRIFT_NANOS);
+    pathRttNanos = pathRtt.addSample(nowNanos, sampleNanos);
+    return Math.min(recentMinRttNanos, pathRttNanos + MAX_BASE_DRIFT_NANOS);
   }
 
   private double getLimitBytes() {
@@ -252,22 +277,47 @@ final class TransferWindow {
         : windowBytes;
   }
 
-  private void adjustWindow(long baseNanos) {
+  private void finishRound(long nowNanos, long baseNanos) {
     double minHostLoadBytes = MIN_HOST_LOAD_BYTES_PER_SECOND * rttNanos / 1e9;
     long linkRttNanos = windowBytes < minHostLoadBytes ? host.getLinkRttNanos(rttNanos) : rttNanos;
     // A stall of an event loop can delay one whole round, but rarely two.
-    long standingRttNanos = Math.min(linkRttNanos, previousLinkRttNanos);
+    Round round =
+        new Round(
+            nowNanos,
+            roundFastestDeparture,
+            linkRttNanos,
+            Math.min(linkRttNanos, previousLinkRttNanos),
+            pathRttNanos,
+            (double) roundMaxInFlightBytes + getSliceBytes(),
+            hasRoundProbeSample);
     previousLinkRttNanos = linkRttNanos;
     long allowedRttNanos = baseNanos + getAllowedDelayNanos();
+    noise.addRound(
+        round, allowedRttNanos, (targetNanos + getAllowedDelayNanos()) / 2 + IGNORED_NOISE_NANOS);
     if (isRoundDiskCongested && windowBytes > minHostLoadBytes) {
       windowBytes = Math.max(minHostLoadBytes, windowBytes * MIN_FACTOR);
-    } else if (standingRttNanos > allowedRttNanos) {
-      decreaseWindow((double) allowedRttNanos / standingRttNanos);
-    } else if (linkRttNanos > allowedRttNanos
-        || (delayedSampleCount >= DELAYED_SAMPLES_TO_HOLD && linkRttNanos == rttNanos)) {
+      noise.discardRounds();
+      follower.restart(nowNanos);
+    } else if (noise.isNoisy()) {
+      windowBytes = follower.resizeWindow(round, windowBytes, noise.getNoiseNanos());
+      // The rate stays even when the noise changes.
+      spacingRttNanos =
+          (long) (NOISY_SPACING_FACTOR * follower.getAllowedRttNanos(round, noise.getNoiseNanos()));
+    } else {
+      follower.addQuietRound(round);
+      followDelay(round, allowedRttNanos);
+    }
+    windowBytes = Math.clamp(windowBytes, MIN_BYTES, MAX_BYTES);
+  }
+
+  private void followDelay(Round round, long allowedRttNanos) {
+    if (round.standingRttNanos() > allowedRttNanos) {
+      decreaseWindow((double) allowedRttNanos / round.standingRttNanos());
+    } else if (round.rttNanos() > allowedRttNanos
+        || (delayedSampleCount >= DELAYED_SAMPLES_TO_HOLD && round.rttNanos() == rttNanos)) {
       undoLastIncrease();
     } else if (!hasRoundProbeSample) {
-      increaseWindow((double) allowedRttNanos / linkRttNanos);
+      increaseWindow((double) allowedRttNanos / round.rttNanos(), round.usedBytes());
     }
     if (!hasRoundProbeSample) {
       // This term favors small windows, which makes the shares of competing receivers converge.
@@ -276,7 +326,6 @@ final class TransferWindow {
       windowBytes +=
           Math.sqrt(Math.min(windowBytes, (double) roundMaxInFlightBytes)) * jitterWeight;
     }
-    windowBytes = Math.clamp(windowBytes, MIN_BYTES, MAX_BYTES);
   }
 
   private void decreaseWindow(double rttRatio) {
@@ -291,7 +340,7 @@ final class TransferWindow {
     lastIncreaseFactor = 1;
   }
 
-  private void increaseWindow(double rttRatio) {
+  private void increaseWindow(double rttRatio, double usedBytes) {
     growthRoundCount = Math.min(growthRoundCount + 1, MAX_GROWTH_ROUND_COUNT);
     double doublingCount =
         (double) Math.max(0, growthRoundCount - SLOW_GROWTH_ROUND_COUNT)
@@ -302,7 +351,6 @@ final class TransferWindow {
             Math.max(
                 MIN_GROWTH * StrictMath.pow(2, doublingCount), HEADROOM_GAIN * (rttRatio - 1)));
     // The samples describe what was in flight one increase ago. An unused window does not grow.
-    double usedBytes = (double) roundMaxInFlightBytes + getSliceBytes();
     lastIncreaseFactor = Math.clamp(usedBytes * (1 + 2 * growth) / windowBytes, 1, 1 + growth);
     windowBytes *= lastIncreaseFactor;
   }

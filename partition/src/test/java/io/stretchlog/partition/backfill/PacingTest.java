@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.partition.backfill.SharedLinkSimulation.Measurement;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PacingTest {
   private static final long LINK_BYTES_PER_SECOND = 400 * 125_000;
@@ -63,16 +65,50 @@ class PacingTest {
     assertThat(busy.liveP99Millis() - idle.liveP99Millis()).isLessThan(10);
   }
 
-  /** A known issue: this test fails once such a delay no longer passes for a queue. */
+  @ParameterizedTest
+  @CsvSource({"3, 15, 100", "30, 30, 200", "30, 30, 600"})
+  void delayThatVariesWhateverTheLoadDoesNotThrottleBackfill(
+      int pairCount, int maxMillis, int maxDurationMillis) {
+    var simulation =
+        new SharedLinkSimulation(
+            1, pairCount, LINK_BYTES_PER_SECOND / 2, 40, BackfillConfig.DEFAULT);
+    simulation.varyRoundTrip(40, maxMillis, maxDurationMillis);
+    Measurement idle = simulation.measureFor(10_000);
+    simulation.startBackfill(0);
+    simulation.measureFor(4_500);
+
+    assertThat(simulation.measureFor(7_500).spareFraction()).isGreaterThan(0.85);
+    assertTargetsMet(idle, simulation.measureFor(16_000));
+  }
+
   @Test
-  void knownIssueSlowlyVaryingDelayStillThrottlesBackfill() {
+  void underNoiseBackfillFollowsChangesOfTheCapacity() {
     var simulation =
         new SharedLinkSimulation(1, 3, LINK_BYTES_PER_SECOND / 2, 40, BackfillConfig.DEFAULT);
     simulation.varyRoundTrip(40, 15, 100);
+    Measurement idle = simulation.measureFor(3_000);
     simulation.startBackfill(0);
-    simulation.measureFor(5_000);
+    simulation.measureFor(8_000);
 
-    assertThat(simulation.measureFor(5_000).spareFraction()).isBetween(0.001, 0.2);
+    simulation.setLinkBytesPerSecond(LINK_BYTES_PER_SECOND * 35 / 100);
+    simulation.measureFor(8_000);
+    assertTargetsMet(idle, simulation.measureFor(6_000));
+
+    simulation.setLinkBytesPerSecond(LINK_BYTES_PER_SECOND * 65 / 100);
+    simulation.measureFor(8_000);
+    assertTargetsMet(idle, simulation.measureFor(6_000));
+  }
+
+  @Test
+  void aLastingRiseOfTheRoundTripDoesNotThrottleBackfill() {
+    var simulation =
+        new SharedLinkSimulation(1, 3, LINK_BYTES_PER_SECOND / 2, 40, BackfillConfig.DEFAULT);
+    simulation.startBackfill(0);
+    simulation.measureFor(4_000);
+    simulation.varyRoundTrip(60, 1, 100);
+    simulation.measureFor(25_000);
+
+    assertThat(simulation.measureFor(10_000).spareFraction()).isGreaterThan(0.85);
   }
 
   @Test
