@@ -63,3 +63,15 @@ of the spare capacity once it had reached it.
 - Ninety brokers with default JVM options saturated a 32-core machine, and the run did not finish in 330 s. On 93
   machines of one core, which were 80 to 100% busy without load, the topics could not be created. So `shared-link` is unmeasured,
   and one backfill budget per link was not built.
+
+## A backlog on noisy machines
+
+In the sixth full-size run, 29 of the 30 returned gateways ended their backlog while their producers were elsewhere. The other one then got its live rate of 6 MB/s,
+admitted 0.7 MB/s for 20 s and 0.05 to 0.3 MB/s for 80 s, and its producers waited for minutes. Its writes took 110 ms and its links were not full. Both causes are inferred from its metrics, and each has a test that fails without its fix.
+
+| Cause | Change |
+| --- | --- |
+| The pacer ignored the median of the rise at its minimum rate. The other regions' latency had a median of 100 ms and a p99 of 300 to 550, and the rate falls faster than it grows, so the upper half kept it at the minimum. | It ignores the 90th percentile. Later periods lower that estimate. |
+| Once requests waited for longer than their timeout, closed connections stayed in the window's queue. With client loops, each held the tokens for a round trip to its loop, so the rate fell below its minimum, and more clients timed out. | A closed connection's turn is skipped. |
+
+Not built: a baseline from the reporting gateways' own history. The outage has changed their load, so that history is not the baseline.

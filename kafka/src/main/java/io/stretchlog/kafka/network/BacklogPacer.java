@@ -35,9 +35,13 @@ final class BacklogPacer {
   /** Longer than the return itself delays other regions' writes. */
   private static final int UNRELATED_RISE_INTERVAL_COUNT = 200;
 
+  /** The rate falls faster than it grows, so a lower quantile of noise would keep it down. */
+  private static final double UNRELATED_RISE_QUANTILE = 0.9;
+
   private final double minBytesPerSecond;
   private final double initialBytesPerSecond;
-  private final IntArrayList risesAtMinimum = new IntArrayList();
+  private final IntArrayList recentRises = new IntArrayList();
+  private boolean wasLowRate;
   private double capacityBytesPerSecond;
   private double usedBytesPerSecond;
   private double growth = MAX_GROWTH;
@@ -87,19 +91,26 @@ final class BacklogPacer {
   }
 
   /**
-   * A rise that persists at the minimum rate has another cause, such as noisy machines. Yielding to
-   * it would hold the gateway below its live rate, so that its backlog never ended.
+   * A rise that occurs at the lowest rates too has another cause, such as noisy machines. Yielding
+   * to it would hold the gateway below its live rate, so that its backlog never ended. Other rates
+   * can only add to it, so they only lower the estimate.
    */
   private void updateUnrelatedRise(int reportedRiseMillis) {
-    if (getBytesPerSecond() >= initialBytesPerSecond) {
-      risesAtMinimum.clear();
-    } else if (isAtMinimum()) {
-      risesAtMinimum.addInt(reportedRiseMillis);
+    boolean isLowRate = capacityBytesPerSecond <= initialBytesPerSecond;
+    if (isLowRate != wasLowRate) {
+      recentRises.clear();
+      wasLowRate = isLowRate;
     }
-    if (risesAtMinimum.size() == UNRELATED_RISE_INTERVAL_COUNT) {
-      risesAtMinimum.sort(null);
-      unrelatedRiseMillis = risesAtMinimum.getInt(UNRELATED_RISE_INTERVAL_COUNT / 2);
-      risesAtMinimum.clear();
+    recentRises.addInt(reportedRiseMillis);
+    if (recentRises.size() == UNRELATED_RISE_INTERVAL_COUNT) {
+      recentRises.sort(null);
+      int highRiseMillis =
+          recentRises.getInt((int) (UNRELATED_RISE_QUANTILE * UNRELATED_RISE_INTERVAL_COUNT));
+      unrelatedRiseMillis =
+          isLowRate
+              ? highRiseMillis
+              : Math.min(unrelatedRiseMillis, (unrelatedRiseMillis + highRiseMillis) / 2);
+      recentRises.clear();
     }
   }
 }

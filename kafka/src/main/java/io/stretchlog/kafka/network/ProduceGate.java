@@ -32,7 +32,8 @@ final class ProduceGate {
     flow =
         listener
             .getProduceWindow()
-            .createFlow(context.link(), connection::advance, this::sumTurnBytes);
+            .createFlow(
+                context.link(), connection::advance, this::sumTurnBytes, connection::isSocketOpen);
   }
 
   /** Returns whether {@code produce} may start. If not, the connection is advanced later. */

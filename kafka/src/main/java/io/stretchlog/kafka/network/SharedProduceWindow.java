@@ -2,6 +2,7 @@ package io.stretchlog.kafka.network;
 
 import io.stretchlog.kafka.loop.CoreLink;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /**
@@ -27,9 +28,10 @@ final class SharedProduceWindow {
    *
    * @param onTurn should repeat the refused acquisition
    * @param turnBytes the size of the requests that the connection would start in one turn
+   * @param isOpen whether the connection can still use a turn; called on the core loop
    */
-  Flow createFlow(CoreLink link, Runnable onTurn, IntSupplier turnBytes) {
-    return new Flow(link, onTurn, turnBytes);
+  Flow createFlow(CoreLink link, Runnable onTurn, IntSupplier turnBytes, BooleanSupplier isOpen) {
+    return new Flow(link, onTurn, turnBytes, isOpen);
   }
 
   private void publishOpenBytes() {
@@ -41,6 +43,7 @@ final class SharedProduceWindow {
     private final CoreLink link;
     private final Runnable onTurn;
     private final IntSupplier turnBytes;
+    private final BooleanSupplier isOpen;
     private final ProduceWindow.Flow coreFlow;
 
     /** What the core loop has charged for the present turn, and no request has used yet. */
@@ -51,7 +54,8 @@ final class SharedProduceWindow {
     /** Confined to the core loop. */
     private int requestedBytes;
 
-    private Flow(CoreLink link, Runnable onTurn, IntSupplier turnBytes) {
+    private Flow(CoreLink link, Runnable onTurn, IntSupplier turnBytes, BooleanSupplier isOpen) {
+      this.isOpen = isOpen;
       this.link = link;
       this.onTurn = onTurn;
       this.turnBytes = turnBytes;
@@ -93,7 +97,9 @@ final class SharedProduceWindow {
 
     private void acquireOnCore() {
       int bytes = requestedBytes;
-      if (coreFlow.tryAcquireBytes(bytes)) {
+      // A grant to a closed connection would hold the tokens until its refund arrives. Under a low
+      // rate, clients time out faster than such round trips complete.
+      if (isOpen.getAsBoolean() && coreFlow.tryAcquireBytes(bytes)) {
         link.runOnClientLoop(() -> useGrant(bytes));
       }
       publishOpenBytes();

@@ -106,6 +106,26 @@ class BacklogPriorityTest {
     assertThat(drainBacklog(300)).isGreaterThan(8);
   }
 
+  @Test
+  void aBacklogEndsAlthoughTheOtherRegionsLatencyHasALongTail() {
+    startLiveTraffic(1);
+    scheduleLongTailedNoise();
+    simulation.scheduler.runForMillis(20_000);
+    disconnectFor(3_000);
+    scheduleLiveRequest(returning, 6);
+
+    simulation.scheduler.runForMillis(45_000);
+    assertThat(returning.congestion.hasBacklog()).isFalse();
+  }
+
+  /** As on machines that are short of CPU: the median is 50 ms, and the p99 is 320 ms. */
+  private void scheduleLongTailedNoise() {
+    for (Gateway gateway : survivors) {
+      gateway.responseDelayMillis = (long) (50 * Math.exp(0.8 * loop.getRandom().nextGaussian()));
+    }
+    loop.scheduleMillis(loop.getRandom().nextInt(50, 400), this::scheduleLongTailedNoise);
+  }
+
   private void scheduleLatencyNoise() {
     int delayMillis = loop.getRandom().nextInt(30, 90);
     survivors.forEach(gateway -> gateway.responseDelayMillis = delayMillis);

@@ -3,16 +3,20 @@ package io.stretchlog.kafka.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.health.LinkLoad;
+import io.stretchlog.kafka.loop.CoreLink;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.SimulatedLoop;
 import io.stretchlog.transport.SimulatedScheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class ProduceWindowTest {
   private final SimulatedScheduler scheduler = new SimulatedScheduler(1);
+  private final EventLoop loop = scheduler.createLoop();
   private ProduceWindow window = createWindow(1_000, 0);
   private final List<ProduceWindow.Admission> admissions = new ArrayList<>();
   private final List<Integer> admittedSizes = new ArrayList<>();
@@ -38,7 +42,6 @@ class ProduceWindowTest {
   }
 
   private ProduceWindow createWindow(long baseBytes, double minBytesPerSecond) {
-    EventLoop loop = scheduler.createLoop();
     var congestion =
         new CongestionMonitor(
             loop,
@@ -64,6 +67,38 @@ class ProduceWindowTest {
     }
     scheduler.runForMillis(10_000);
     assertThat(admittedSizes).hasSizeBetween(48, 52);
+  }
+
+  @Test
+  void closedConnectionsDoNotDelayTheTurnOfAnOpenOne() {
+    window = createWindow(1_000, 100_000);
+    new Sender(1_000).sendRequest();
+    SimulatedLoop clientLoop = scheduler.createLoop();
+    var link = new CoreLink(loop, clientLoop);
+    var sharedWindow = new SharedProduceWindow(window);
+    var areOthersOpen = new AtomicBoolean(true);
+    var hasTurn = new AtomicBoolean();
+    // A round trip to a busy client loop takes 20 ms.
+    Runnable delayClientLoop =
+        () -> {
+          clientLoop.pauseThread();
+          scheduler.scheduleMillis(20, clientLoop::resume);
+        };
+    clientLoop.execute(() -> {
+      for (int i = 0; i < 100; i++) {
+        sharedWindow
+            .createFlow(link, delayClientLoop, () -> 0, areOthersOpen::get)
+            .tryAcquireBytes(9_000);
+      }
+      sharedWindow
+          .createFlow(link, () -> hasTurn.set(true), () -> 0, () -> true)
+          .tryAcquireBytes(10_000);
+    });
+    scheduler.runForMillis(1);
+    areOthersOpen.set(false);
+    scheduler.runForMillis(300);
+
+    assertThat(hasTurn).isTrue();
   }
 
   /** Uses the default limits, and requests that are never answered. */
