@@ -24,3 +24,9 @@ Only the last was built.
 - The coordinator library has one clock for stamping and for expiry. It gets the stamping time, and its expiry timer waits until two connected regions confirm that.
 - While only nodes of `6a85a4c` are connected, the local clock decides, as it did. Otherwise the first upgraded region's leaders would stop retention until a second region upgraded. That [lost records](bugs/clock-beside-previous-release.md), and was reversed.
 - Retention now waits for a slow clock while the third region is down. That costs disk, not records.
+
+## After a pause
+
+A broker that resumed after 8 s took its peers' last heartbeats for their present clocks. Both votes were then 8 s early, and outvoted the correct local clock. A tester found it through
+transactions that were aborted too soon. Adding each heartbeat's age would not do, because those that waited in the socket arrive after the pause. So a vote is now extrapolated from the last heartbeat
+whose round trip was under 2.5 s. The time for deleting data still uses the reported values, for which early is the safe side.

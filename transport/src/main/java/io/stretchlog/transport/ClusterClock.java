@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 
 /**
  * Wall-clock time that the wrong clocks of one region cannot move. Each region has one vote: this
@@ -164,9 +165,9 @@ public final class ClusterClock implements AgreedTime {
     long monotonicMillis = NANOSECONDS.toMillis(loop.nanoTime());
     if (loop.inEventLoop() && monotonicMillis >= nextRefreshMillis) {
       nextRefreshMillis = monotonicMillis + REFRESH_INTERVAL_MILLIS;
-      Map<String, Long> clocksByRegion = readRegionClocks();
-      clocksByRegion.forEach(
-          (region, millis) -> offsetsByRegion.put(region, millis - monotonicMillis));
+      Map<String, Long> clocksByRegion = readRegionMedians(transport::getPeerClockMillis);
+      readRegionMedians(transport::estimatePeerClockMillis)
+          .forEach((region, millis) -> offsetsByRegion.put(region, millis - monotonicMillis));
       if (!clocksByRegion.isEmpty() && !restoredSkewsByRegion.isEmpty()) {
         applyRestoredSkews(clocksByRegion, monotonicMillis);
       }
@@ -175,14 +176,16 @@ public final class ClusterClock implements AgreedTime {
     return monotonicMillis;
   }
 
-  private Map<String, Long> readRegionClocks() {
+  private Map<String, Long> readRegionMedians(IntToLongFunction readPeerMillis) {
     Map<String, List<Long>> peerClocksByRegion = new HashMap<>();
     for (NodeInfo peer : transport.getPeers()) {
       if (!peer.region().equals(transport.getLocalNode().region())) {
         long millis = transport.getPeerClockMillis(peer.nodeId());
         // The upper bound keeps sums from overflowing.
         if (millis > 0 && millis < Long.MAX_VALUE / 2) {
-          peerClocksByRegion.computeIfAbsent(peer.region(), _ -> new ArrayList<>()).add(millis);
+          peerClocksByRegion
+              .computeIfAbsent(peer.region(), _ -> new ArrayList<>())
+              .add(readPeerMillis.applyAsLong(peer.nodeId()));
         }
       }
     }

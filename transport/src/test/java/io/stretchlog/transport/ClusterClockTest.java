@@ -52,6 +52,20 @@ class ClusterClockTest {
     assertThat(clock.isTimeAgreed()).isFalse();
   }
 
+  @Test
+  void heartbeatsFromBeforeAPauseDoNotSetTheTimeBack() {
+    clock.keepRefreshed();
+    mesh.scheduler.runForMillis(1_000);
+    mesh.nodes[0].pause();
+    mesh.scheduler.runForMillis(8_000);
+    mesh.nodes[0].resume();
+
+    for (int step = 0; step < 200; step++) {
+      assertIsCurrent(clock.getTimeMillis());
+      mesh.scheduler.runForMillis(10);
+    }
+  }
+
   private void killRegion(int regionIndex) {
     mesh.nodes[regionIndex].getLoop().kill();
     mesh.nodes[regionIndex + 3].getLoop().kill();

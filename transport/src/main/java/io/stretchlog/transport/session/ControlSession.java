@@ -2,6 +2,7 @@ package io.stretchlog.transport.session;
 
 import com.google.protobuf.ByteString;
 import io.stretchlog.transport.Channel;
+import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.PeerInterest;
 import io.stretchlog.transport.SessionOptions;
 import io.stretchlog.transport.proto.Heartbeat;
@@ -213,7 +214,6 @@ final class ControlSession implements Link.Listener {
       return;
     }
     newestHeartbeat = heartbeat;
-    state.peerClockMillis = heartbeat.getWallClockMillis();
     newestArrivalNanos = context.controlLoop().nanoTime();
     peerSentCounts[Channel.LIVE.ordinal()] = heartbeat.getLiveSentCount();
     peerSentCounts[Channel.BULK.ordinal()] = heartbeat.getBulkSentCount();
@@ -221,6 +221,13 @@ final class ControlSession implements Link.Listener {
     if (heartbeat.hasEchoNanos() && sample > 0) {
       state.roundTripTime = estimator.addSample(sample);
     }
+    // A heartbeat that has waited in the socket, as during a pause, shows a clock of the past.
+    if (state.peerClockMillis == ClusterClock.UNKNOWN
+        || (heartbeat.hasEchoNanos() && sample < toNanos(ClusterClock.TOLERANCE_MILLIS / 2))) {
+      state.peerClockOffsetMillis =
+          heartbeat.getWallClockMillis() - TimeUnit.NANOSECONDS.toMillis(newestArrivalNanos);
+    }
+    state.peerClockMillis = heartbeat.getWallClockMillis();
     PeerStatus status = new PeerStatus(heartbeat.getFlags(), heartbeat.getHealthReport());
     if (!status.equals(peerStatus)) {
       peerStatus = status;

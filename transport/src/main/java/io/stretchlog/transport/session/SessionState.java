@@ -36,6 +36,9 @@ final class SessionState {
   volatile boolean hasTimedOut;
   volatile long peerClockMillis = ClusterClock.UNKNOWN;
 
+  /** The peer's wall clock minus the control loop's monotonic clock. */
+  volatile long peerClockOffsetMillis;
+
   SessionState(long id, NodeInfo peer, @Nullable Route dialedRoute, boolean relayed) {
     this.id = id;
     this.peer = peer;
