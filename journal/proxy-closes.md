@@ -31,9 +31,22 @@ An earlier close after 9.6 s was reverted, because @platformatic/kafka once need
 
 So a route without the PROXY protocol has no backups, and the chart's bootstrap Service has its own listener.
 
-## The late close was withdrawn
+## The consumer that read nothing
 
-In one of several runs of `GatewayChangeTest`, a kafka-python consumer read nothing for 171 s after the close at 10.2 s. Its log ends with `CommitFailedError`:
-its default session timeout is 10 s, so it presumably lost its membership while its heartbeats waited at the silent broker. Closing after 1.3 s with the rest of this design
-failed too: sarama's producer gave up while the backups refused its writes. So `481529c5` is reverted as a whole, and both rows are open again. One close time cannot
-serve both needs. Either the proxy keeps only the pinned connections, or the coordinator keeps members whose gateway is silent until the close.
+The late close was withdrawn once (`2589f25c`), because in one run of `GatewayChangeTest` a kafka-python consumer seemed to read nothing for 171 s.
+Its log ended with `CommitFailedError`. The first guess was a deadlock between that library's two locks. Thread dumps refuted it: no consumer ever hung.
+
+| Trace, with one default kafka-python consumer per group | Result |
+| --- | --- |
+| 24 groups with committed offsets; each of three brokers paused for 27 s | 22 of the 72 sessions ended at 10 s. Those consumers joined again, waited 3 s for the first rebalance, and read their last 5 s again. The others waited 10.8 s. |
+| 40 groups; a pause 2 to 8 s after their start | 9 sessions ended, and all 9 consumers skipped records. |
+
+A consumer that loses its session before its first commit starts again at the latest offset. The test's consumer was that young, so it
+skipped some values, and the test waited for them until its timeout.
+
+| Option | Finding |
+| --- | --- |
+| Close after 1.3 s, with the rest of the design | sarama's producer gave up while the backups refused its writes. |
+| The proxy keeps only the pinned connections | Not built. HAProxy chooses a connection's server before the first request, and TLS hides the requests. A second port for coordinators would still leave a client that has one connection per broker. |
+| Extend only the sessions of the shard's gateway | A member stays at a substitute gateway after a failover, and the coordinator does not know its broker. |
+| **At the report of a silent broker, extend every session of its region to 14 s from then** | Chosen. A heartbeat ends the extension, and a second report does not renew it, so a flapping broker cannot keep a dead member. It delays the takeover from a dead member only if its session timeout is under 15 s. |

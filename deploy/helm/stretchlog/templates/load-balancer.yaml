@@ -3,6 +3,7 @@
 {{- $firstId := include "stretchlog.firstBrokerId" . | int }}
 {{- $indexes := until $routeCount }}
 {{- $firstPort := 10000 }}
+{{- $bootstrapPort := 9092 }}
 {{- $brokerPorts := "9092,9080" }}
 {{- if .Values.loadBalancer.proxyProtocol }}
 {{- if not .Values.brokers.proxyCidrs }}
@@ -36,6 +37,7 @@ spec:
           args:
             - /etc/haproxy/haproxy.cfg
             - --follow-dns
+            - --bootstrap-listener=0.0.0.0:{{ $bootstrapPort }}
             {{- range $indexes }}
             - --route=0.0.0.0:{{ add $firstPort . }},stretchlog-broker-{{ add $firstId . }}.stretchlog.{{ $.Release.Namespace }}.svc.{{ $.Values.loadBalancer.clusterDomain }}:{{ $brokerPorts }}
             {{- end }}
@@ -50,8 +52,7 @@ spec:
           image: {{ quote .Values.loadBalancer.image }}
           command: [haproxy, -db, -n, {{ int .Values.loadBalancer.maxConnections | quote }}, -f, /etc/haproxy/haproxy.cfg]
           ports:
-            # The bootstrap Service uses the first listener, which fails over like the others.
-            - {name: client, containerPort: {{ $firstPort }}}
+            - {name: client, containerPort: {{ $bootstrapPort }}}
           readinessProbe:
             tcpSocket: {port: client}
             periodSeconds: 2

@@ -33,8 +33,11 @@ public interface Connection {
     return false;
   }
 
-  /** Returns whether this connection came through the {@code proxy_listener}. */
-  default boolean isProxied() {
+  /**
+   * Returns whether a proxy has passed this connection here because the addressed broker is down.
+   * The proxy closes it without notice when that broker returns.
+   */
+  default boolean isProxyFallback() {
     return false;
   }
 
