@@ -65,9 +65,3 @@ the planted bug `cumulative-success-after-abort` fails 4, and `stamp-for-first-b
 transaction returned to the abandoned batches' topic. The simulated KafkaJS does not repartition.
 
 With transactions enabled and the default loops, `system-tests/exactly-once/run` gave exact output for all seven applications.
-
-## Still refused
-
-No independent tester has attacked these rules, so brokers refuse transactions unless `JAVA_TOOL_OPTIONS` has
-`-Dstretchlog.transactions=true`. To enable them, revert the commit "Refuse transactions until aborted sequences are safe", and keep
-its scripts.

@@ -222,6 +222,14 @@ groups:
           summary: 'Produce p99 in region {{ $labels.region }} is above 250 ms'
           description: 'Compare the WAL latency, the round trips and the CPU on the dashboard.'
 
+      - alert: StretchlogTransactionOpen
+        expr: max by (topic) (stretchlog_oldest_transaction_age_seconds) > 300
+        labels:
+          severity: warning
+        annotations:
+          summary: 'A transaction on topic {{ $labels.topic }} has been open for over 5 minutes'
+          description: 'Consumers with read_committed wait for it. Restart its application. See docs/transactions.md.'
+
       - alert: StretchlogElectionsRecurring
         expr: >-
           sum by (region) (rate(stretchlog_elections_won_total[2m])) > 0

@@ -311,6 +311,21 @@ tests:
               summary: 'Node 1 needs more than 100 ms for a WAL write at p99'
               description: 'Its disk is overloaded or failing.'
 
+  - name: StretchlogTransactionOpen
+    interval: 1m
+    input_series:
+      - series: stretchlog_oldest_transaction_age_seconds{role="broker",region="a",node_id="1",topic="orders"}
+        values: 0+60x10
+    alert_rule_test:
+      - { alertname: StretchlogTransactionOpen, eval_time: 5m, exp_alerts: [] }
+      - alertname: StretchlogTransactionOpen
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: "warning", topic: "orders" }
+            exp_annotations:
+              summary: 'A transaction on topic orders has been open for over 5 minutes'
+              description: 'Consumers with read_committed wait for it. Restart its application. See docs/transactions.md.'
+
   - name: StretchlogBackfillStalled
     interval: 10s
     input_series:

@@ -32,12 +32,6 @@ public final class JavaClient {
         consumeValues(config, topic);
       }
       case "seek" -> printValueAt(config, topic, Long.parseLong(arguments[3]));
-      case "transact" -> {
-        config.put("transactional.id", topic);
-        try (var producer = createProducer(config)) {
-          producer.initTransactions();
-        }
-      }
       default -> throw new IllegalArgumentException("unknown command " + arguments[0]);
     }
   }

@@ -47,14 +47,22 @@ def print_value_at(config, topic, offset):
     consumer.close()
 
 
-def start_transactions(config, topic):
-    Producer({**config, "transactional.id": topic}).init_transactions(120)
+def run_transactions(config, topic, transactional_id):
+    producer = Producer({**config, "transactional.id": transactional_id})
+    producer.init_transactions(120)
+    producer.begin_transaction()
+    producer.produce(topic, "aborted")
+    producer.flush(120)
+    producer.abort_transaction(120)
+    producer.begin_transaction()
+    producer.produce(topic, transactional_id)
+    producer.commit_transaction(120)
 
 
 COMMANDS = {
     "produce": produce_lines,
     "consume": consume_values,
     "seek": print_value_at,
-    "transact": start_transactions,
+    "transact": run_transactions,
 }
 COMMANDS[sys.argv[1]]({"bootstrap.servers": sys.argv[2]}, *sys.argv[3:])

@@ -44,16 +44,23 @@ async function printValueAt() {
   consumer.seek({ topic, partition: 0, offset });
 }
 
-async function startTransaction() {
-  const producer = kafka.producer({ transactionalId: topic });
+async function runTransactions() {
+  const transactionalId = process.argv.at(-1);
+  const producer = kafka.producer({ transactionalId });
   await producer.connect();
-  await producer.transaction();
+  const aborted = await producer.transaction();
+  await aborted.send({ topic, messages: [{ value: "aborted" }] });
+  await aborted.abort();
+  const committed = await producer.transaction();
+  await committed.send({ topic, messages: [{ value: transactionalId }] });
+  await committed.commit();
+  await producer.disconnect();
 }
 
 const commands = {
   produce: produceLines,
   consume: consumeValues,
   seek: printValueAt,
-  transact: startTransaction,
+  transact: runTransactions,
 };
 commands[command]();

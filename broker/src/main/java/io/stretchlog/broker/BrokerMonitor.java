@@ -84,6 +84,15 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
         node.getAgent().getMetadata().getImage().getVersion());
     writeClients(writer, kafka.getStats());
     writeGroups(writer, groups.getStats());
+    groups
+        .measureTransactionAges()
+        .forEach((topic, ageMillis) ->
+            writer.addGauge(
+                "oldest_transaction_age_seconds",
+                "Age of the oldest unfinished transaction on a topic that is coordinated here.",
+                ageMillis / 1000.0,
+                "topic",
+                topic));
     PartitionStats partitions = node.getPartitionNode().getStats();
     writePartitions(writer, partitions);
     BucketReport.writeMetrics(writer, partitions.remote());

@@ -1,6 +1,5 @@
 package io.stretchlog.coordinator;
 
-import io.stretchlog.coordinator.transaction.TransactionClient;
 import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
@@ -65,9 +64,7 @@ final class FindCoordinatorHandler implements RequestHandler {
           client.getVersion() >= FindCoordinatorRequest.MIN_BATCHED_VERSION
               ? Errors.UNSUPPORTED_VERSION
               : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
-          TransactionClient.isSwitchedOn()
-              ? "Transactions need feature level 2: run `stretchlog upgrade finalize`"
-              : "Stretchlog does not support transactions: remove transactional.id");
+          "Transactions need feature level 2: run `stretchlog upgrade finalize`");
     }
     if (!isTransaction && keyType != CoordinatorType.GROUP.id()) {
       return createError(

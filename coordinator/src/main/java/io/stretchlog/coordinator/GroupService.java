@@ -157,9 +157,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     registry.register(ApiKeys.LIST_GROUPS, admin::listGroups);
     registry.register(ApiKeys.DELETE_GROUPS, admin::deleteGroups);
     registry.register(ApiKeys.OFFSET_DELETE, admin::deleteOffsets);
-    if (TransactionClient.isSwitchedOn()) {
-      registerTransactionHandlers(registry);
-    }
+    registerTransactionHandlers(registry);
   }
 
   /** They are advertised at every feature level, because clients cache the versions. */

@@ -30,7 +30,7 @@ record TransactionGateway(EventLoop loop, GroupGateway groups, TransactionClient
     if (!isValidId(transactionalId)) {
       return Errors.INVALID_REQUEST;
     }
-    // Without transactions, this is the one error that every client treats as fatal.
+    // Below feature level 2, this is the one error that every client treats as fatal.
     if (!coordinator.isEnabled()
         || !client.isAuthorized(operation, ResourceType.TRANSACTIONAL_ID, transactionalId)) {
       return Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;

@@ -55,10 +55,6 @@ final class GroupCluster {
   static final int BROKER_COUNT = 6;
   private static final int SHARD_COUNT = 3;
 
-  static {
-    System.setProperty("stretchlog.transactions", "true");
-  }
-
   /** One broker process. */
   record Broker(
       SimulatedNode node,

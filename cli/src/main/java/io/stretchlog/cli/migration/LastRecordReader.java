@@ -16,12 +16,14 @@ import org.apache.kafka.common.errors.TimeoutException;
 
 /** Reads the last record of partitions. */
 final class LastRecordReader {
+  record LastRecord(long offset, Fingerprint fingerprint) {}
+
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
   private static final int WINDOW_GROWTH_FACTOR = 16;
 
   private final Consumer<byte[], byte[]> consumer;
   private final Duration timeout;
-  private final Map<TopicPartition, Fingerprint> fingerprints = new HashMap<>();
+  private final Map<TopicPartition, LastRecord> lastRecords = new HashMap<>();
 
   private LastRecordReader(Consumer<byte[], byte[]> consumer, Duration timeout) {
     this.consumer = consumer;
@@ -33,7 +35,7 @@ final class LastRecordReader {
    *
    * @throws TimeoutException if no partition is completed within {@code timeout}
    */
-  static Map<TopicPartition, Fingerprint> readLastRecords(
+  static Map<TopicPartition, LastRecord> readLastRecords(
       Consumer<byte[], byte[]> consumer, Collection<TopicPartition> partitions, Duration timeout) {
     LastRecordReader reader = new LastRecordReader(consumer, timeout);
     Map<TopicPartition, Long> startOffsets = consumer.beginningOffsets(partitions);
@@ -43,14 +45,14 @@ final class LastRecordReader {
       Map<TopicPartition, Long> firstOffsets = new HashMap<>();
       for (var end : endOffsets.entrySet()) {
         long startOffset = startOffsets.getOrDefault(end.getKey(), 0L);
-        if (end.getValue() > startOffset && !reader.fingerprints.containsKey(end.getKey())) {
+        if (end.getValue() > startOffset && !reader.lastRecords.containsKey(end.getKey())) {
           firstOffsets.put(end.getKey(), Math.max(startOffset, end.getValue() - window));
         }
       }
       reader.readRanges(firstOffsets, endOffsets);
       endOffsets = firstOffsets;
     }
-    return reader.fingerprints;
+    return reader.lastRecords;
   }
 
   private void readRanges(
@@ -62,8 +64,9 @@ final class LastRecordReader {
     long progressNanos = System.nanoTime();
     while (!remaining.isEmpty()) {
       for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
-        fingerprints.put(
-            new TopicPartition(record.topic(), record.partition()), computeFingerprint(record));
+        lastRecords.put(
+            new TopicPartition(record.topic(), record.partition()),
+            new LastRecord(record.offset(), computeFingerprint(record)));
       }
       List<TopicPartition> completed =
           remaining.stream()

@@ -219,10 +219,10 @@ public final class MigrationCheck {
   private void checkTransactions() throws ExecutionException, InterruptedException {
     for (var transaction : source.listTransactions().all().get()) {
       findings.addFinding(
-          BLOCKER,
+          DIFFERENCE,
           "transactional id",
           transaction.transactionalId(),
-          "transactions are not supported");
+          "transactional ids are not copied: end their transactions before the switch");
     }
   }
 

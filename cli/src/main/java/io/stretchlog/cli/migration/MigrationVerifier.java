@@ -2,6 +2,7 @@ package io.stretchlog.cli.migration;
 
 import static io.stretchlog.cli.migration.Finding.Severity.BLOCKER;
 
+import io.stretchlog.cli.migration.LastRecordReader.LastRecord;
 import io.stretchlog.cli.migration.MigrationCheck.Report;
 import io.stretchlog.metadata.TopicConfigKey;
 import java.time.Duration;
@@ -57,6 +58,9 @@ public final class MigrationVerifier {
 
   /** Of each complete partition's last committed record in Kafka, which markers can follow. */
   private final Map<TopicPartition, Long> lastRecordOffsets = new HashMap<>();
+
+  /** The offset after each copy's last committed record. Markers can follow it there too. */
+  private final Map<TopicPartition, Long> copiedEndOffsets = new HashMap<>();
 
   /** Of the consumers, only {@code uncommittedSource} has {@code read_uncommitted}. */
   public MigrationVerifier(
@@ -168,13 +172,17 @@ public final class MigrationVerifier {
 
   /** Finds a copy that is behind or has stopped, without reading all of it. */
   private void compareLastRecords() {
-    Map<TopicPartition, Fingerprint> originals =
+    Map<TopicPartition, LastRecord> originals =
         LastRecordReader.readLastRecords(source.consumer(), partitions, timeout);
-    Map<TopicPartition, Fingerprint> copies =
+    Map<TopicPartition, LastRecord> copies =
         LastRecordReader.readLastRecords(target.consumer(), originals.keySet(), timeout);
-    originals.forEach((partition, original) -> {
-      Fingerprint copy = copies.get(partition);
-      if (copy == null ? !hasExpired(partition, original) : !original.matchesCopy(copy)) {
+    copies.forEach((partition, copy) -> copiedEndOffsets.put(partition, copy.offset() + 1));
+    originals.forEach((partition, last) -> {
+      Fingerprint original = last.fingerprint();
+      LastRecord copy = copies.get(partition);
+      if (copy == null
+          ? !hasExpired(partition, original)
+          : !original.matchesCopy(copy.fingerprint())) {
         incompletePartitions.add(partition);
         findings.addFinding(
             BLOCKER,
@@ -406,18 +414,18 @@ public final class MigrationVerifier {
         offsets.forEach((partition, offset) -> {
           Long copiedOffset = copies.getOrDefault(group, Map.of()).get(partition);
           String name = GroupOffsets.formatName(group, partition);
-          long maxOffset =
-              Math.min(
-                  targetEnds.getOrDefault(partition, 0L),
-                  translatedOffsets
-                      .getOrDefault(partition, Map.of())
-                      .getOrDefault(offset, RecordComparison.NO_LIMIT));
+          long targetEnd = targetEnds.getOrDefault(partition, 0L);
+          long copiedEnd = copiedEndOffsets.getOrDefault(partition, targetEnd);
+          long translatedOffset =
+              translatedOffsets
+                  .getOrDefault(partition, Map.of())
+                  .getOrDefault(offset, RecordComparison.NO_LIMIT);
+          long maxOffset = translatedOffset < copiedEnd ? translatedOffset : targetEnd;
           boolean isAtEnd =
               offset >= sourceEnds.getOrDefault(partition, 0L)
                   || offset > lastRecordOffsets.getOrDefault(partition, RecordComparison.NO_LIMIT);
           long minOffset =
-              offset >= sourceStarts.getOrDefault(partition, 0L)
-                      && maxOffset < targetEnds.getOrDefault(partition, 0L)
+              offset >= sourceStarts.getOrDefault(partition, 0L) && maxOffset < targetEnd
                   ? minRetainedOffsets.getOrDefault(partition, 0L)
                   : 0;
           if (copiedOffset == null) {
@@ -435,7 +443,7 @@ public final class MigrationVerifier {
                 name + " belongs at offset " + maxOffset,
                 "the group is further in Stretchlog than in Kafka, and would skip records: "
                     + OFFSET_REMEDY);
-          } else if (isAtEnd && copiedOffset < targetEnds.getOrDefault(partition, 0L)) {
+          } else if (isAtEnd && copiedOffset < copiedEnd) {
             findings.addFinding(
                 BLOCKER,
                 "group",

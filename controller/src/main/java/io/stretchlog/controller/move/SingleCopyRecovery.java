@@ -39,8 +39,9 @@ public final class SingleCopyRecovery {
       "The records in the listed offset ranges are lost for good, and consumers skip them; a lost"
           + " tombstone revives its key. Where brokers are abandoned, acknowledged messages and"
           + " committed group offsets after the end of the surviving copy are lost too, and their"
-          + " offsets are reused, so consumers that read them must be reset. The abandoned copies"
-          + " are deleted when their brokers return.";
+          + " offsets are reused, so consumers that read them must be reset. A committed"
+          + " transaction can lose a part of its records. The abandoned copies are deleted when"
+          + " their brokers return.";
 
   private static final int PLAN_ID_LENGTH = 12;
 

@@ -27,7 +27,6 @@ public final class TransactionClient implements CoordinatorClient {
   private final Supplier<MetadataImage> imageSupplier;
   private final LongSupplier clusterClock;
   private final String region;
-  private final boolean isSwitchedOn = isSwitchedOn();
 
   /** The instance belongs to the loop on which its three collaborators may be called. */
   public TransactionClient(
@@ -39,10 +38,6 @@ public final class TransactionClient implements CoordinatorClient {
     this.imageSupplier = imageSupplier;
     this.clusterClock = clusterClock;
     this.region = region;
-  }
-
-  public static boolean isSwitchedOn() {
-    return Boolean.getBoolean("stretchlog.transactions");
   }
 
   public static TransactionCommand.Builder createCommand(String transactionalId) {
@@ -72,7 +67,7 @@ public final class TransactionClient implements CoordinatorClient {
   /** A replica of an earlier release would ignore the commands. */
   @Override
   public boolean isEnabled() {
-    return isSwitchedOn && imageSupplier.get().getFeatureLevel() >= FeatureLevel.LEVEL_2;
+    return imageSupplier.get().getFeatureLevel() >= FeatureLevel.LEVEL_2;
   }
 
   @Override

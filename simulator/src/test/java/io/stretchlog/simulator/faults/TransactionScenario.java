@@ -36,10 +36,6 @@ final class TransactionScenario implements Scenario {
           "min.cleanable.dirty.ratio",
           "0.1");
 
-  static {
-    System.setProperty("stretchlog.transactions", "true");
-  }
-
   private final FaultCluster cluster;
   private final RandomGenerator random;
   private final TransactionChecker checker = new TransactionChecker();

@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  *   <li>{@code consume [setting=value...]} joins the group named like the topic, and prints values
  *       until its input ends.
  *   <li>{@code seek OFFSET} prints the value at that offset of partition 0.
- *   <li>{@code transact} starts a transactional producer.
+ *   <li>{@code transact ID} aborts the value {@code aborted}, and then commits the value {@code
+ *       ID}, with that transactional id. kcat only commits.
  * </ul>
  */
 enum ClientDriver {
@@ -59,6 +60,16 @@ enum ClientDriver {
 
   List<String> buildCommand(String... arguments) {
     return Stream.concat(program.stream(), Stream.of(arguments)).toList();
+  }
+
+  /** The transactional id is this driver's name. */
+  List<String> buildTransactionCommand(String bootstrapServers, String topic) {
+    String[] arguments = {"transact", bootstrapServers, topic, name()};
+    return switch (this) {
+      case JAVA_3_9 -> buildJavaCommand("java-3.9", "clients/TransactionalClient.java", arguments);
+      case JAVA_4 -> buildJavaCommand("streams", "clients/TransactionalClient.java", arguments);
+      default -> buildCommand(arguments);
+    };
   }
 
   List<String> buildConsumerCommand(String bootstrapServers, String topic, String region) {

@@ -2,6 +2,7 @@ package io.stretchlog.system.compatibility;
 
 import static io.stretchlog.system.compatibility.ClientProcess.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,7 +24,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.ProducerState;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidTxnStateException;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AfterAll;
@@ -141,25 +150,61 @@ class CompatibilityTest {
 
   @Test
   @Order(2)
-  void transactionalProducersFailWithoutRetrying() throws Exception {
-    for (ClientDriver driver :
+  void everyTransactionalClientAbortsAndCommits() throws Exception {
+    String servers = cluster.getBootstrapServers("a");
+    KafkaTools tools = new KafkaTools(cluster.getBootstrapServers("b"), directory);
+    tools.createTopic("payments");
+    List<ClientDriver> drivers =
         List.of(
             ClientDriver.JAVA_3_9,
             ClientDriver.JAVA_4,
             ClientDriver.KCAT_2_13,
             ClientDriver.CONFLUENT_KAFKA,
-            ClientDriver.KAFKAJS)) {
-      List<String> command =
-          driver.buildCommand("transact", cluster.getBootstrapServers("a"), "payments");
-      try (ClientProcess producer = new ClientProcess(directory, command)) {
-        assertThat(producer.awaitExit()).as(producer::toString).isNotZero();
-        // KafkaJS discards the broker's message.
-        assertThat(producer.readErrors())
-            .contains(
-                driver == ClientDriver.KAFKAJS
-                    ? "Transactional Id"
-                    : "does not support transactions");
-      }
+            ClientDriver.KAFKAJS);
+    runConcurrently(
+        drivers,
+        driver -> {
+          try (var producer =
+              new ClientProcess(directory, driver.buildTransactionCommand(servers, "payments"))) {
+            producer.awaitSuccess();
+          }
+        });
+    tools.verifyTransactions("payments", drivers.stream().map(ClientDriver::name).toList());
+  }
+
+  @Test
+  @Order(2)
+  void operatorCannotAbortOnePartitionOfAListedTransaction() throws Exception {
+    var partition = new TopicPartition("listed", 0);
+    String servers = cluster.getBootstrapServers("c");
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", servers));
+        var producer =
+            new KafkaProducer<>(
+                Map.of("bootstrap.servers", servers, "transactional.id", "listed"),
+                new StringSerializer(),
+                new StringSerializer())) {
+      admin.createTopics(List.of(new NewTopic(partition.topic(), 1, (short) 3))).all().get();
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(partition.topic(), "value")).get();
+      ProducerState state =
+          admin
+              .describeProducers(List.of(partition))
+              .all()
+              .get()
+              .get(partition)
+              .activeProducers()
+              .getFirst();
+      var abort =
+          new AbortTransactionSpec(partition, state.producerId(), (short) state.producerEpoch(), 0);
+
+      assertThatThrownBy(() -> admin.abortTransaction(abort).all().get())
+          .hasCauseInstanceOf(InvalidTxnStateException.class);
+
+      producer.commitTransaction();
+      await().ignoreExceptions().untilAsserted(() -> admin.abortTransaction(abort).all().get());
+      // Leaves no committed transaction in the listing of another test.
+      admin.fenceProducers(List.of("listed")).all().get();
     }
   }
 

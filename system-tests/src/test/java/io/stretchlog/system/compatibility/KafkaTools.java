@@ -18,6 +18,7 @@ record KafkaTools(String bootstrapServers, Path directory) {
   private static final String GROUPS = TOOLS + "consumer.group.ConsumerGroupCommand";
   private static final String OFFSETS = TOOLS + "GetOffsetShell";
   private static final String REASSIGN = TOOLS + "reassign.ReassignPartitionsCommand";
+  private static final String TRANSACTIONS = TOOLS + "TransactionsCommand";
   private static final String ACLS = TOOLS + "AclCommand";
 
   void verifyTopicTools() throws Exception {
@@ -29,6 +30,27 @@ record KafkaTools(String bootstrapServers, Path directory) {
         .contains("PartitionCount: 2", "ReplicationFactor: 3");
     runTool(TOPICS, "--delete --topic settings");
     assertThat(runTool(TOPICS, "--list")).doesNotContain("settings");
+  }
+
+  void createTopic(String topic) throws Exception {
+    runTool(TOPICS, "--create --topic " + topic + " --partitions 1");
+  }
+
+  /** Each of {@code transactionalIds} must have committed its name, and nothing else. */
+  void verifyTransactions(String topic, List<String> transactionalIds) throws Exception {
+    String values =
+        runTool(
+            TOOLS + "consumer.ConsoleConsumer",
+            "--topic %s --partition 0 --offset earliest --isolation-level read_committed --max-messages %d"
+                .formatted(topic, transactionalIds.size()));
+    assertThat(values.lines()).containsExactlyInAnyOrderElementsOf(transactionalIds);
+    assertThat(
+            runTool(TRANSACTIONS, "list").lines().filter(line -> line.contains("CompleteCommit")))
+        .map(line -> line.split("\\s")[0])
+        .containsExactlyInAnyOrderElementsOf(transactionalIds);
+    String id = transactionalIds.getFirst();
+    runTool(TRANSACTIONS, "forceTerminateTransaction --transactionalId " + id);
+    assertThat(runTool(TRANSACTIONS, "describe --transactional-id " + id)).contains("Empty");
   }
 
   void verifyRecordTools() throws Exception {

@@ -31,8 +31,10 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
@@ -42,6 +44,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
@@ -198,7 +201,7 @@ class MigrationTest {
             "BLOCKER [__copy] MirrorMaker takes this name for an internal topic",
             "BLOCKER [connect-sink in orders:2] MirrorMaker does not copy an offset in an empty"
                 + " partition or before the first record",
-            "BLOCKER [payments] transactions are not supported",
+            "DIFFERENCE [payments] transactional ids are not copied",
             "DIFFERENCE [ALLOW User:alice READ on GROUP:LITERAL:*, ALLOW User:alice WRITE on"
                 + " TOPIC:LITERAL:orders] MirrorMaker does not copy this kind of ACL",
             "DIFFERENCE [1] auto.create.topics.enable=true",
@@ -414,6 +417,21 @@ class MigrationTest {
                 .contains("would read records again", "current in events:0\n", "Blockers: 1,"));
     commitCurrentOffset(target, EVENTS, 2);
     runVerification(0, EVENTS.topic());
+    try (var producer = startTransaction(createSettings(targetAddress, "root"), EVENTS.topic())) {
+      producer.abortTransaction();
+    }
+    await().atMost(TIMEOUT).until(() -> readStableOffset(target, EVENTS) == 4);
+    runVerification(0, EVENTS.topic());
+  }
+
+  private static long readStableOffset(Admin admin, TopicPartition partition) throws Exception {
+    return admin
+        .listOffsets(
+            Map.of(partition, OffsetSpec.latest()),
+            new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+        .partitionResult(partition)
+        .get()
+        .offset();
   }
 
   private static void commitCurrentOffset(Admin admin, long offset) throws Exception {
