@@ -120,6 +120,8 @@ public final class TransactionLoad {
           new ProducerRecord<>(topic, random.nextInt(partitionCount), null, value),
           (metadata, error) -> lastAckNanos.set(System.nanoTime()));
     }
+    // Otherwise the commit can overtake the records; see docs/known-issues.md.
+    producer.flush();
     producer.commitTransaction();
     return new Sample(
         (System.nanoTime() - startNanos) / 1_000, (lastAckNanos.get() - startNanos) / 1_000);

@@ -52,6 +52,24 @@ The leader first compared the confirmed cluster time with the start time that th
 | The leader's monotonic clock | Each leader change starts the timeout again |
 | Every replica's monotonic clock, from its apply; the leader records the age in the log every 10 s | Chosen. Each measure is a lower bound. A restart loses up to 10 s and the downtime. It costs one proposal per 10 s of an open transaction. |
 
+## The commit that timed out
+
+`harness/transactions.py` sometimes hung with 500 producers on a starved machine: in 1 of 4 runs on 32 cores, and in 1 of 4 such phases on four. We suspected the event loops, a stuck marker and a stuck shard. The client's log had no request and no error, and its heap dump had two batches of the previous transaction that had never been sent. Java's `Sender` reads `accumulator.hasIncomplete()` before it takes the transaction manager's lock. If it stalls there while the application sends and commits, EndTxn overtakes the batches. They then block the next commit, and `close()` without a timeout had hidden that exception.
+
+So the hang was the second symptom of a loss: we had acknowledged a commit without any record. Kafka's trunk (`2af3d9adac1`) accepts such a commit because its coordinator may be stale. Ours cannot be, and now refuses it. A commit that overtakes only its last records is the same requests as a correct run with fewer records, so no broker can detect it. `flush()` prevents both.
+
+## Where the time goes
+
+Round trips of 20, 30 and 40 ms; 32 cores; the medians of Java 4.4 with 60 producers. [The manual](../docs/transactions.md#performance) has the ranges.
+
+| | Writes | Commit | Total |
+| --- | --- | --- | --- |
+| Limit with leaders in all regions: one round trip each, 20 to 40 ms | About 35 ms for the slowest of three groups | About 30 ms | About 65 ms |
+| Stretchlog | 36 ms | 33 ms | 69 ms |
+| Kafka 4.4 | 240 ms | 71 ms | 312 ms |
+
+The limit is derived. Only a leader in the producer's region could be faster. With 500 producers the writes' p99 is 146 to 179 ms. That is not traced; it would fit one client backoff of 100 ms after a batch has overtaken the previous marker. Kafka's 2.5 s with 500 producers is not traced either.
+
 ## Model
 
 `model/transactions.pml` has one producer, a partition, an offsets shard, connections, timeouts, a second instance and the orphan check. It found no violation in the rules as built: 375,141 states for version 1 and 159,167 for version 2 with two transactions and two faults, and 4,309,712 and 3,179,880 with three transactions. Each of twelve removed rules gives a counterexample. It omits several producers, storage, eviction, and the gateway's caches.

@@ -108,7 +108,7 @@ inline register_participant(participant) {
 inline end_transaction() {
   if
   :: R.epoch != epoch -> result = (R.epoch + 1 == epoch && previous_outcome == R.kind -> OK : FAILED)
-  :: R.epoch == epoch && !participants && epoch_outcome != R.kind && !(IS_V2 && !epoch_outcome) -> result = FAILED
+  :: R.epoch == epoch && !participants && epoch_outcome != R.kind && !(IS_V2 && !epoch_outcome && R.kind == ABORT) -> result = FAILED
 #ifndef BUG_END_WITHOUT_NUMBER
   :: R.epoch == epoch && participants && epoch_outcome && end_binding[R.connection] != number ->
     end_binding[R.connection] = number;

@@ -108,8 +108,9 @@ final class Transition {
     }
     boolean isFirstOfEpoch = state.getEpochOutcome() == Outcome.OUTCOME_NONE;
     if (!state.hasOpen()) {
-      boolean isEmpty = isFirstOfEpoch && end.getBumpsEpoch();
-      if (!isEmpty && state.getEpochOutcome() != outcome) {
+      // Clients skip an empty commit, so one that arrives has overtaken its records.
+      boolean isEmptyAbort = isFirstOfEpoch && end.getBumpsEpoch() && !end.getIsCommit();
+      if (!isEmptyAbort && state.getEpochOutcome() != outcome) {
         return Status.INVALID_STATE;
       }
     } else if (!isFirstOfEpoch && !end.getBumpsEpoch() && end.getNumber() != state.getNumber()) {

@@ -51,6 +51,15 @@ class TransactionTableTest {
   }
 
   @Test
+  void commitThatOvertakesAllItsRecordsIsRefused() {
+    assertThat(end(0, true).status()).isEqualTo(Status.INVALID_STATE);
+    register(0, PARTITION);
+    assertThat(end(0, true).status()).isEqualTo(Status.OK);
+
+    assertThat(end(1, true).status()).isEqualTo(Status.INVALID_STATE);
+  }
+
+  @Test
   void repeatedInitWithAnExpectedEpochDoesNotAbortTheNextTransaction() {
     assertThat(init(0, true).epoch()).isEqualTo((short) 1);
     register(1, PARTITION);
