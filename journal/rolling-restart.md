@@ -137,3 +137,30 @@ Six brokers at 600 messages/s, on a machine that other work kept 69 to 91% busy.
 Our first reading of the kills showed survivors waiting 14 to 17 s. The script's clock was 26 s off,
 because it took the first progress row of the window for its start. The timelines show waits over 1 s
 only in the region that was down.
+
+## Waits of 5 to 21 s at full size
+
+The fifth and sixth [full-size runs](full-size-runs.md) had these waits in the restarting region, while the brokers reported Produce latencies of 50 to 480 ms. The sixth (`2589f25c`) recorded a sample of slow sends: 2,557 over 3 s in 108 s, on 1,133 partitions of all topics, 82% of them by light producers, which are 75% of all.
+
+**Wrong guesses.**
+
+| Guess | Finding |
+| --- | --- |
+| Substitutes are slow, or clients loop between gateways | The longest waits began when brokers took their clients back, not at the drain. |
+| Five requests of one 16 KB batch per partition limit a hot producer | True on an overloaded machine with 12 brokers on 4 cores: requests took 1 to 4 s, and a hot partition fell 55 s behind. But most slow sends at full size were on cold topics. |
+| Netty accepts 16 connections per pass | That is its configured maximum. The observed rate would have needed passes of 350 ms, longer than that broker's writes took. |
+
+**First cause: one connection per pass.** Broker 78 served from second 191.5, and had all its shares at 198.4. Yet its connections grew steadily, by 30 to 65 a second, until second 207, and the slow sends of that episode ended by then. A connection in the kernel's queue appears in no metric of the broker. With Netty 4.2.21's epoll transport, a server channel reads once per event unless its allocator has `respectMaybeMoreData(false)`: 40 waiting connections took 40 passes, also with a maximum of 4,096, and one pass with that option. The core loop of a cold broker was running or runnable for 97% of the time, so a pass took 15 to 30 ms. A substitute's new clients at a drain pass the same queue. The listener now accepts 128 per pass; `ListenerTest` fails without that.
+
+The peer listener still accepts one per pass. Its loop also sends heartbeats, and a burst of TLS handshakes would delay them.
+
+**Second cause: a ramp without feedback.** During the ramp, the compiler used 1.0 to 1.3 of the machine's 4 cores, and each loop waited for a core longer than it ran. Broker 80 also lost 2 cores to its host. It failed its catch-up check for 15 s, then took a share every second, and its requests queued for 1.5 to 2 s on average. Each step now repeats that check's ReadIndex, and waits while it takes over 300 ms.
+
+| Option | Finding |
+| --- | --- |
+| A longer fixed ramp | It would lengthen every restart, and not help a broker that stays slow. |
+| Postpone without a limit | The broker holds its permit, so one slow machine would stop all restarts. |
+| Postpone for at most 40 steps | Chosen. A step follows the write rate, so the limit is 40 s under full load and nothing when idle. The compiler of broker 78 was busy for about 20 s. |
+| Give shares back | Not built. Each change costs the clients a refresh and a backoff. |
+
+`ClientRampTest` checks this in the simulator. Neither change has been measured at full size by itself. Waits of 3 to 5 s also began with the drain of four brokers within 2 s; the accept queues of their substitutes may explain them, but that was not shown.

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides when a starting broker takes its clients. While the rest of its region can carry them, it
  * first catches up, and then takes one share of its groups at a time, so that the JVM compiles the
- * request path under a fraction of the load. See journal/rolling-restart.md.
+ * request path under a fraction of the load. It takes the next share only while it is not
+ * overloaded. See journal/rolling-restart.md.
  */
 final class ClientRamp {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientRamp.class);
@@ -47,6 +48,9 @@ final class ClientRamp {
   /** The replicated entries per second from which the ramp takes its longest time. */
   private static final long FULL_RAMP_ENTRY_RATE = 8_000;
 
+  /** An overloaded broker may postpone its shares for this many steps in all. */
+  private static final int MAX_POSTPONED_STEP_COUNT = 40;
+
   private final EventLoop loop;
   private final Transport transport;
   private final NodeGroups groups;
@@ -55,6 +59,8 @@ final class ClientRamp {
   private final MetadataSource metadata;
   private final long maxStepMillis;
   private final Runnable startServing;
+  private long stepMillis;
+  private long postponementEndNanos;
   private boolean isClosed;
 
   ClientRamp(
@@ -110,18 +116,22 @@ final class ClientRamp {
       LOGGER.info("Broker {} takes clients before it has caught up", getNodeId());
       startRamp();
     } else {
-      OwnerLoops loops = groups.getLoops();
-      loops.<Boolean>queryAll(
-          (loopIndex, onAnswer) ->
-              new ReadCheck(loops, loopIndex, groups.getGroups(loopIndex), onAnswer).start(),
-          answers -> {
-            if (answers.contains(false)) {
-              retry.run();
-            } else {
-              schedule(0, this::startRamp);
-            }
-          });
+      checkReads(results -> {
+        if (results.stream().allMatch(result -> result.isPrompt() && !result.hasGaps())) {
+          schedule(0, this::startRamp);
+        } else {
+          retry.run();
+        }
+      });
     }
+  }
+
+  private void checkReads(Consumer<List<ReadResult>> callback) {
+    OwnerLoops loops = groups.getLoops();
+    loops.queryAll(
+        (loopIndex, onAnswer) ->
+            new ReadCheck(loops, loopIndex, groups.getGroups(loopIndex), onAnswer).start(),
+        callback);
   }
 
   /** When a whole region starts, waiting would leave all its clients to the first few brokers. */
@@ -166,13 +176,32 @@ final class ClientRamp {
 
   private void takeSecondShare(long newEntryCount) {
     long entryRate = newEntryCount * 1_000 / FIRST_STEP_MILLIS;
-    takeShare(1, Math.clamp(maxStepMillis * entryRate / FULL_RAMP_ENTRY_RATE, 0, maxStepMillis));
+    stepMillis = Math.clamp(maxStepMillis * entryRate / FULL_RAMP_ENTRY_RATE, 0, maxStepMillis);
+    postponementEndNanos =
+        loop.nanoTime()
+            + MILLISECONDS.toNanos(stepMillis * (PeerFlags.SHARE_COUNT + MAX_POSTPONED_STEP_COUNT));
+    takeShareUnlessOverloaded(1);
   }
 
-  private void takeShare(int shareIndex, long stepMillis) {
+  /** Its substitutes serve a share faster than a broker whose compiler still takes its CPU time. */
+  private void takeShareUnlessOverloaded(int shareIndex) {
+    if (loop.nanoTime() - postponementEndNanos >= 0 || !canRegionCarryClients()) {
+      takeShare(shareIndex);
+      return;
+    }
+    checkReads(results -> {
+      if (results.stream().allMatch(ReadResult::isPrompt)) {
+        schedule(0, () -> takeShare(shareIndex));
+      } else {
+        schedule(CATCH_UP_POLL_MILLIS, () -> takeShareUnlessOverloaded(shareIndex));
+      }
+    });
+  }
+
+  private void takeShare(int shareIndex) {
     health.setWithheldShareCount(PeerFlags.SHARE_COUNT - 1 - shareIndex);
     if (shareIndex + 1 < PeerFlags.SHARE_COUNT) {
-      schedule(stepMillis, () -> takeShare(shareIndex + 1, stepMillis));
+      schedule(stepMillis, () -> takeShareUnlessOverloaded(shareIndex + 1));
     } else {
       LOGGER.info(
           "Broker {} has taken all its clients, in steps of {} ms", getNodeId(), stepMillis);
@@ -208,17 +237,19 @@ final class ClientRamp {
         });
   }
 
-  /** Times a ReadIndex on a sample of one loop's groups, and passes whether they have caught up. */
+  private record ReadResult(boolean isPrompt, boolean hasGaps) {}
+
+  /** Times a ReadIndex on a sample of one loop's groups. */
   private static final class ReadCheck {
     private final EventLoop loop;
     private final Groups groups;
     private final int maxReadCount;
-    private final Consumer<Boolean> callback;
+    private final Consumer<ReadResult> callback;
     private final long startNanos;
     private int outstandingCount = 1;
     private boolean hasFailed;
 
-    ReadCheck(OwnerLoops loops, int loopIndex, Groups groups, Consumer<Boolean> callback) {
+    ReadCheck(OwnerLoops loops, int loopIndex, Groups groups, Consumer<ReadResult> callback) {
       this.groups = groups;
       this.callback = callback;
       loop = loops.getLoop(loopIndex);
@@ -244,9 +275,9 @@ final class ClientRamp {
       }
       // Gaps are checked last, because a read may have waited for the snapshot that creates one.
       callback.accept(
-          !hasFailed
-              && loop.nanoTime() - startNanos <= MAX_READ_NANOS
-              && groups.listOpenGroupIds().stream().noneMatch(groups::hasGaps));
+          new ReadResult(
+              !hasFailed && loop.nanoTime() - startNanos <= MAX_READ_NANOS,
+              groups.listOpenGroupIds().stream().anyMatch(groups::hasGaps)));
     }
   }
 }

@@ -1,0 +1,56 @@
+package io.stretchlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.health.NodeStatus;
+import io.stretchlog.metadata.config.Settings;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Broker 1 has restarted, and is short of CPU time from its second share of clients on. */
+class ClientRampTest extends GateFixture {
+  /** At the fixture's write rate, a step then takes 0.2 s, and 9 s may be postponed. */
+  private static final int MAX_RAMP_MILLIS = 600_000;
+
+  private static final long SLOW_TASK_NANOS = 10_000_000;
+
+  @BeforeEach
+  void restartBrokerAndSlowItDown() {
+    SimulatedCluster newCluster = new SimulatedCluster(2, 2);
+    newCluster.tuning =
+        newCluster.tuning.with(Settings.CONTROLLER_MAX_CLIENT_RAMP_MS, MAX_RAMP_MILLIS);
+    startCluster(newCluster, 2);
+    cluster.kill(1);
+    cluster.scheduler.runForMillis(30_000);
+    cluster.start(1);
+    cluster.waitUntil("broker 1 serves", () -> getStatus().isServingClients(), 30_000);
+    cluster.waitUntil(
+        "it takes a second share", () -> getStatus().withheldShareCount() == 6, 5_000);
+    setTaskDuration(SLOW_TASK_NANOS);
+  }
+
+  private NodeStatus getStatus() {
+    return cluster.getProcess(1).broker().getReplication().getHealth().getStatus(1);
+  }
+
+  private void setTaskDuration(long durationNanos) {
+    cluster
+        .getProcess(1)
+        .listOwnerLoops()
+        .forEach(loop -> loop.setTaskDurationNanos(durationNanos));
+  }
+
+  @Test
+  void overloadedBrokerTakesItsNextShareOnceItHasRecovered() {
+    cluster.scheduler.runForMillis(5_000);
+    assertThat(getStatus().withheldShareCount()).isEqualTo(6);
+
+    setTaskDuration(0);
+    cluster.waitUntil("it takes all shares", () -> getStatus().withheldShareCount() == 0, 3_000);
+  }
+
+  @Test
+  void brokerThatStaysOverloadedEndsItsRampSoThatOtherRestartsCanFollow() {
+    cluster.waitUntil("it takes all shares", () -> getStatus().withheldShareCount() == 0, 30_000);
+  }
+}
