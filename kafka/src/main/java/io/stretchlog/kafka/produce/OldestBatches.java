@@ -2,8 +2,7 @@ package io.stretchlog.kafka.produce;
 
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.records.BatchHeader;
-import java.util.HashMap;
-import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /**
@@ -13,33 +12,44 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
  * journal/bugs/invalid-timestamp-duplicates-idempotent-batch.md.
  */
 final class OldestBatches implements Connection.Attachment {
-  private record BatchId(long producerId, short epoch, int firstSequence) {
-    static BatchId of(byte[] batch, int sequenceIncrement) {
-      return new BatchId(
-          BatchHeader.getProducerId(batch),
-          BatchHeader.getProducerEpoch(batch),
-          DefaultRecordBatch.incrementSequence(
-              BatchHeader.getFirstSequence(batch), sequenceIncrement));
-    }
+  /** Mutable, because a new object per acknowledgement would survive a young collection. */
+  private static final class BatchId {
+    long producerId;
+    short epoch;
+    int firstSequence;
   }
 
   /** The batch that is the oldest if it arrives next on this connection. */
-  private final Map<Long, BatchId> batchIdsByGroupId = new HashMap<>();
+  private final Long2ObjectHashMap<BatchId> batchIdsByGroupId = new Long2ObjectHashMap<>();
 
   /** Only the oldest batch's success counts: another's predecessor can be stored and unanswered. */
   void recordAcknowledgement(long groupId, byte[] batch) {
     if (isOldest(groupId, batch)) {
-      batchIdsByGroupId.put(groupId, BatchId.of(batch, BatchHeader.getLastOffsetDelta(batch) + 1));
+      setOldestBatch(groupId, batch, BatchHeader.getLastOffsetDelta(batch) + 1);
     }
   }
 
   /** The client resends a batch only once it is the oldest. */
   void recordRetriableRefusal(long groupId, byte[] batch) {
-    batchIdsByGroupId.put(groupId, BatchId.of(batch, 0));
+    setOldestBatch(groupId, batch, 0);
   }
 
   boolean isOldest(long groupId, byte[] batch) {
-    return BatchHeader.getFirstSequence(batch) == 0
-        || BatchId.of(batch, 0).equals(batchIdsByGroupId.get(groupId));
+    int firstSequence = BatchHeader.getFirstSequence(batch);
+    BatchId id = batchIdsByGroupId.get(groupId);
+    return firstSequence == 0
+        || (id != null
+            && id.firstSequence == firstSequence
+            && id.producerId == BatchHeader.getProducerId(batch)
+            && id.epoch == BatchHeader.getProducerEpoch(batch));
+  }
+
+  private void setOldestBatch(long groupId, byte[] batch, int sequenceIncrement) {
+    BatchId id = batchIdsByGroupId.computeIfAbsent(groupId, (long _) -> new BatchId());
+    id.producerId = BatchHeader.getProducerId(batch);
+    id.epoch = BatchHeader.getProducerEpoch(batch);
+    id.firstSequence =
+        DefaultRecordBatch.incrementSequence(
+            BatchHeader.getFirstSequence(batch), sequenceIncrement);
   }
 }

@@ -28,11 +28,22 @@ import org.jspecify.annotations.Nullable;
 public final class LoopPartitionClient implements PartitionClient {
   private record Route(OwnerChannel channel, int subscriberIndex) {}
 
+  /** Retains the replica, so that a notification and its reads search no concurrent map. */
+  private static final class Subscription {
+    final AppendListeners listeners = new AppendListeners();
+    PublishedReplica replica;
+
+    Subscription(PublishedReplica replica) {
+      this.replica = replica;
+    }
+  }
+
   private final EventLoop loop;
   private final List<Route> routes;
   private final LongToIntFunction ownerIndexFinder;
   private final AgreedTime time;
-  private final Long2ObjectHashMap<AppendListeners> listenersByGroupId = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<Subscription> subscriptionsByGroupId =
+      new Long2ObjectHashMap<>();
 
   /**
    * May be called on any thread.
@@ -71,7 +82,11 @@ public final class LoopPartitionClient implements PartitionClient {
   }
 
   private @Nullable PublishedReplica findReplica(long groupId) {
-    return getChannel(groupId).getOwner().replicas().findReplica(groupId);
+    loop.assertInEventLoop();
+    Subscription subscription = subscriptionsByGroupId.get(groupId);
+    return subscription != null && subscription.replica.findView() != null
+        ? subscription.replica
+        : getChannel(groupId).getOwner().replicas().findReplica(groupId);
   }
 
   @Override
@@ -96,45 +111,49 @@ public final class LoopPartitionClient implements PartitionClient {
 
   @Override
   public boolean addAppendListener(long groupId, AppendListener listener) {
-    boolean hasReplica = trySubscribe(groupId);
-    if (hasReplica) {
-      listenersByGroupId
-          .computeIfAbsent(groupId, (long _) -> new AppendListeners())
+    PublishedReplica replica = subscribeToReplica(groupId);
+    if (replica != null) {
+      subscriptionsByGroupId
+          .computeIfAbsent(groupId, (long _) -> new Subscription(replica))
+          .listeners
           .addListener(listener);
     }
-    return hasReplica;
+    return replica != null;
   }
 
   @Override
   public void removeAppendListener(long groupId, AppendListener listener) {
     loop.assertInEventLoop();
-    AppendListeners listeners = listenersByGroupId.get(groupId);
-    if (listeners != null) {
-      listeners.removeListener(listener);
-      if (listeners.isEmpty()) {
-        listenersByGroupId.remove(groupId);
+    Subscription subscription = subscriptionsByGroupId.get(groupId);
+    if (subscription != null) {
+      subscription.listeners.removeListener(listener);
+      if (subscription.listeners.isEmpty()) {
+        subscriptionsByGroupId.remove(groupId);
       }
     }
   }
 
-  /** Returns false without a replica. One that is deleted meanwhile would never notify. */
-  private boolean trySubscribe(long groupId) {
+  /** Returns null without a replica. One that is deleted meanwhile would never notify. */
+  private @Nullable PublishedReplica subscribeToReplica(long groupId) {
     for (var replica = findReplica(groupId); replica != null; replica = findReplica(groupId)) {
       replica.subscribe(getRoute(groupId).subscriberIndex());
       if (replica.findView() != null) {
-        return true;
+        return replica;
       }
     }
-    return false;
+    return null;
   }
 
   private void notifyListeners(long groupId) {
-    AppendListeners listeners = listenersByGroupId.get(groupId);
-    if (listeners != null) {
-      if (!trySubscribe(groupId)) {
-        listenersByGroupId.remove(groupId);
+    Subscription subscription = subscriptionsByGroupId.get(groupId);
+    if (subscription != null) {
+      PublishedReplica replica = subscribeToReplica(groupId);
+      if (replica == null) {
+        subscriptionsByGroupId.remove(groupId);
+      } else if (replica != subscription.replica) {
+        subscription.replica = replica;
       }
-      listeners.notifyListeners(groupId);
+      subscription.listeners.notifyListeners(groupId);
     }
   }
 
