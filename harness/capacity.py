@@ -17,7 +17,13 @@ from experiment import Experiment
 from layout import REGIONS
 from sampler import sleep_until
 from systems import SYSTEMS
-from thread_usage import RoleUsage, ThreadSample, compute_role_usage, sample_threads
+from thread_usage import (
+    RoleUsage,
+    ThreadSample,
+    compute_role_usage,
+    compute_waiting_cores,
+    sample_threads,
+)
 from workload import Workload
 
 MAX_ACK_P99_MS = 100
@@ -100,19 +106,25 @@ def print_step(step: Mapping[str, Any], samples: Mapping[str, list[ThreadSample]
         for group, series in samples.items()
     }
     cores = {group: sum(role.cores for role in roles.values()) for group, roles in usage.items()}
+    run_queue_cores, stolen_cores = compute_waiting_cores(
+        samples["servers"][step["start_second"]], samples["servers"][step["end_second"]]
+    )
     print(
         f"{step['offered_per_second']:7} {step['acks_per_second']:7} {step['batches_per_second']:9}"
         f" {step['ack_ms']['p50']:6.0f} {step['ack_ms']['p99']:6.0f}"
         f" {step['end_to_end_ms']['p99']:8.0f} {step['send_lag_ms']['p99']:4.0f}"
         f" {cores['load_generators']:5.1f} {cores['servers']:7.1f}"
         f" {1e6 * cores['servers'] / max(1, step['acks_per_second']):6.0f}"
+        f" {run_queue_cores:6.1f} {stolen_cores:6.2f}"
         f"\n  {format_roles(usage['servers'])}"
     )
 
 
 def print_result(report: Mapping[str, Any], samples: Mapping[str, list[ThreadSample]]) -> bool:
     """Returns whether the run is valid: it passed the checker, and no send failed."""
-    print("\noffered   acked batches/s    p50    p99 delivery  lag  load servers us/msg")
+    print(
+        "\noffered   acked batches/s    p50    p99 delivery  lag  load servers us/msg queued stolen"
+    )
     for step in report["steps"]:
         print_step(step, samples)
     verdict, failed_sends = report["check"]["verdict"], report["summary"]["failed_sends"]

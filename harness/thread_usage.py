@@ -17,6 +17,7 @@ ROLE_PATTERNS = {
     "storage-background": re.compile(r"storage-backgro"),
     "storage-codec": re.compile(r"storage-codec"),
 }
+STEAL_FIELD_INDEX = 8
 NUMBER_PATTERN = re.compile(r"[-#]?\d+|-$")
 
 
@@ -28,6 +29,10 @@ class ThreadSample:
     threads: dict[int, tuple[str, int]]
     # Includes the threads that have ended.
     process_ns: int
+    # The total time that the threads have been runnable without a CPU.
+    run_queue_ns: int
+    # The total time that the machine's virtual CPUs have waited for their host.
+    stolen_ns: int
 
 
 @dataclass(frozen=True)
@@ -45,18 +50,29 @@ def get_role(thread_name: str) -> str:
 
 def sample_threads(pids: Iterable[int]) -> ThreadSample:
     threads = {}
-    process_ns = 0
+    process_ns = run_queue_ns = 0
     for pid in pids:
         if usage := read_process_usage(pid):
             process_ns += usage[0] * 10**9 // CLOCK_TICKS_PER_S
         for directory in Path(f"/proc/{pid}/task").glob("*"):
             # The thread may have ended.
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                threads[int(directory.name)] = (
-                    get_role((directory / "comm").read_text().strip()),
-                    int((directory / "schedstat").read_text().split()[0]),
-                )
-    return ThreadSample(time.monotonic(), threads, process_ns)
+                role = get_role((directory / "comm").read_text().strip())
+                running_ns, waiting_ns, _ = map(int, (directory / "schedstat").read_text().split())
+                threads[int(directory.name)] = (role, running_ns)
+                run_queue_ns += waiting_ns
+    stolen_ticks = int(Path("/proc/stat").read_text().split()[STEAL_FIELD_INDEX])
+    stolen_ns = stolen_ticks * 10**9 // CLOCK_TICKS_PER_S
+    return ThreadSample(time.monotonic(), threads, process_ns, run_queue_ns, stolen_ns)
+
+
+def compute_waiting_cores(first: ThreadSample, last: ThreadSample) -> tuple[float, float]:
+    """Returns the mean numbers of threads in a run queue, and of CPUs that waited for the host."""
+    elapsed_ns = (last.monotonic_s - first.monotonic_s) * 1e9
+    return (
+        (last.run_queue_ns - first.run_queue_ns) / elapsed_ns,
+        (last.stolen_ns - first.stolen_ns) / elapsed_ns,
+    )
 
 
 def compute_role_usage(first: ThreadSample, last: ThreadSample) -> dict[str, RoleUsage]:
