@@ -54,6 +54,7 @@ class MachineRun:
             self._links.start()
             self._servers.start_new_cluster()
             self._start_metric_recorder()
+            self._start_usage_recorder()
             shards = self._start_shards(start_epoch_s)
             self._measure_window(start_epoch_s + self._workload.get_number("warmup.s"), shards)
             while self._servers.nodes:
@@ -72,6 +73,15 @@ class MachineRun:
                 *(f"{node.host}:{node.http_port}" for node in brokers),
             ]
             self._start_process(command, "metrics")
+
+    def _start_usage_recorder(self) -> None:
+        command = [
+            str(HARNESS_DIRECTORY / "machine_usage.py"),
+            str(self._output_directory / f"usage-{self._host}.jsonl"),
+            # A load shard has thousands of threads, which would take too long to read.
+            *(["--threads"] if self._servers.nodes else []),
+        ]
+        self._start_process(command, "usage")
 
     def _start_shards(self, start_epoch_s: int) -> list[subprocess.Popen[bytes]]:
         indexes = [index for index, host in enumerate(self._client_hosts) if host == self._host]

@@ -15,18 +15,21 @@ from typing import TextIO
 # A node reuses its metrics for 0.5 s.
 SCRAPE_INTERVAL_S = 0.52
 SCRAPE_TIMEOUT_S = 5
-SAMPLE_PATTERN = re.compile(r"^(?:stretchlog_)?(\w+)(?<!_bucket)(?:\{.*\})? (\S+)$", re.MULTILINE)
+SAMPLE_PATTERN = re.compile(r"^(?:stretchlog_)?(\w+)(?<!_bucket)(\{.*\})? (\S+)$", re.MULTILINE)
+TO_REGION_PATTERN = re.compile(r'\bto_region="([^"]*)"')
 REGION_PATTERN = re.compile(r'\bregion="([^"]*)"')
 
 
 def scrape_metrics(address: str) -> dict[str, object]:
-    """Returns each metric's sum over its labels."""
+    """Returns each metric's sum over its labels, and as NAME:REGION that of each link."""
     with contextlib.closing(http.client.HTTPConnection(address, timeout=SCRAPE_TIMEOUT_S)) as node:
         node.request("GET", "/metrics")
         text = node.getresponse().read().decode()
     values: dict[str, float] = defaultdict(float)
-    for name, value in SAMPLE_PATTERN.findall(text):
+    for name, labels, value in SAMPLE_PATTERN.findall(text):
         values[name] += float(value)
+        if to_region := TO_REGION_PATTERN.search(labels):
+            values[f"{name}:{to_region[1]}"] += float(value)
     region = REGION_PATTERN.search(text)
     if not region:
         raise http.client.HTTPException(f"the response of {address} has no region label")
