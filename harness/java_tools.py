@@ -1,14 +1,15 @@
-"""Runs the harness's single-file Java programs on the JDK in JAVA_HOME, with Stretchlog's jars."""
+"""Runs the harness's single-file Java programs with Stretchlog's JDK and jars."""
 
-import os
+import subprocess
 
-from workload import HARNESS_DIRECTORY
+from workload import HARNESS_DIRECTORY, STRETCHLOG
 
 LIB_PATTERNS = ("lib", ".build/lib-*")
 
 
 def find_java() -> str:
-    return f"{os.environ['JAVA_HOME']}/bin/java" if "JAVA_HOME" in os.environ else "java"
+    java_home = subprocess.check_output([STRETCHLOG, "--print-java-home"], text=True).strip()
+    return f"{java_home}/bin/java"
 
 
 def build_java_command(source_name: str, *arguments: str) -> list[str]:

@@ -144,3 +144,9 @@ Brokers used 0.8 to 1.4 of their 4 cores throughout, and their mean Produce late
 | 1.5 million sends failed in `a` | Timeouts behind the paced gateways. | |
 
 The second question is open: the generator limits this set-up before the brokers do.
+
+## Sixth run: the questions
+
+1. Where does the time of each phase go, now that brokers have several loops, and which machines are last? See [the table](where-the-time-goes.md).
+2. Does the change of the backlog's pacing end the returned region's wait, and which clients wait in a rolling restart?
+3. With 12 client machines per region, how few brokers carry the rate?
