@@ -32,6 +32,11 @@ import org.jspecify.annotations.Nullable;
  * the event loop. See docs/health.md and journal/degraded-nodes.md.
  */
 public final class NodeHealth implements HealthView, ReplicaHealth {
+  /**
+   * Each update judges every peer, and every peer's report causes one. After this many judgements
+   * in a tick, further reports wait for the next one. See journal/health-at-scale.md.
+   */
+  private static final int MAX_JUDGEMENTS_PER_TICK = 256;
 
   private final EventLoop loop;
   private final Transport transport;
@@ -55,6 +60,7 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
 
   private volatile long lastTickNanos;
   private long nextTickNanos;
+  private int judgementCount;
 
   /** The loop's time at the start, plus all lateness of the tick since: see {@link #readClock}. */
   private long clockOffsetNanos;
@@ -336,6 +342,7 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
   }
 
   private void runTick() {
+    judgementCount = 0;
     hasUnreportedChange |= getLastAbsenceNanos() != lastAbsenceNanos;
     lastAbsenceNanos = hasLostAllSessions ? loop.nanoTime() : getLastAbsenceNanos();
     long elapsedNanos = loop.nanoTime() - lastTickNanos;
@@ -386,6 +393,7 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
   }
 
   private void updateStatuses() {
+    judgementCount += peers.getAll().size();
     long nowNanos = readClock();
     HealthReport.Builder report = HealthReport.newBuilder().setIsOverloaded(isOverloaded());
     BrokerReport brokerReport = findBrokerReport(self.nodeId());
@@ -445,7 +453,8 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
       monitor.onConnected(peer, readClock());
       monitor.isActive = activePeerIds.contains(peer.nodeId());
       peers.updateReferences();
-      onStatusChanged(peer);
+      readReport(peer);
+      updateStatuses();
     }
 
     @Override
@@ -468,6 +477,16 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
 
     @Override
     public void onStatusChanged(NodeInfo peer) {
+      int previousFlags = peers.getOrCreate(peer).flags;
+      readReport(peer);
+      if (judgementCount < MAX_JUDGEMENTS_PER_TICK
+          || hasUnreportedChange
+          || PeerFlags.differInDeclarations(previousFlags, transport.getPeerFlags(peer.nodeId()))) {
+        updateStatuses();
+      }
+    }
+
+    private void readReport(NodeInfo peer) {
       PeerMonitor monitor = peers.getOrCreate(peer);
       monitor.flags = transport.getPeerFlags(peer.nodeId());
       try {
@@ -477,7 +496,6 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
       }
       setBrokerReport(
           peer.nodeId(), monitor.report.hasBroker() ? monitor.report.getBroker() : null);
-      updateStatuses();
     }
   }
 }

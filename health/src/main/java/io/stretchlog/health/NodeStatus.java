@@ -67,6 +67,11 @@ public record NodeStatus(
       return this == SLOW_LINK || this == LATE_RESPONSES || this == FLAPPING || this == ISOLATED;
     }
 
+    /** Returns whether too much work can give a faultless node this reason. */
+    boolean canResultFromLoad() {
+      return this == SLOW_PROCESS || this == LATE_RESPONSES || this == FLAPPING;
+    }
+
     /** Returns a clause for operators, in which "it" is the node. */
     public String getDescription() {
       return description;

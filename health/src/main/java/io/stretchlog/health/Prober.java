@@ -13,12 +13,16 @@ final class Prober {
   private static final HealthProbe PROBE = HealthProbe.getDefaultInstance();
   private static final HealthProbe RESPONSE = HealthProbe.newBuilder().setIsResponse(true).build();
 
+  /** More accused peers take turns, so that checking them adds no load that accuses others. */
+  private static final int MAX_IDLE_PROBES_PER_TICK = 6;
+
   private final Transport transport;
   private final HealthTimeouts timeouts;
   private final PeerMonitors peers;
   private final LoopWatcher otherLoops;
   private final LongSupplier clock;
   private long lastRingProbeNanos;
+  private long tickCount;
   private ObjLongConsumer<NodeInfo> roundTripObserver = (_, _) -> {};
 
   /** {@code clock} returns the time that the peers' monitors use, in nanoseconds. */
@@ -42,8 +46,12 @@ final class Prober {
 
   /** Call it once per tick. Only a broker that serves clients probes its own region. */
   void sendProbes(boolean isServingClients, long nowNanos) {
+    int accusedCount = (int) peers.getAll().stream().filter(this::isIdleAndAccused).count();
+    int period = Math.ceilDiv(accusedCount, MAX_IDLE_PROBES_PER_TICK);
+    int accusedIndex = 0;
+    tickCount++;
     for (PeerMonitor peer : peers.getAll()) {
-      if (peer.isActive || (peer.isAccused() && !peers.isLocal(peer))) {
+      if (peer.isActive || (isIdleAndAccused(peer) && (tickCount + accusedIndex++) % period == 0)) {
         sendProbe(peer, nowNanos);
       }
     }
@@ -51,6 +59,10 @@ final class Prober {
       lastRingProbeNanos = nowNanos;
       peers.listRingSuccessors(nowNanos).forEach(peer -> sendProbe(peer, nowNanos));
     }
+  }
+
+  private boolean isIdleAndAccused(PeerMonitor peer) {
+    return !peer.isActive && peer.isAccused() && !peers.isLocal(peer);
   }
 
   private void sendProbe(PeerMonitor peer, long nowNanos) {

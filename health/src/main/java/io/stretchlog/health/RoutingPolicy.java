@@ -5,9 +5,11 @@ import io.stretchlog.health.NodeStatus.State;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 
 /**
  * Chooses gateways, leaders and replica paths from node statuses. The functions are pure, so nodes
@@ -16,6 +18,9 @@ import java.util.function.IntToLongFunction;
 public final class RoutingPolicy {
   /** Consecutive partitions get the same substitute, so that a client needs few new connections. */
   private static final int ROUTING_RANGE_SIZE = 8;
+
+  /** However small a region is, its clients leave this many degraded brokers for a healthy one. */
+  private static final int MIN_AVOIDED_COUNT = 2;
 
   /**
    * A voter of a group.
@@ -41,6 +46,7 @@ public final class RoutingPolicy {
   /** Returns those of a region's serving brokers that clients may use, in the same order. */
   public static List<Integer> selectGatewayCandidates(
       List<Integer> brokerIds, IntFunction<NodeStatus> statuses) {
+    Set<Integer> retainedIds = selectRetainedSuspects(brokerIds, statuses);
     // The brokers of a region share its links, and a substitute needs more of them.
     boolean hasSlowLinks =
         brokerIds.stream().anyMatch(id -> statuses.apply(id).reason() == Reason.SLOW_LINK);
@@ -48,6 +54,7 @@ public final class RoutingPolicy {
         brokerIds.stream()
             .filter(id ->
                 !statuses.apply(id).isDegraded()
+                    || retainedIds.contains(id)
                     || (hasSlowLinks && statuses.apply(id).reason().concernsLinks()))
             .toList();
     if (healthyIds.size() * 2 >= brokerIds.size()) {
@@ -62,6 +69,21 @@ public final class RoutingPolicy {
                     : healthyIds.contains(id) || statuses.apply(id).reason() == Reason.SLOW_PROCESS)
             .toList();
     return usableIds.isEmpty() ? brokerIds : usableIds;
+  }
+
+  /**
+   * Returns the brokers that keep their clients although they are degraded for a reason that load
+   * can cause. The clients of the others add at most a quarter to the healthy brokers' load; more
+   * would degrade those too. See journal/health-at-scale.md.
+   */
+  private static Set<Integer> selectRetainedSuspects(
+      List<Integer> brokerIds, IntFunction<NodeStatus> statuses) {
+    long healthyCount = brokerIds.stream().filter(id -> !statuses.apply(id).isDegraded()).count();
+    return brokerIds.stream()
+        .filter(id ->
+            statuses.apply(id).isDegraded() && statuses.apply(id).reason().canResultFromLoad())
+        .skip(healthyCount == 0 ? Long.MAX_VALUE : Math.max(MIN_AVOIDED_COUNT, healthyCount / 4))
+        .collect(Collectors.toSet());
   }
 
   /**

@@ -63,6 +63,9 @@ class RoutingPolicyTest {
         "full flapping healthy | [2]",
         "throttled throttled full healthy | [0, 1, 3]",
         "distant flapping full healthy | [0, 1, 3]",
+        "flapping flapping healthy | [2]",
+        "flapping flapping flapping flapping flapping full healthy | [2, 3, 4, 6]",
+        "flapping flapping flapping flapping | [0, 1, 2, 3]",
         "full flapping | [1]",
         "full full | [0, 1]"
       })

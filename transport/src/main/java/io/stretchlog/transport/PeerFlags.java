@@ -46,6 +46,11 @@ public final class PeerFlags {
 
   private PeerFlags() {}
 
+  /** Returns whether the flags differ in more than the measurements, which load makes fluctuate. */
+  public static boolean differInDeclarations(int flags, int otherFlags) {
+    return ((flags ^ otherFlags) & ~(LEVELS | DEGRADED)) != 0;
+  }
+
   /** Returns the bits of {@code mask} for {@code level}. */
   public static int encodeLevel(int mask, int level) {
     return Integer.expand(Math.min(level, MAX_LEVEL), mask);

@@ -3,6 +3,7 @@ package io.stretchlog.transport.session;
 import io.stretchlog.transport.ControllerAddresses;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.PeerAddress;
+import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.PeerInterest;
 import io.stretchlog.transport.Release;
 import io.stretchlog.transport.Timer;
@@ -11,6 +12,7 @@ import io.stretchlog.transport.proto.Hello;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,6 +34,7 @@ final class ControlPlane {
   private final RunningClock clock;
   private final Map<Integer, PeerControl> peers = new TreeMap<>();
   private final RegionSilenceDetector regionSilence;
+  private final BroadcastBudget broadcastBudget;
   private final ControllerAddressCheck controllerCheck = new ControllerAddressCheck();
 
   private int enforcedFeatureLevel;
@@ -45,6 +48,7 @@ final class ControlPlane {
     this.health = health;
     long periodNanos = TimeUnit.MILLISECONDS.toNanos(context.options().heartbeatIntervalMillis());
     clock = new RunningClock(context.controlLoop(), periodNanos);
+    broadcastBudget = new BroadcastBudget(context.controlLoop().nanoTime());
     regionSilence = new RegionSilenceDetector(context, peers.values());
   }
 
@@ -116,15 +120,17 @@ final class ControlPlane {
 
   void setLocalStatus(PeerStatus status) {
     boolean isUrgent = status.differsUrgentlyFrom(localStatus);
+    boolean isDeclaration = PeerFlags.differInDeclarations(status.flags(), localStatus.flags());
     localStatus = status;
     if (!isUrgent) {
       return;
     }
-    for (PeerControl peer : peers.values()) {
-      ControlSession session = peer.getSession();
-      if (session != null) {
-        session.sendHeartbeat();
-      }
+    List<ControlSession> sessions =
+        peers.values().stream().map(PeerControl::getSession).filter(Objects::nonNull).toList();
+    // Otherwise each session's next regular heartbeat carries the change.
+    if (isDeclaration
+        || broadcastBudget.tryCharge(sessions.size(), context.controlLoop().nanoTime())) {
+      sessions.forEach(ControlSession::sendHeartbeat);
     }
   }
 
