@@ -41,6 +41,7 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [fresh-evidence-and-leases](fresh-evidence-and-leases.md): Fresh evidence for every stop, and leases for requests
 - [full-size-runs](full-size-runs.md): Region loss and full size on separate machines
 - [group-coordinator](group-coordinator.md): Running Kafka's group coordinator on the event loop
+- [health-at-scale](health-at-scale.md): The cost of health reports with 90 brokers
 - [holding-writes](holding-writes.md): Holding writes and commits until the client's timeout
 - [kafka-request-path](kafka-request-path.md): The Kafka request path
 - [kubernetes-operator](kubernetes-operator.md): The Kubernetes operator

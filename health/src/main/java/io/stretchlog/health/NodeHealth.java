@@ -468,7 +468,7 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
 
     @Override
     public void onSessionDown(NodeInfo peer) {
-      peers.getOrCreate(peer).onDisconnected(readClock());
+      peers.getOrCreate(peer).onDisconnected(transport.hasInterest(peer.nodeId()), readClock());
       otherLoops.discardResponses(peer.nodeId());
       setBrokerReport(peer.nodeId(), null);
       peers.updateReferences();

@@ -111,11 +111,16 @@ final class PeerMonitor {
     lastHeardNanos = nowNanos;
   }
 
-  void onDisconnected(long nowNanos) {
-    boolean wasStable = nowNanos - connectionNanos > DISCONNECTION_MEMORY_NANOS;
-    disconnectionCount = wasStable ? 1 : disconnectionCount + 1;
-    previousDisconnectionNanos = disconnectionNanos;
-    disconnectionNanos = nowNanos;
+  /**
+   * A session that this node did not need may have ended because it was idle, which is no fault.
+   */
+  void onDisconnected(boolean wasNeeded, long nowNanos) {
+    if (wasNeeded) {
+      boolean wasStable = nowNanos - connectionNanos > DISCONNECTION_MEMORY_NANOS;
+      disconnectionCount = wasStable ? 1 : disconnectionCount + 1;
+      previousDisconnectionNanos = disconnectionNanos;
+      disconnectionNanos = nowNanos;
+    }
     isConnected = false;
     hasBeenStable = false;
     overloadSuspicion = Reason.NONE;

@@ -13,6 +13,7 @@ import io.stretchlog.transport.SimulatedLoop;
 import io.stretchlog.transport.SimulatedNetwork;
 import io.stretchlog.transport.SimulatedNode;
 import io.stretchlog.transport.SimulatedScheduler;
+import io.stretchlog.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -354,6 +355,23 @@ class NodeHealthTest {
     }
     assertThat(health.getStatus(21).isImpaired()).isTrue();
     assertThat(health.shouldCampaign()).isEqualTo(expected);
+  }
+
+  @Test
+  void sessionsThatEndBecauseTheyAreIdleAreNoFlapping() {
+    SimulatedNode node = network.startNode(4, "a", 4);
+    Transport dialer = nodes.get(11).getTransport();
+    dialer.declarePeer(node.getAddress());
+    node.getTransport().declarePeer(nodes.get(11).getAddress());
+    for (int round = 0; round < 3; round++) {
+      dialer.setInterest(Service.STANDBY_GATEWAY, 4, PeerInterest.SLOW);
+      scheduler.runForMillis(500);
+      assertThat(views.get(11).getStatus(4).isReachable()).isTrue();
+      dialer.setInterest(Service.STANDBY_GATEWAY, 4, PeerInterest.NONE);
+      scheduler.runForMillis(5_000);
+      assertThat(views.get(11).getStatus(4).isReachable()).isFalse();
+      assertThat(views.get(21).isSuspectedBy(11, 4)).isFalse();
+    }
   }
 
   private Reason getReason(int observerNodeId, int nodeId) {
