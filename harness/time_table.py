@@ -130,7 +130,10 @@ def format_spread(values: Iterable[float]) -> str:
     if not ordered:
         return ""
     figures = (ordered[math.ceil(share * len(ordered)) - 1] for share in (0.5, 0.9, 1))
-    return " / ".join(f"{figure:,.0f}" if figure >= 10 else f"{figure:.1f}" for figure in figures)
+    return " / ".join(
+        "never" if figure == math.inf else f"{figure:,.{0 if figure >= 10 else 1}f}"
+        for figure in figures
+    )
 
 
 def print_requests(run: Run, phases: Sequence[Phase]) -> None:

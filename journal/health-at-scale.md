@@ -2,7 +2,7 @@
 
 ## The collapse
 
-In the sixth [full-size run](full-size-runs.md) (`2589f25c`), the cluster stopped working 115 s into the rolling restart. It had not recovered six minutes later,
+In the sixth [full-size run](full-size-runs.md) (`2589f25c`), the cluster stopped working 115 s into the rolling restart. It had not recovered over five minutes later,
 three of them without new messages. 49 million sends failed. No smaller cluster, and no simulation, had shown this.
 
 | Seconds of the run | 0 | 240 | 265 | 280 | 320 | 600 |
