@@ -15,5 +15,7 @@
 | | **Log, then resend until committed** | A random id removes duplicates. A crash in between leaves only the broker's log line. |
 | Named tokens | A replicated list | Revocable one by one, but useless without a leader, and a token would cross regions. |
 | | **An HMAC of the name under the region's token** | Stateless, like the scheduler's and viewer's tokens. Only all can be revoked at once. |
+| Revoking one | A list in each region's configuration | It needs a restart of three controllers. |
+| | **A replicated list of names** | No token crosses regions. The receiving controller and the leader both check it; one that is cut off knows only the earlier names. |
 
 Denials are not replicated, because an unauthenticated client must not cause writes to the controllers' log. Many ACL checks only filter a listing; they use `hasPermission`, which logs nothing.

@@ -171,6 +171,18 @@ public final class AdminClient implements AutoCloseable {
     return send("POST", LiveSettingList.PATH, request, LiveSettingList.class);
   }
 
+  public RevokedTokens listRevokedTokens() throws IOException {
+    return send("GET", RevokedTokens.PATH, null, RevokedTokens.class);
+  }
+
+  public RevokedTokens revokeToken(String name) throws IOException {
+    return send("POST", RevokedTokens.PATH, new RevokedTokens.Request(name), RevokedTokens.class);
+  }
+
+  public BrokerUsage getBrokerUsage() throws IOException {
+    return send("GET", BrokerUsage.PATH, null, BrokerUsage.class);
+  }
+
   public TrafficInfo getTraffic() throws IOException {
     return send("GET", TrafficInfo.PATH, null, TrafficInfo.class);
   }

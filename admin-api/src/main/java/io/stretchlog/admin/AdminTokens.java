@@ -29,11 +29,16 @@ public final class AdminTokens {
    * @throws IllegalArgumentException if {@code name} is not allowed
    */
   public static String deriveOperatorToken(String adminToken, String name) {
+    checkOperatorName(name);
+    return name + ":" + deriveToken(adminToken, "operator/" + name);
+  }
+
+  /** Throws {@link IllegalArgumentException} if no token can have {@code name}. */
+  public static void checkOperatorName(String name) {
     if (!OPERATOR_NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(
           "the name '" + name + "' must have 1 to 64 letters, digits or the characters . _ @ -");
     }
-    return name + ":" + deriveToken(adminToken, "operator/" + name);
   }
 
   /** Returns the name that {@code token} states, unverified, if it has a named token's syntax. */

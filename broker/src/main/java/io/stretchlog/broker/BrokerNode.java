@@ -208,6 +208,8 @@ public final class BrokerNode {
     counters.put("electionWinCount", groups.getStats().getElectionWinCount());
     counters.put("leadershipTransferCount", groups.getStats().getLeadershipTransferCount());
     counters.put("diskFreeBytes", storage.freeBytes());
+    counters.put("diskTotalBytes", storage.totalBytes());
+    counters.put("diskMinFreeBytes", storage.minFreeBytes());
     counters.put("walWrittenBytes", storage.walWrittenBytes());
     counters.put("crossRegionSentBytes", transport.crossRegionSentBytes());
   }

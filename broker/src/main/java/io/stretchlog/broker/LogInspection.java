@@ -54,7 +54,8 @@ final class LogInspection {
             .setGroupId(groupId)
             .setStartOffset(partitions.getLogStartOffset(groupId))
             .setEndOffset(partitions.getEndOffset(groupId))
-            .setSizeBytes(partitions.getSizeBytes(groupId));
+            .setSizeBytes(partitions.getSizeBytes(groupId))
+            .setStoredBytes(partitions.getStoredBytes(groupId));
     logs.add(log);
     for (long offset : query.getOffsetsList()) {
       if (Math.max(offset, log.getStartOffset()) >= log.getEndOffset()) {

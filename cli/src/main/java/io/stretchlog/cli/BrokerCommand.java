@@ -8,7 +8,6 @@ import io.stretchlog.metadata.Node;
 import io.stretchlog.supervisor.Disruption;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,7 @@ import picocli.CommandLine.Parameters;
     name = "broker",
     description = "List, restart, add and remove brokers, and replace their disks.",
     subcommands = {
-      BrokerCommand.ListAll.class,
+      BrokerListCommand.class,
       BrokerCommand.Restart.class,
       BrokerCommand.Add.class,
       BrokerCommand.Decommission.class,
@@ -52,36 +51,6 @@ final class BrokerCommand {
 
     void runOnSupervisor(Disruption disruption) throws IOException, InterruptedException {
       new SupervisorRequests(cluster, output).runDisruption(disruption, timeout);
-    }
-  }
-
-  @Command(name = "list", description = "List the brokers.")
-  static final class ListAll extends AdminCommand {
-    @Override
-    void execute() throws IOException, InterruptedException {
-      ClusterStatus status = cluster.getStatus();
-      if (status.isStale()) {
-        output.printNotice(
-            "warning: the controller cannot reach a leader; this list may be out of date");
-      }
-      output.print(
-          status.brokers(),
-          () ->
-              output.printTable(
-                  "ID REGION STATE UP ADDRESS REPLICAS LEADERS OUT-OF-SYNC",
-                  status.brokers(),
-                  broker ->
-                      List.of(
-                          broker.id(),
-                          broker.region(),
-                          broker.isDraining() && broker.state() != Node.State.DECOMMISSIONED
-                              ? "draining"
-                              : broker.state(),
-                          broker.isUp(),
-                          broker.clientAddress(),
-                          broker.replicaCount(),
-                          broker.leaderCount(),
-                          broker.outOfSyncReplicaCount())));
     }
   }
 

@@ -94,10 +94,9 @@ final class ControllerLeader {
     topics = new TopicChanges(tuning, loop.getRandom(), reports::getMaxHeapBytes);
     deletedTopics = new DeletedTopics(loop, writer, reports);
     permits = new PermitCoordinator(loop, writer, reports, prober, tuning);
-    moves = new MoveCoordinator(loop, writer, reports, prober);
-    rebalancer =
-        new Rebalancer(
-            loop, writer, reports, new LoadSurvey(loop, inspection.getBrokerQueries()), tuning);
+    LoadSurvey loadSurvey = new LoadSurvey(loop, inspection.getBrokerQueries());
+    moves = new MoveCoordinator(loop, writer, reports, prober, loadSurvey);
+    rebalancer = new Rebalancer(loop, writer, reports, loadSurvey, tuning);
     elections = new LeaderElection(writer, prober);
     changes = new ChangeConfirmer(surveyor, writer::getCommittedImage);
     auditor = new RequestAuditor(loop, writer);
@@ -220,7 +219,12 @@ final class ControllerLeader {
           MoveChanges.cancelMove(image, delta, partition);
         } else {
           MoveChanges.reassignPartition(
-              image, reports, delta, partition, request.getReassign().getBrokerIdsList());
+              image,
+              reports,
+              moves.createDiskBudget(image),
+              delta,
+              partition,
+              request.getReassign().getBrokerIdsList());
         }
       }
       default ->

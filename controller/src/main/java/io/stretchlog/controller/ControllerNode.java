@@ -21,6 +21,7 @@ import io.stretchlog.controller.admin.EventRoutes;
 import io.stretchlog.controller.admin.InspectionRoutes;
 import io.stretchlog.controller.admin.NewPartitions;
 import io.stretchlog.controller.admin.StatusBuilder;
+import io.stretchlog.controller.admin.TokenRoutes;
 import io.stretchlog.controller.admin.UpgradeFinalizer;
 import io.stretchlog.controller.gate.Prober;
 import io.stretchlog.controller.inspection.HistorySampler;
@@ -37,6 +38,8 @@ import io.stretchlog.metadata.MetadataCodec;
 import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
+import io.stretchlog.metadata.audit.Actor;
+import io.stretchlog.metadata.audit.DenialLog;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.api.Groups;
@@ -239,6 +242,13 @@ public final class ControllerNode {
    */
   public void executeAdminRequest(
       Wire.AdminRequest request, Consumer<Wire.ControllerResponse> callback) {
+    ControllerResult refusal = TokenRoutes.findRefusal(state.getImage(), request);
+    if (refusal != null) {
+      DenialLog.logAuthenticationFailure(
+          Actor.decode(request.getActor()), "admin API", refusal.message());
+      callback.accept(MetadataCodec.encodeResult(refusal).build());
+      return;
+    }
     if (request.getMethod().equals("POST")
         && request.getPath().equals(ControllerRecoveryInfo.PATH)) {
       recovery.handleRequest(request, response -> callback.accept(response.build()));
@@ -333,7 +343,11 @@ public final class ControllerNode {
       ControllerLeader currentLeader,
       Wire.AdminRequest request,
       Consumer<Wire.ControllerResponse.Builder> respond) {
-    if (request.getMethod().equals("GET") && EventRoutes.matchesPath(request.getPath())) {
+    // The controller that has forwarded the request may not know of a revocation yet.
+    ControllerResult refusal = TokenRoutes.findRefusal(state.getImage(), request);
+    if (refusal != null) {
+      respond.accept(MetadataCodec.encodeResult(refusal));
+    } else if (request.getMethod().equals("GET") && EventRoutes.matchesPath(request.getPath())) {
       respond.accept(events.listLocalEvents(request, false));
     } else {
       currentLeader.handleAdminRequest(request, respond);

@@ -405,6 +405,8 @@ public final class Storage implements LoopStorage {
         segments.getCompressionInputBytes(),
         segments.getCompressionOutputBytes(),
         segments.getIncompressibleBytes(),
-        io.freeSpace().getFreeBytes());
+        io.freeSpace().getFreeBytes(),
+        io.freeSpace().getTotalBytes(),
+        io.freeSpace().getMinFreeBytes());
   }
 }

@@ -16,4 +16,6 @@ public record StorageStats(
     long compressionInputBytes,
     long compressionOutputBytes,
     long incompressibleBytes,
-    long freeBytes) {}
+    long freeBytes,
+    long totalBytes,
+    long minFreeBytes) {}

@@ -323,6 +323,11 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public long getTotalBytes() {
+    return capacityBytes;
+  }
+
+  @Override
   public long getFreeBytes() {
     return capacityBytes == Long.MAX_VALUE
         ? capacityBytes

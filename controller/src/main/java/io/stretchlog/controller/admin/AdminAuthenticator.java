@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param adminToken null if the API is unauthenticated
  */
 record AdminAuthenticator(String region, @Nullable String adminToken) {
+  /** Precedes a token's name in its principal. */
+  static final String OPERATOR_PREFIX = "operator:";
+
   private static final String BEARER_PREFIX = "Bearer ";
 
   /** No region can have this name, so a viewer has authority over none. */
@@ -38,7 +41,10 @@ record AdminAuthenticator(String region, @Nullable String adminToken) {
     return admin != null || name == null
         ? admin
         : matchToken(
-            method, token, AdminTokens.deriveOperatorToken(adminToken, name), "operator:" + name);
+            method,
+            token,
+            AdminTokens.deriveOperatorToken(adminToken, name),
+            OPERATOR_PREFIX + name);
   }
 
   /** Accepts {@code fullToken}, and for a GET also its viewer token. */

@@ -5,6 +5,7 @@ import io.stretchlog.admin.MoveInfo;
 import io.stretchlog.admin.PermitInfo;
 import io.stretchlog.admin.PermitRequest;
 import io.stretchlog.admin.RecoveryInfo;
+import io.stretchlog.admin.RevokedTokens;
 import io.stretchlog.admin.RollingRestartInfo;
 import io.stretchlog.admin.TopicInfo;
 import io.stretchlog.admin.UpgradeStatus;
@@ -103,6 +104,9 @@ public final class AdminRouter {
     SettingRoutes settings = new SettingRoutes(writer);
     addRoute("GET", LiveSettingList.PATH, call -> call.respond(settings.listSettings()));
     addRouteWithBody("POST", LiveSettingList.PATH, settings::changeSettings);
+    TokenRoutes tokens = new TokenRoutes(writer, topics);
+    addRoute("GET", RevokedTokens.PATH, call -> call.respond(tokens.listRevokedTokens()));
+    addRouteWithBody("POST", RevokedTokens.PATH, tokens::revokeToken);
     addTopicRoutes();
     addPermitRoutes();
     addMoveRoutes();
@@ -248,6 +252,7 @@ public final class AdminRouter {
                   MoveChanges.moveReplica(
                       image,
                       reports,
+                      moves.createDiskBudget(image),
                       delta,
                       Assignments.requirePartition(image, request.topic(), request.partition()),
                       request.targetBrokerId()));

@@ -1,5 +1,6 @@
 package io.stretchlog.controller.admin;
 
+import io.stretchlog.admin.BrokerUsage;
 import io.stretchlog.admin.GroupList;
 import io.stretchlog.admin.TrafficInfo;
 import io.stretchlog.controller.inspection.BrokerQueries;
@@ -46,6 +47,8 @@ public final class InspectionRoutes {
         levelCheck.andThen(call -> lag.describeGroup(call.getText(0), call::respond, call::fail)),
         TrafficInfo.PATH,
         levelCheck.andThen(call -> traffic.describeTraffic(call::respond)),
+        BrokerUsage.PATH,
+        levelCheck.andThen(call -> traffic.describeBrokers(call::respond)),
         "/v1/topics/NAME/usage",
         levelCheck.andThen(this::describeUsage));
   }

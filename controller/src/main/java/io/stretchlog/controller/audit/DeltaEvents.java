@@ -129,6 +129,7 @@ public final class DeltaEvents {
               "setting" + verb,
               name,
               parts[1].equals("*") ? change : change + " in region " + parts[1]);
+      case "token" -> addChange("token.revoke", name, "");
       case "controller" -> addChange("setting" + verb, name, change);
       case "cluster" -> {
         if (name.equals("feature_level")) {

@@ -3,6 +3,7 @@ package io.stretchlog.controller.inspection;
 import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.controller.state.ReportedHealth;
 import io.stretchlog.metadata.MetadataImage;
+import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Inspection;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.transport.Channel;
@@ -76,6 +77,14 @@ public final class BrokerQueries {
           });
     }
     loop.execute(countDown);
+  }
+
+  /** As {@link #queryLogs}, for every partition and without ages. */
+  void queryAllLogs(MetadataImage image, Consumer<Map<Long, Inspection.Log>> callback) {
+    queryLogs(
+        image,
+        image.getPartitions().stream().collect(Collectors.toMap(Partition::groupId, _ -> Set.of())),
+        callback);
   }
 
   /**

@@ -3,14 +3,11 @@ package io.stretchlog.controller.inspection;
 import io.stretchlog.controller.inspection.BrokerQueries.Answer;
 import io.stretchlog.controller.inspection.BrokerQueries.Query;
 import io.stretchlog.metadata.MetadataImage;
-import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Inspection;
 import io.stretchlog.transport.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Estimates each replica's load for rebalancing, from the leaders' logs and from samples of the
@@ -45,16 +42,19 @@ public final class LoadSurvey {
     return new ReplicaLoad(
         Double.isNaN(writeRate) ? 0 : writeRate,
         readRates.getOrDefault(new Replica(groupId, region), 0.0),
-        measurement.log().getSizeBytes());
+        measurement.log().getStoredBytes());
+  }
+
+  /** Returns the disk space that the leader's replica used, or 0 if it has not been measured. */
+  public long getStoredBytes(long groupId) {
+    Measurement measurement = measurements.get(groupId);
+    return measurement == null ? 0 : measurement.log().getStoredBytes();
   }
 
   /** Updates the stored and written bytes. It adds no work to a broker's handling of a message. */
   public void measureLogs(MetadataImage image) {
     measurements.keySet().removeIf(groupId -> image.findPartition(groupId) == null);
-    brokers.queryLogs(
-        image,
-        image.getPartitions().stream().collect(Collectors.toMap(Partition::groupId, _ -> Set.of())),
-        logs -> logs.values().forEach(this::addLog));
+    brokers.queryAllLogs(image, logs -> logs.values().forEach(this::addLog));
   }
 
   private void addLog(Inspection.Log log) {

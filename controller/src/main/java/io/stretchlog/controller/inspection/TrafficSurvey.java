@@ -1,5 +1,6 @@
 package io.stretchlog.controller.inspection;
 
+import io.stretchlog.admin.BrokerUsage;
 import io.stretchlog.admin.TopicUsage;
 import io.stretchlog.admin.TopicUsage.PartitionUsage;
 import io.stretchlog.admin.TrafficInfo;
@@ -39,18 +40,25 @@ public final class TrafficSurvey {
       long timeMillis,
       List<Integer> unavailableBrokerIds,
       Map<Long, Rates> ratesByGroupId,
-      Map<Client, Rates> ratesByClient) {}
+      Map<Client, Rates> ratesByClient,
+      Map<Integer, Rates> ratesByGatewayId) {}
 
   private final EventLoop loop;
   private final MetadataSource metadata;
   private final BrokerQueries brokers;
   private final SharedSurvey<Sample> sampling;
+  private final SharedSurvey<Map<Long, Inspection.Log>> logSurvey;
 
   public TrafficSurvey(EventLoop loop, MetadataSource metadata, BrokerQueries brokers) {
     this.loop = loop;
     this.metadata = metadata;
     this.brokers = brokers;
     sampling = new SharedSurvey<>(loop, REUSE_TO_DURATION_RATIO, this::sampleTraffic);
+    logSurvey =
+        new SharedSurvey<>(
+            loop,
+            REUSE_TO_DURATION_RATIO,
+            callback -> brokers.queryAllLogs(metadata.getImage(), callback));
   }
 
   public void describeTraffic(Consumer<TrafficInfo> callback) {
@@ -65,6 +73,41 @@ public final class TrafficSurvey {
             metadata.getImage(),
             noOffsets,
             logs -> callback.accept(computeUsage(topic, sample, logs))));
+  }
+
+  public void describeBrokers(Consumer<BrokerUsage> callback) {
+    // Starts the sample, so that its second overlaps the survey of the logs.
+    sampling.requestResult(_ -> {});
+    logSurvey.requestResult(
+        logs -> sampling.requestResult(sample -> callback.accept(sumByBroker(sample, logs))));
+  }
+
+  private BrokerUsage sumByBroker(Sample sample, Map<Long, Inspection.Log> logs) {
+    MetadataImage image = metadata.getImage();
+    Map<Integer, Long> storedBytes = new HashMap<>();
+    Map<Integer, Rates> rates = new HashMap<>();
+    int unknownCount = 0;
+    for (Partition partition : image.getPartitions()) {
+      Inspection.Log log = logs.get(partition.groupId());
+      unknownCount += log == null ? 1 : 0;
+      Rates partitionRates = sample.ratesByGroupId().getOrDefault(partition.groupId(), Rates.ZERO);
+      for (int nodeId : partition.getReplicaNodeIds()) {
+        storedBytes.merge(nodeId, log == null ? 0 : log.getStoredBytes(), Long::sum);
+        rates.merge(nodeId, partitionRates, Rates::add);
+      }
+    }
+    return new BrokerUsage(
+        sample.unavailableBrokerIds(),
+        unknownCount,
+        image.getBrokers().stream()
+            .map(Node::nodeId)
+            .map(id ->
+                new BrokerUsage.Entry(
+                    id,
+                    storedBytes.getOrDefault(id, 0L),
+                    rates.getOrDefault(id, Rates.ZERO).writtenBytesPerSecond(),
+                    sample.ratesByGatewayId().getOrDefault(id, Rates.ZERO).readBytesPerSecond()))
+            .toList());
   }
 
   private void sampleTraffic(Consumer<Sample> callback) {
@@ -84,6 +127,7 @@ public final class TrafficSurvey {
     Set<Integer> unavailableBrokerIds = new TreeSet<>(brokerIds);
     Map<Long, Rates> ratesByGroupId = new HashMap<>();
     Map<Client, Rates> ratesByClient = new HashMap<>();
+    Map<Integer, Rates> ratesByGatewayId = new HashMap<>();
     for (Answer answer : answers) {
       unavailableBrokerIds.remove(answer.query().nodeId());
       double seconds = answer.response().getIntervalNanos() / 1e9;
@@ -94,6 +138,7 @@ public final class TrafficSurvey {
                 Math.round(traffic.getWrittenBytes() / seconds),
                 Math.round(traffic.getReadBytes() / seconds));
         ratesByGroupId.merge(traffic.getGroupId(), rates, Rates::add);
+        ratesByGatewayId.merge(answer.query().nodeId(), rates, Rates::add);
         ratesByClient.merge(
             new Client(traffic.getClientId(), traffic.getPrincipal(), traffic.getAddress()),
             rates,
@@ -101,7 +146,11 @@ public final class TrafficSurvey {
       }
     }
     return new Sample(
-        loop.currentTimeMillis(), List.copyOf(unavailableBrokerIds), ratesByGroupId, ratesByClient);
+        loop.currentTimeMillis(),
+        List.copyOf(unavailableBrokerIds),
+        ratesByGroupId,
+        ratesByClient,
+        ratesByGatewayId);
   }
 
   private TrafficInfo rankTraffic(Sample sample) {

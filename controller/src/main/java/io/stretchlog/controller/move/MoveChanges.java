@@ -36,19 +36,21 @@ public final class MoveChanges {
   public static void moveReplica(
       MetadataImage image,
       NodeReports reports,
+      DiskBudget budget,
       MetadataDelta.Builder delta,
       Partition partition,
       int targetBrokerId) {
     Node target =
         Assignments.requireBroker(
             image, targetBrokerId, ControllerError.INVALID_REPLICA_ASSIGNMENT);
-    putIfChanged(delta, partition, requestMove(image, reports, partition, target));
+    putIfChanged(delta, partition, requestMove(image, reports, budget, partition, target));
   }
 
   /** Executes a Kafka reassignment: one broker per region, preferred leader first. */
   public static void reassignPartition(
       MetadataImage image,
       NodeReports reports,
+      DiskBudget budget,
       MetadataDelta.Builder delta,
       Partition partition,
       List<Integer> brokerIds) {
@@ -72,7 +74,7 @@ public final class MoveChanges {
     }
     Partition changed = partition;
     for (Node broker : brokers) {
-      changed = requestMove(image, reports, changed, broker);
+      changed = requestMove(image, reports, budget, changed, broker);
     }
     ReplicaId leader =
         Objects.requireNonNull(partition.findReplicaInRegion(brokers.getFirst().region()));
@@ -91,7 +93,11 @@ public final class MoveChanges {
   }
 
   private static Partition requestMove(
-      MetadataImage image, NodeReports reports, Partition partition, Node target) {
+      MetadataImage image,
+      NodeReports reports,
+      DiskBudget budget,
+      Partition partition,
+      Node target) {
     Move move = partition.move();
     boolean isCancelled =
         move != null
@@ -128,6 +134,7 @@ public final class MoveChanges {
               + partition.getReplicaNodeIds()
               + " before the move");
     }
+    budget.requireSpace(partition, target);
     return addMove(partition, target);
   }
 

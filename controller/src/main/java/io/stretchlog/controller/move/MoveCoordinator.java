@@ -4,6 +4,7 @@ import io.stretchlog.admin.Blocker;
 import io.stretchlog.controller.gate.BlockerList;
 import io.stretchlog.controller.gate.Evidence;
 import io.stretchlog.controller.gate.Prober;
+import io.stretchlog.controller.inspection.LoadSurvey;
 import io.stretchlog.controller.state.MetadataWriter;
 import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.metadata.MetadataDelta;
@@ -36,6 +37,7 @@ public final class MoveCoordinator {
   private final MetadataWriter writer;
   private final NodeReports reports;
   private final Prober prober;
+  private final LoadSurvey survey;
   private final Map<Long, List<Blocker>> blockersByGroupId = new HashMap<>();
 
   /** Where the next round starts if the groups do not fit into one. */
@@ -44,7 +46,12 @@ public final class MoveCoordinator {
   private long plannedVersion;
 
   public MoveCoordinator(
-      EventLoop loop, MetadataWriter writer, NodeReports reports, Prober prober) {
+      EventLoop loop,
+      MetadataWriter writer,
+      NodeReports reports,
+      Prober prober,
+      LoadSurvey survey) {
+    this.survey = survey;
     this.loop = loop;
     this.writer = writer;
     this.reports = reports;
@@ -60,6 +67,10 @@ public final class MoveCoordinator {
     return blockersByGroupId.getOrDefault(groupId, List.of());
   }
 
+  public DiskBudget createDiskBudget(MetadataImage image) {
+    return new DiskBudget(image, reports, survey);
+  }
+
   private void planRepairs() {
     if (writer.isClosed()) {
       return;
@@ -69,7 +80,7 @@ public final class MoveCoordinator {
       if (image.getVersion() != plannedVersion
           || image.getNodes().stream()
               .anyMatch(node -> node.state() == Node.State.DECOMMISSIONING)) {
-        new RepairPlanner(image, delta, reports).planRepairs();
+        new RepairPlanner(image, delta, reports, createDiskBudget(image)).planRepairs();
         plannedVersion =
             delta.isEmpty() && image.equals(writer.getCommittedImage()) ? image.getVersion() : 0;
       }

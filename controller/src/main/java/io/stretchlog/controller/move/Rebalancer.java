@@ -39,6 +39,7 @@ public final class Rebalancer {
   private static final double MIN_MEAN_RATE = 10;
 
   private static final int SURVEYS_PER_DELAY = 4;
+  private static final long MAX_SURVEY_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** A replica is not moved again for its bytes within this many delays. */
   private static final int COOLDOWN_FACTOR = 10;
@@ -96,8 +97,13 @@ public final class Rebalancer {
   private void planMoves(MetadataImage image, MetadataDelta.Builder delta) {
     SortedMap<Integer, Wire.NodeReport> currentReports = reports.getReports();
     sampleRates(image, currentReports.values());
+    Tuning tuning = LiveSettings.overrideTuning(fileTuning, image, null);
+    long delayNanos =
+        TimeUnit.MILLISECONDS.toNanos(tuning.get(Settings.CONTROLLER_REBALANCE_DELAY_MS));
     if (!isEnabled(image) || !isHealthy(image, currentReports)) {
       unbalancedSinceNanos.clear();
+      // Requested moves and repairs need the sizes too.
+      measureLogsIfDue(image, delayNanos);
       return;
     }
     double meanRate =
@@ -109,9 +115,6 @@ public final class Rebalancer {
         image.getMovingGroups().stream()
             .map(Partition::groupId)
             .collect(Collectors.toCollection(HashSet::new));
-    Tuning tuning = LiveSettings.overrideTuning(fileTuning, image, null);
-    long delayNanos =
-        TimeUnit.MILLISECONDS.toNanos(tuning.get(Settings.CONTROLLER_REBALANCE_DELAY_MS));
     int maxMoveCount = tuning.get(Settings.CONTROLLER_MAX_REBALANCE_MOVES);
     cooldownEndNanos.values().removeIf(timeNanos -> loop.nanoTime() - timeNanos >= 0);
     for (String region : image.getRegions()) {
@@ -130,7 +133,9 @@ public final class Rebalancer {
         delta.putPartition(moving);
       }
     }
-    measureLoads(image, currentReports, delayNanos);
+    if (measureLogsIfDue(image, delayNanos)) {
+      sampleReadsIfUneven(image, currentReports);
+    }
   }
 
   private RegionPlanner createPlanner(
@@ -141,7 +146,7 @@ public final class Rebalancer {
             brokers,
             image.getPartitions(),
             partition -> survey.getLoad(partition.groupId(), region),
-            broker -> reports.getFreeDiskBytes(broker.nodeId()));
+            broker -> reports.getDiskSpace(broker.nodeId()));
     return new RegionPlanner(
         image,
         brokers,
@@ -152,16 +157,21 @@ public final class Rebalancer {
         partition -> cooldownEndNanos.containsKey(new Replica(partition.groupId(), region)));
   }
 
-  /** Sampling reads costs CPU time per batch, so a balanced cluster is not sampled. */
-  private void measureLoads(
-      MetadataImage image, Map<Integer, Wire.NodeReport> currentReports, long delayNanos) {
+  private boolean measureLogsIfDue(MetadataImage image, long delayNanos) {
+    long intervalNanos = Math.min(delayNanos / SURVEYS_PER_DELAY, MAX_SURVEY_INTERVAL_NANOS);
     if (image.getFeatureLevel() < FeatureLevel.LEVEL_2
         || image.getBrokers().size() == image.getRegions().size()
-        || loop.nanoTime() - lastSurveyNanos < delayNanos / SURVEYS_PER_DELAY) {
-      return;
+        || loop.nanoTime() - lastSurveyNanos < intervalNanos) {
+      return false;
     }
     lastSurveyNanos = loop.nanoTime();
     survey.measureLogs(image);
+    return true;
+  }
+
+  /** Sampling reads costs CPU time per batch, so a balanced cluster is not sampled. */
+  private void sampleReadsIfUneven(
+      MetadataImage image, Map<Integer, Wire.NodeReport> currentReports) {
     if (!unbalancedSinceNanos.isEmpty()
         || image.getRegions().stream()
             .anyMatch(region -> hasUnevenReads(image.getActiveBrokers(region), currentReports))) {

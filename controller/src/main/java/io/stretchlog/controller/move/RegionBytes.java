@@ -1,6 +1,7 @@
 package io.stretchlog.controller.move;
 
 import io.stretchlog.controller.inspection.ReplicaLoad;
+import io.stretchlog.controller.state.DiskSpace;
 import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
@@ -14,7 +15,6 @@ import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.ToDoubleBiFunction;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,15 +91,16 @@ final class RegionBytes {
       List<Node> nodes,
       Collection<Partition> partitions,
       Function<Partition, ReplicaLoad> loads,
-      ToLongFunction<Node> freeDiskBytes) {
+      Function<Node, DiskSpace> disks) {
     this.loads = loads;
     brokers = nodes.stream().map(Broker::new).toList();
     brokers.forEach(broker -> brokersById.put(broker.node.nodeId(), broker));
     partitions.forEach(this::addPartition);
     for (Broker broker : brokers) {
-      double freeBytes = (double) freeDiskBytes.applyAsLong(broker.node);
-      double storedBytes = broker.amounts[Resource.STORED.ordinal()];
-      broker.spareBytes += freeBytes - MIN_FREE_SHARE * (freeBytes + storedBytes);
+      DiskSpace disk = disks.apply(broker.node);
+      double reserveBytes =
+          Math.max(MIN_FREE_SHARE * (double) disk.totalBytes(), 2.0 * (double) disk.minFreeBytes());
+      broker.spareBytes += (double) disk.freeBytes() - reserveBytes;
       for (int index = 0; index < means.length; index++) {
         means[index] += broker.amounts[index] / brokers.size();
       }

@@ -21,10 +21,13 @@ final class RepairPlanner {
   private final MetadataImage image;
   private final MetadataDelta.Builder delta;
   private final NodeReports reports;
+  private final DiskBudget budget;
   private final Map<String, List<Node>> targetsByRegion = new HashMap<>();
   private @Nullable BrokerLoads loads;
 
-  RepairPlanner(MetadataImage image, MetadataDelta.Builder delta, NodeReports reports) {
+  RepairPlanner(
+      MetadataImage image, MetadataDelta.Builder delta, NodeReports reports, DiskBudget budget) {
+    this.budget = budget;
     this.image = image;
     this.delta = delta;
     this.reports = reports;
@@ -99,9 +102,15 @@ final class RepairPlanner {
             .filter(target -> current.hasCapacity(target, reports.getMaxHeapBytes(target.nodeId())))
             .toList();
     if (!candidates.isEmpty()) {
+      // Without any such broker the move starts anyway, because the estimate is an upper bound.
+      List<Node> withSpace =
+          candidates.stream().filter(target -> budget.hasSpace(partition, target)).toList();
       Partition moving =
-          MoveChanges.addMove(partition, current.chooseTarget(partition, candidates));
+          MoveChanges.addMove(
+              partition,
+              current.chooseTarget(partition, withSpace.isEmpty() ? candidates : withSpace));
       current.recordMove(moving);
+      budget.recordMove(moving);
       delta.putPartition(moving);
     }
   }

@@ -81,9 +81,15 @@ public final class NodeReports {
     return getLimit(nodeId, BrokerAgent.MAX_HEAP_BYTES);
   }
 
-  /** Returns the free space that the node last reported, or {@link Long#MAX_VALUE}. */
-  public long getFreeDiskBytes(int nodeId) {
-    return getLimit(nodeId, "diskFreeBytes");
+  /** Returns the space that the node last reported. Release 0.2.1 reports only the free bytes. */
+  public DiskSpace getDiskSpace(int nodeId) {
+    Received received = reports.get(nodeId);
+    return received == null
+        ? DiskSpace.UNLIMITED
+        : new DiskSpace(
+            received.report().getCountersOrDefault("diskTotalBytes", 0),
+            getLimit(nodeId, "diskFreeBytes"),
+            received.report().getCountersOrDefault("diskMinFreeBytes", 0));
   }
 
   private long getLimit(int nodeId, String counterName) {

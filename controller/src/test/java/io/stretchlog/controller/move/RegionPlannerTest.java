@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.controller.TestImages;
 import io.stretchlog.controller.inspection.ReplicaLoad;
+import io.stretchlog.controller.state.DiskSpace;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
@@ -22,6 +23,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Region a has the brokers 1, 4, 7 and 10, of which the last two start empty. */
@@ -32,6 +34,8 @@ class RegionPlannerTest {
 
   private final Map<Long, ReplicaLoad> loads = new HashMap<>();
   private final Map<Integer, Long> diskBytesByBrokerId = new HashMap<>();
+  private long otherFileBytes;
+  private long minFreeBytes;
   private MetadataImage image = TestImages.createCluster(12);
 
   static IntStream listSeeds() {
@@ -65,12 +69,15 @@ class RegionPlannerTest {
     assertThat(computeMaxToMean(ReplicaLoad::readBytesPerSecond)).isEqualTo(1);
   }
 
-  @Test
-  void smallDiskKeepsItsReserve() {
+  @ParameterizedTest
+  @CsvSource({"5, 0, 0", "110, 89, 0", "10, 0, 3"})
+  void smallDiskKeepsItsReserve(long totalGigabytes, long otherGigabytes, long minFreeGigabytes) {
+    otherFileBytes = otherGigabytes * 1_000_000_000L;
+    minFreeBytes = minFreeGigabytes * 1_000_000_000L;
     createTopic(0);
     LongStream.rangeClosed(1, PARTITION_COUNT)
         .forEach(groupId -> loads.put(groupId, new ReplicaLoad(0, 0, 1_000_000_000)));
-    diskBytesByBrokerId.put(7, 5_000_000_000L);
+    diskBytesByBrokerId.put(7, totalGigabytes * 1_000_000_000L);
 
     rebalance();
 
@@ -134,16 +141,16 @@ class RegionPlannerTest {
     }
   }
 
+  private DiskSpace getDiskSpace(Node broker) {
+    long totalBytes = diskBytesByBrokerId.getOrDefault(broker.nodeId(), Long.MAX_VALUE);
+    long storedBytes = (long) sumLoads(broker.nodeId(), load -> (double) load.storedBytes());
+    return new DiskSpace(totalBytes, totalBytes - otherFileBytes - storedBytes, minFreeBytes);
+  }
+
   private RegionPlanner createPlanner(Set<Long> movingGroupIds) {
     List<Node> brokers = image.getActiveBrokers("a");
     RegionBytes bytes =
-        new RegionBytes(
-            brokers,
-            image.getPartitions(),
-            this::getLoad,
-            broker ->
-                diskBytesByBrokerId.getOrDefault(broker.nodeId(), Long.MAX_VALUE)
-                    - (long) sumLoads(broker.nodeId(), load -> (double) load.storedBytes()));
+        new RegionBytes(brokers, image.getPartitions(), this::getLoad, this::getDiskSpace);
     return new RegionPlanner(
         image,
         brokers,

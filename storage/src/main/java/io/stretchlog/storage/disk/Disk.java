@@ -51,6 +51,9 @@ public interface Disk {
 
   long getFreeBytes() throws IOException;
 
+  /** Returns the size of the volume, which can grow. */
+  long getTotalBytes() throws IOException;
+
   /** Excludes other users of the directory until the result is closed; fails if there is one. */
   Closeable lock() throws IOException;
 }

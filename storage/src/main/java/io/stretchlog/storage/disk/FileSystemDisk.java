@@ -187,6 +187,11 @@ public final class FileSystemDisk implements Disk {
   }
 
   @Override
+  public long getTotalBytes() throws IOException {
+    return fileStore.getTotalSpace();
+  }
+
+  @Override
   public Closeable lock() throws IOException {
     if (!LOCKED_ROOTS.add(root)) {
       throw new IOException("Data directory " + root + " is already open in this process");

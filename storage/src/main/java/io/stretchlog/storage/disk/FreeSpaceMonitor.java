@@ -12,6 +12,7 @@ public final class FreeSpaceMonitor {
   private final Executor executor;
   private final long minFreeBytes;
   private final AtomicLong freeBytes;
+  private volatile long totalBytes;
   private long unmeasuredBytes;
   private boolean isMeasuring;
 
@@ -46,7 +47,10 @@ public final class FreeSpaceMonitor {
     unmeasuredBytes = 0;
     scheduler.submit(
         executor,
-        disk::getFreeBytes,
+        () -> {
+          totalBytes = disk.getTotalBytes();
+          return disk.getFreeBytes();
+        },
         result -> {
           isMeasuring = false;
           freeBytes.set(result);
@@ -55,6 +59,15 @@ public final class FreeSpaceMonitor {
 
   public boolean isLow() {
     return freeBytes.get() < minFreeBytes;
+  }
+
+  /** Returns the size of the volume, or 0 before this monitor's first measurement. */
+  public long getTotalBytes() {
+    return totalBytes;
+  }
+
+  public long getMinFreeBytes() {
+    return minFreeBytes;
   }
 
   public long getFreeBytes() {

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.stretchlog.admin.AdminClient;
 import io.stretchlog.admin.AdminException;
+import io.stretchlog.admin.AdminTokens;
 import io.stretchlog.admin.EventList;
 import io.stretchlog.admin.GroupInfo;
 import io.stretchlog.admin.GroupInfo.PartitionLag;
@@ -156,6 +157,23 @@ class LagAndLoadTest {
   }
 
   @Test
+  void revokedTokenIsRefusedInEveryRegion() throws Exception {
+    try (AdminClient ann = createNamedClient("b", "ann");
+        AdminClient bob = createNamedClient("b", "bob")) {
+      waitUntilAsserted(ann::listSettings);
+      admin.run(client -> client.revokeToken("ann"));
+
+      assertThatThrownBy(ann::listSettings).hasMessageContaining("the token of ann is revoked");
+      waitUntilAsserted(() -> assertThatThrownBy(ann::getLatency).hasMessageContaining("revoked"));
+      assertThat(bob.listRevokedTokens().names()).containsExactly("ann");
+      assertThat(bob.listEvents(null).events())
+          .extracting(AuditEvent::action, AuditEvent::subject)
+          .contains(tuple("token.revoke", "ann"));
+      assertThatThrownBy(() -> bob.revokeToken("a/b")).hasMessageContaining("1 to 64 letters");
+    }
+  }
+
+  @Test
   void latencyHasEveryStageAndAHistory() throws IOException {
     try (var producer = createProducer("timed")) {
       waitUntilAsserted(() -> {
@@ -218,6 +236,10 @@ class LagAndLoadTest {
         assertThat(usage.sizeBytes() / usage.endOffset()).isBetween(5_000L, 5_200L);
         assertThat(usage.rates().writtenBytesPerSecond() / usage.rates().writtenRecordsPerSecond())
             .isBetween(4_500L, 5_500L);
+        assertThat(admin.call(AdminClient::getBrokerUsage).brokers().subList(0, 2))
+            .allMatch(broker -> broker.storedBytes() > 0 && broker.writtenBytesPerSecond() > 0)
+            .map(broker -> broker.readBytesPerSecond() > 0)
+            .containsExactly(false, true);
       });
     }
   }
@@ -236,14 +258,34 @@ class LagAndLoadTest {
 
   @Test
   @RequiresBrowser
-  void pageShowsAGroupsNameAsText() throws Exception {
-    try (Browser browser = new Browser()) {
+  void pageNamesTheLagTheLoadAndTheOutageAsText() throws Exception {
+    try (Browser browser = new Browser();
+        var producer = createProducer("<img src=y>");
+        var executor = Executors.newSingleThreadScheduledExecutor()) {
+      executor.scheduleAtFixedRate(
+          () -> producer.send(new ProducerRecord<>("scans", 0, "key", "value")),
+          0,
+          20,
+          TimeUnit.MILLISECONDS);
       browser.openUrl(cluster.getInfo().regions().get("a").statusPageUrl());
       browser.waitForText("#groups", STALLED_GROUP.lines().findFirst().orElseThrow());
       browser.waitForText("#busiest-topics", "Brokers without an answer: 3");
+      browser.waitForText("#busiest-topics", "scans");
+      browser.waitForText("#busiest-partitions", "scans-0");
+      browser.waitForText("#busiest-clients", "<img src=y>");
+      browser.waitForText("#states", "region c");
+      browser.waitForText("#states", "down");
+      browser.waitForText("#stages", "link to b");
       assertThat(browser.countElements("main img")).isZero();
       browser.saveScreenshot(Path.of("target/status-page-lag.png"));
     }
+  }
+
+  private static AdminClient createNamedClient(String region, String name) throws IOException {
+    var config = cluster.readConfig();
+    String adminToken = config.readAdminToken(region).orElseThrow();
+    return new AdminClient(
+        config.getAdminUri(region), AdminTokens.deriveOperatorToken(adminToken, name));
   }
 
   private static void commitOffsets(String group, long... offsets) throws IOException {

@@ -42,7 +42,7 @@ async function fetchJson(path) {
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
   });
   if (!response.ok) {
-    throw response.status === 401 ? new AuthenticationError() : new Error(`HTTP status ${response.status}`);
+    throw [401, 403].includes(response.status) ? new AuthenticationError() : new Error(`HTTP status ${response.status}`);
   }
   return response.json();
 }

@@ -1,0 +1,67 @@
+package io.stretchlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.admin.BrokerUsage;
+import io.stretchlog.admin.MoveInfo;
+import io.stretchlog.metadata.ControllerError;
+import io.stretchlog.metadata.Partition;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Broker 7 is added to region a, with space for one and a half of the topic's partitions. */
+class MoveDiskSpaceTest {
+  private static final int SMALL_BROKER_ID = 7;
+  private static final int PARTITION_COUNT = 4;
+
+  private final SimulatedCluster cluster = new SimulatedCluster(6, 2);
+  private SimulatedAdmin admin;
+
+  @BeforeEach
+  void fillTopic() {
+    cluster.hasKafkaLayer = true;
+    cluster.startAll();
+    admin = cluster.getAdmin("a");
+    admin.call("POST", "/v1/rebalancing", new MoveInfo.Rebalancing(false));
+    admin.createTopic("bulk", PARTITION_COUNT);
+    cluster.awaitInSync();
+    SimulatedLoad load = new SimulatedLoad(cluster, "bulk");
+    load.sendIntervalMillis = 3;
+    cluster.scheduler.runForMillis(15_000);
+    load.stop();
+    cluster.start(SMALL_BROKER_ID);
+    cluster.awaitInSync();
+    // The sizes change until the logs are compressed, and the controller measures them every 15 s.
+    cluster.scheduler.runForMillis(40_000);
+    List<BrokerUsage.Entry> brokers =
+        admin.call("GET", BrokerUsage.PATH, null).parse(BrokerUsage.class).brokers();
+    long clusterBytes = brokers.stream().mapToLong(BrokerUsage.Entry::storedBytes).sum();
+    long partitionBytes = clusterBytes / Partition.REPLICA_COUNT / PARTITION_COUNT;
+    cluster
+        .getDisk(SMALL_BROKER_ID)
+        .setFreeBytes(cluster.storageConfig.minFreeBytes() + partitionBytes * 3 / 2);
+    cluster.scheduler.runForMillis(3_000);
+  }
+
+  @Test
+  void requestedMoveIsRefusedIfItDoesNotFitBesideTheMovesInProgress() {
+    assertThat(admin.startMove("bulk", 0, SMALL_BROKER_ID).error()).isEqualTo(ControllerError.NONE);
+
+    assertThat(admin.startMove("bulk", 1, SMALL_BROKER_ID).result().message())
+        .matches("bulk-1 has [0-9]+ bytes, and other moves are copying [1-9][0-9]+ to broker 7.*");
+    assertThat(cluster.getPartition("bulk", 1).move()).isNull();
+  }
+
+  @Test
+  void decommissionPrefersTheBrokerWithSpace() {
+    admin.call("POST", "/v1/brokers/1/decommission", null);
+    cluster.scheduler.runForMillis(1_500);
+
+    assertThat(cluster.getImage().findTopic("bulk").groupIds())
+        .flatMap(groupId -> cluster.getImage().getPartition(groupId).getTargetVoters())
+        .noneMatch(voter -> voter.nodeId() == 1)
+        .filteredOn(voter -> voter.nodeId() == SMALL_BROKER_ID)
+        .hasSize(1);
+  }
+}
