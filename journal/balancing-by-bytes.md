@@ -21,6 +21,16 @@
 
 An idle region keeps the earlier weights, whose choice of leaders and peers the tests already pin down.
 
+## Disk space
+
+The first version took a volume's size for its free bytes plus the replicas' uncompressed bytes. So it filled a volume that had other files (`rebalancing-fills-disk`), and left 123 and 0 MiB on two disks (`rebalancing-ignores-compression`). Brokers now report their volume's size and threshold, and leaders their bytes on disk.
+
+| Requested moves and repairs | Finding |
+| --- | --- |
+| Ask the leader for the size at each request | A reassignment has one request per partition, and a repair has none. |
+| **The rebalancer's survey, which now also runs while that is off or paused** | Chosen. The sizes are up to a minute old. |
+| Keep the reserve of 15% too | A full broker could not be decommissioned onto a new one of the same size. So repairs only prefer the brokers with space. |
+
 ## Results
 
 - `RegionPlannerTest`: in 30 seeds of 60 partitions with independent, heavily skewed sizes and rates, a scale-up from two to four brokers ends within 25% of the mean in both.

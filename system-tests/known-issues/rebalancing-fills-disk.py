@@ -1,5 +1,4 @@
-#!/usr/bin/env python3
-"""Rebalancing fills a disk that also holds other files.
+"""Rebalancing must not fill a disk that also holds other files.
 
 Broker 4 has a disk of 4 GiB, of which 680 MiB (17%) are free. Rebalancing must leave 15% free, and
 must not make the broker full. With --control the disk has no other file.
