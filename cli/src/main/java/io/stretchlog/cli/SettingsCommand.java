@@ -4,6 +4,7 @@ import io.stretchlog.admin.AdminClient;
 import io.stretchlog.admin.LiveSettingList;
 import io.stretchlog.metadata.config.Settings;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -87,10 +88,20 @@ final class SettingsCommand implements Callable<Integer> {
         paramLabel = "NAME=VALUE",
         description =
             "Such as backfill.max_bytes_per_second=10000000 or topic.retention.ms=86400000.")
-    private Map<String, String> values = Map.of();
+    private List<String> assignments = List.of();
 
     @Override
     void execute() throws IOException, InterruptedException {
+      Map<String, String> values = new LinkedHashMap<>();
+      for (String assignment : assignments) {
+        String[] parts = assignment.split("=", 2);
+        if (parts.length < 2) {
+          throw new CommandException("'" + assignment + "' is not NAME=VALUE");
+        }
+        if (values.put(parts[0], parts[1]) != null) {
+          throw new CommandException(parts[0] + " is given twice");
+        }
+      }
       changeValues(values, List.of());
     }
   }

@@ -107,6 +107,8 @@ class LocalClusterCommandsTest {
         .assertFailure(1, "'soon' is not an integer");
     runOnCluster("settings", "set", "--for-region", "a", "topic.retention.ms=1")
         .assertFailure(1, "applies to the whole cluster");
+    runOnCluster("settings", "set", "log.level=warn", "log.level=debug")
+        .assertFailure(1, "log.level is given twice");
     assertThat(runOnCluster("settings", "show", "--json").readJson().get("settings")).isEmpty();
 
     runOnCluster(

@@ -18,7 +18,7 @@ public final class RefusalThrottle {
 
   /**
    * Returns {@code event}, with the number of omitted ones in its details, or nothing if the
-   * current window is full or has an event with the same actor, action, subject and error.
+   * current window is full or has an event with the same actor, action, subject, details and error.
    */
   public synchronized Optional<Wire.AuditEvent.Builder> admitEvent(
       Wire.AuditEvent.Builder event, long nowNanos) {
@@ -28,7 +28,12 @@ public final class RefusalThrottle {
     }
     if (admittedKeys.size() == MAX_EVENTS_PER_WINDOW
         || !admittedKeys.add(
-            List.of(event.getActor(), event.getAction(), event.getSubject(), event.getError()))) {
+            List.of(
+                event.getActor(),
+                event.getAction(),
+                event.getSubject(),
+                event.getDetails(),
+                event.getError()))) {
       omittedCount++;
       return Optional.empty();
     }

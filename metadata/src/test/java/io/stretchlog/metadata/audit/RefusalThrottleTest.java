@@ -22,6 +22,14 @@ class RefusalThrottleTest {
     assertThat(admitEvent("topic0", 19)).isEmpty();
   }
 
+  @Test
+  void refusalsWithDifferentDetailsAreNotRepetitions() {
+    admitEvent("topic0", 0);
+
+    var event = AuditEvents.create(Category.REFUSAL, Actor.CONTROLLER, "deny", "topic0", "WRITE");
+    assertThat(throttle.admitEvent(event, 0)).isPresent();
+  }
+
   private Optional<String> admitEvent(String subject, long nowSeconds) {
     return throttle
         .admitEvent(
