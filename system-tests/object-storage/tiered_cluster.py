@@ -17,7 +17,6 @@ from lib.acceptance import Cluster, require, start_cluster, wait_until
 
 REGIONS = ("a", "b", "c")
 TOPIC = "history"
-PARTITION_COUNT = 4
 FIRST_TIMESTAMP_MS = int(time.time() * 1000) - 3_600_000
 
 
@@ -56,31 +55,32 @@ class Bucket:
 
 
 class TieredCluster:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, partition_count: int) -> None:
         self.cluster = cluster
+        self.partition_count = partition_count
         self.regions = {region: cluster.get_region(region) for region in REGIONS}
         self.buckets = {region: Bucket(cluster, region) for region in REGIONS}
-        self.digests = [hashlib.sha256() for _ in range(PARTITION_COUNT)]
+        self.digests = [hashlib.sha256() for _ in range(self.partition_count)]
         self.record_count = 0
         settings = ("remote.storage.enable=true", "local.retention.ms=0", "segment.ms=5000")
         options = [word for setting in settings for word in ("--set", setting)]
-        cluster.run_command("topic", "create", TOPIC, "--partitions", PARTITION_COUNT, *options)
+        cluster.run_command("topic", "create", TOPIC, "--partitions", partition_count, *options)
         cluster.run_command("topic", "create", "live", "--partitions", 1)
 
     def create_config(self, region: str) -> dict[str, object]:
         return {"bootstrap.servers": self.regions[region]["bootstrap"], "log_level": 0}
 
-    def produce_history(self, record_count: int) -> None:
-        """Record N has 1,000 bytes, is in partition N mod 4, and is N ms after the first."""
+    def produce_history(self, record_count: int, random_byte_count: int = 250) -> None:
+        """Record N has 1,000 bytes, goes to the next partition, and is N ms after the first."""
         errors = []
         producer = Producer({**self.create_config("a"), "enable.idempotence": True})
         for index in range(self.record_count, self.record_count + record_count):
-            value = random.randbytes(250) + b"%0750d" % index
-            self.digests[index % PARTITION_COUNT].update(value)
+            value = (random.randbytes(random_byte_count) + b"%0750d" % index)[:1_000]
+            self.digests[index % self.partition_count].update(value)
             producer.produce(
                 TOPIC,
                 value,
-                partition=index % PARTITION_COUNT,
+                partition=index % self.partition_count,
                 timestamp=FIRST_TIMESTAMP_MS + index,
                 on_delivery=lambda error, _: error and errors.append(error),
             )
@@ -92,8 +92,8 @@ class TieredCluster:
     def check_history(self, region: str) -> None:
         """Requires every record, and the right answers to lookups by time."""
         consumer = Consumer({**self.create_config(region), "group.id": "unused"})
-        consumer.assign([TopicPartition(TOPIC, index, 0) for index in range(PARTITION_COUNT)])
-        digests = [hashlib.sha256() for _ in range(PARTITION_COUNT)]
+        consumer.assign([TopicPartition(TOPIC, index, 0) for index in range(self.partition_count)])
+        digests = [hashlib.sha256() for _ in range(self.partition_count)]
         consumed_count = 0
         deadline = time.time() + 180
         while consumed_count < self.record_count:
@@ -107,9 +107,9 @@ class TieredCluster:
             f"region {region} serves other records",
         )
         for index in random.sample(range(self.record_count), 10):
-            query = TopicPartition(TOPIC, index % PARTITION_COUNT, FIRST_TIMESTAMP_MS + index)
+            query = TopicPartition(TOPIC, index % self.partition_count, FIRST_TIMESTAMP_MS + index)
             offset = consumer.offsets_for_times([query], 60)[0].offset
-            require(offset == index // PARTITION_COUNT, f"record {index} is found at {offset}")
+            require(offset == index // self.partition_count, f"record {index} is found at {offset}")
         consumer.close()
 
     def read_metric(self, region: str, name: str) -> float:
@@ -131,9 +131,9 @@ class TieredCluster:
 
         def is_evicted() -> bool:
             keys = self.buckets[region].list_data_keys()
-            end_count = sum(f"_{self.record_count // PARTITION_COUNT}_" in key for key in keys)
+            end_count = sum(f"_{self.record_count // self.partition_count}_" in key for key in keys)
             return (
-                end_count >= PARTITION_COUNT
+                end_count >= self.partition_count
                 and self.read_metric(region, "backfill_replicas") == 0
                 and self.get_segment_bytes(region) < 1 << 20
             )
@@ -190,12 +190,11 @@ class LiveTraffic(threading.Thread):
 
 
 @contextlib.contextmanager
-def start_tiered_cluster(*options: object) -> Iterator[TieredCluster]:
+def start_tiered_cluster(*options: object, partition_count: int = 4) -> Iterator[TieredCluster]:
     with start_cluster(
         "--brokers-per-region=1",
         "--object-storage",
-        "--jvm-option=-Xmx384m",
         "--jvm-option=-Dstretchlog.objectStorage=true",
         *options,
     ) as cluster:
-        yield TieredCluster(cluster)
+        yield TieredCluster(cluster, partition_count)
