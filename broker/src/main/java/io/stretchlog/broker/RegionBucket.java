@@ -19,7 +19,7 @@ final class RegionBucket implements AutoCloseable {
   /** Two blocks fill a default fetch of 1 MiB, so it decodes no block that it cannot return. */
   private static final int BLOCK_BYTES = 480 << 10;
 
-  private static final int RANGE_BYTES = 2 << 20;
+  private static final int RANGE_BYTES = 4 << 20;
 
   private final ClusterConfig config;
   private final RemoteStorageConfig bucket;

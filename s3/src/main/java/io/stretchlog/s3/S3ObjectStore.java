@@ -5,12 +5,14 @@ import io.stretchlog.storage.remote.ObjectStore;
 import io.stretchlog.storage.remote.StoreResult;
 import io.stretchlog.storage.remote.StoreResult.Status;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.SequenceInputStream;
 import java.net.URI;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
@@ -27,7 +29,10 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.NonRetryableException;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
@@ -37,6 +42,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketAlreadyExistsException;
 import software.amazon.awssdk.services.s3.model.BucketAlreadyOwnedByYouException;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -124,15 +130,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   private byte[] getRange(String key, long position, int length) {
     try {
-      ResponseBytes<GetObjectResponse> bytes =
-          getObject(key, "bytes=" + position + "-" + (position + length - 1), length);
-      String range = bytes.response().contentRange();
-      // The bytes of another range would look like a corrupt object.
-      if (range == null || !range.startsWith("bytes " + position + "-")) {
-        throw new IllegalStateException(
-            "Content-Range is " + range + "; expected the bytes from " + position);
-      }
-      return bytes.asByteArrayUnsafe();
+      return client.getObject(
+          buildReadRequest(key, length)
+              .range("bytes=" + position + "-" + (position + length - 1))
+              .build(),
+          (response, body) -> readBody(response, body, position, length));
     } catch (S3Exception e) {
       if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
         return new byte[0];
@@ -141,12 +143,32 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
   }
 
+  /** The SDK's own conversion reads a few KiB per system call, into an array that it regrows. */
+  private static byte[] readBody(
+      GetObjectResponse response, AbortableInputStream body, long position, int length) {
+    String range = response.contentRange();
+    // The bytes of another range would look like a corrupt object.
+    if (range == null || !range.startsWith("bytes " + position + "-")) {
+      body.abort();
+      throw NonRetryableException.create(
+          "Content-Range is " + range + "; expected the bytes from " + position);
+    }
+    byte[] bytes = new byte[length];
+    try {
+      int count = body.readNBytes(bytes, 0, length);
+      return count == length ? bytes : Arrays.copyOf(bytes, count);
+    } catch (IOException e) {
+      throw RetryableException.create("cannot read the response: " + e.getMessage(), e);
+    }
+  }
+
   @Override
   public void readObject(String key, Consumer<StoreResult<VersionedObject>> callback) {
     submitRead(
         key,
         () -> {
-          ResponseBytes<GetObjectResponse> bytes = getObject(key, null, 0);
+          ResponseBytes<GetObjectResponse> bytes =
+              client.getObjectAsBytes(buildReadRequest(key, 0).build());
           return new VersionedObject(
               bytes.asByteArrayUnsafe(),
               Objects.requireNonNull(bytes.response().eTag(), "no ETag"));
@@ -154,14 +176,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         callback);
   }
 
-  private ResponseBytes<GetObjectResponse> getObject(
-      String key, @Nullable String range, int byteCount) {
-    return client.getObjectAsBytes(request ->
-        request
-            .bucket(config.bucket())
-            .key(keyPrefix + key)
-            .range(range)
-            .overrideConfiguration(createTimeout(READ_TIMEOUT, byteCount)));
+  private GetObjectRequest.Builder buildReadRequest(String key, int byteCount) {
+    return GetObjectRequest.builder()
+        .bucket(config.bucket())
+        .key(keyPrefix + key)
+        .overrideConfiguration(createTimeout(READ_TIMEOUT, byteCount));
   }
 
   @Override

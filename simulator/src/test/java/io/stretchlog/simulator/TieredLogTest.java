@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.admin.TopicInfo;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.partition.PartitionError;
+import io.stretchlog.partition.ReadResult;
 import io.stretchlog.simulator.SimulatedObjectStore.Fault;
+import io.stretchlog.storage.remote.RemoteObject;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -190,6 +192,33 @@ class TieredLogTest extends TieredFixture {
     assertThat(getBucket(1).listDataKeys()).isEqualTo(keys);
     assertThat(getLocalBytes(1)).isBetween(9_000L, 12_000L);
     assertRecords(1);
+  }
+
+  @Test
+  void readersThatExceedTheCacheFetchEachBlockAboutOnce() {
+    startCluster();
+    appendRecords(1, 1_500);
+    awaitEviction(1);
+    List<RemoteObject> objects =
+        getBucket(1).listDataKeys().stream().map(TieredFixture::parseKey).toList();
+    long[] offsets = objects.stream().mapToLong(RemoteObject::fromOffset).toArray();
+    long startBytes = getStats(1).readBytes();
+
+    for (boolean hasRead = true; hasRead; ) {
+      hasRead = false;
+      for (int index = 0; index < offsets.length; index++) {
+        long offset = offsets[index];
+        if (offset < objects.get(index).toOffset()) {
+          ReadResult result =
+              callPartition(1, (host, done) -> host.read(groupId, offset, 3_500, 100, done));
+          offsets[index] = result.batches().getLast().getEndOffset();
+          hasRead = true;
+        }
+      }
+    }
+
+    long storedBytes = objects.stream().mapToLong(RemoteObject::storedBytes).sum();
+    assertThat(getStats(1).readBytes() - startBytes).isLessThan(storedBytes * 13 / 10);
   }
 
   @Test

@@ -26,9 +26,6 @@ final class ObjectReader {
 
   private static final int MAX_WAITING_READ_COUNT = 16_384;
 
-  /** The ranges that are requested ahead of a sequential reader. */
-  private static final int READ_AHEAD_COUNT = 2;
-
   /** Why a read has no result. */
   enum Failure {
     /** Says nothing about the object. */
@@ -53,6 +50,7 @@ final class ObjectReader {
 
   private final Bucket bucket;
   private final RangeCache cache;
+  private final RangePlanner planner;
   private final JobQueue reads;
   private final int maxRunningCount;
 
@@ -61,6 +59,12 @@ final class ObjectReader {
     this.bucket = bucket;
     this.maxRunningCount = maxRunningCount;
     cache = new RangeCache(bucket, cacheBytes);
+    planner =
+        new RangePlanner(
+            cache,
+            cacheBytes,
+            bucket.getStorage().limits().rangeBytes(),
+            bucket.getLoop()::nanoTime);
     reads = new JobQueue(maxRunningCount);
   }
 
@@ -139,20 +143,14 @@ final class ObjectReader {
       callback.accept(new ReadResult(List.of(), Math.min(nextOffset, offsets.toOffset())));
       return;
     }
-    List<Range> ranges = divideIntoRanges(location, blocks);
-    int rangeIndex = 0;
-    while (rangeIndex + 1 < ranges.size()
-        && ranges.get(rangeIndex + 1).position() <= blocks.get(firstIndex).position()) {
-      rangeIndex++;
-    }
-    Range range = ranges.get(rangeIndex);
-    // If many readers evict each other's ranges, none is found, and none is read in vain.
-    boolean isSequential =
-        cache.containsRange(range) || cache.containsRange(ranges.get(Math.max(0, rangeIndex - 1)));
+    String key = location.getKey();
+    int position = blocks.get(firstIndex).position();
+    boolean isSequential = minTimestamp == Long.MIN_VALUE && planner.isSequential(key, position);
+    Range range = planner.selectRange(key, blocks, position, isSequential, maxBytes);
     List<Block> readableBlocks =
         blocks.stream()
             .skip(firstIndex)
-            .takeWhile(block -> block.getEndPosition() <= range.position() + range.length())
+            .takeWhile(block -> block.getEndPosition() <= range.getEndPosition())
             .toList();
     readVerified(
         range,
@@ -160,28 +158,13 @@ final class ObjectReader {
         bytes -> decodeBlocks(readableBlocks, bytes, range.position(), offsets, maxBytes),
         callback,
         onFailure);
-    if (isSequential && minTimestamp == Long.MIN_VALUE) {
-      ranges.stream().skip(rangeIndex + 1L).limit(READ_AHEAD_COUNT).forEach(this::readAhead);
+    if (isSequential) {
+      planner.listRangesAhead(range, blocks).forEach(this::readAhead);
     }
-  }
-
-  /** Returns runs of whole blocks, which are the same for every reader. */
-  private List<Range> divideIntoRanges(Location location, List<Block> blocks) {
-    String key = location.getKey();
-    List<Range> ranges = new ArrayList<>();
-    int position = 0;
-    for (Block block : blocks) {
-      int length = block.getEndPosition() - position;
-      if (length >= bucket.getStorage().limits().rangeBytes() || block.equals(blocks.getLast())) {
-        ranges.add(new Range(key, position, length));
-        position += length;
-      }
-    }
-    return ranges;
   }
 
   private void readAhead(Range range) {
-    if (isAvailable() && cache.getRunningCount() < maxRunningCount && !cache.containsRange(range)) {
+    if (isAvailable() && cache.getRunningCount() < maxRunningCount) {
       cache.readRange(range, _ -> {});
     }
   }

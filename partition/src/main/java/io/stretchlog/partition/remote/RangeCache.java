@@ -2,12 +2,16 @@ package io.stretchlog.partition.remote;
 
 import io.stretchlog.storage.remote.StoreResult;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SequencedMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads ranges of objects, merges concurrent reads of one, and keeps the recently used ones. */
 final class RangeCache {
@@ -15,12 +19,24 @@ final class RangeCache {
   private static final int ENTRY_OVERHEAD_BYTES = 400;
 
   /** The {@code length} bytes from {@code position} of the object with {@code key}. */
-  record Range(String key, int position, int length) {}
+  record Range(String key, int position, int length) {
+    int getEndPosition() {
+      return position + length;
+    }
+  }
 
   private final Bucket bucket;
   private final long maxBytes;
   private final SequencedMap<Range, byte[]> contents = new LinkedHashMap<>(16, 0.75f, true);
   private final Map<Range, List<Consumer<StoreResult<byte[]>>>> runningReads = new HashMap<>();
+
+  /** The keys of both maps. */
+  private final NavigableSet<Range> ranges =
+      new TreeSet<>(
+          Comparator.comparing(Range::key)
+              .thenComparingInt(Range::position)
+              .thenComparingInt(Range::length));
+
   private long sizeBytes;
   private long readBytes;
 
@@ -40,12 +56,15 @@ final class RangeCache {
         runningReads.computeIfAbsent(range, _ -> new ArrayList<>());
     callbacks.add(callback);
     if (callbacks.size() == 1) {
+      ranges.add(range);
       readUncached(
           range,
           result -> {
             runningReads.remove(range);
             if (result.isSuccess()) {
               addRange(range, result.getValue());
+            } else {
+              ranges.remove(range);
             }
             callbacks.forEach(waiting -> waiting.accept(result));
           });
@@ -65,9 +84,12 @@ final class RangeCache {
         });
   }
 
-  /** Returns whether {@code range} is cached or being read. */
-  boolean containsRange(Range range) {
-    return contents.containsKey(range) || runningReads.containsKey(range);
+  /** Returns a range that is cached or being read, and has the byte at {@code position}. */
+  @Nullable Range findRange(String key, int position) {
+    Range range = ranges.floor(new Range(key, position, Integer.MAX_VALUE));
+    return range != null && range.key().equals(key) && position < range.getEndPosition()
+        ? range
+        : null;
   }
 
   int getRunningCount() {
@@ -89,6 +111,7 @@ final class RangeCache {
   private void removeRange(Range range) {
     byte[] content = contents.remove(range);
     if (content != null) {
+      ranges.remove(range);
       sizeBytes -= content.length + ENTRY_OVERHEAD_BYTES;
     }
   }

@@ -22,7 +22,7 @@ public record RemoteStorage(
    *
    * @param objectBytes the stored size at which an object ends
    * @param blockBytes the size of a block before compression
-   * @param rangeBytes the stored size of one read from the bucket
+   * @param rangeBytes the stored size at which one read from the bucket ends, at most
    * @param cacheBytes the memory for ranges and indexes
    * @param lowFreeBytes below this free space, every uploaded segment is evicted
    * @param auditIntervalMillis the longest time between two listings of a partition
