@@ -13,6 +13,7 @@ final class BucketReport {
   static void addCounters(Map<String, Long> counters, RemoteStats stats) {
     if (stats.state() != BucketState.NOT_CONFIGURED) {
       counters.put(BucketState.COUNTER_NAME, (long) stats.state().ordinal());
+      counters.put(BucketState.UNVERIFIED_COUNTER_NAME, stats.unverifiedReplicaCount());
       counters.put("remoteStoredBytes", stats.storedBytes());
       counters.put("remotePendingBytes", stats.pendingBytes());
       counters.put("remoteLostObjectCount", stats.lostObjectCount());

@@ -19,6 +19,9 @@ public enum BucketState {
   /** The counter of a broker's report that holds the ordinal. */
   public static final String COUNTER_NAME = "remoteStorageState";
 
+  /** The counter of a broker's replicas that rely on objects which the bucket may lack. */
+  public static final String UNVERIFIED_COUNTER_NAME = "remoteUnverifiedReplicaCount";
+
   public String formatName() {
     return name().toLowerCase(Locale.ROOT);
   }

@@ -46,6 +46,9 @@ final class ReplicaTier implements TieredReplica {
     log = new TieredLog(local);
     RemoteTier tier = replica.getServices().remoteTier().get();
     remote = tier == null ? null : tier.openPartition(this, log);
+    if (remote == null) {
+      log.clearCatalog();
+    }
   }
 
   /** Returns whether {@code replica}, whose segments are {@code local}, may have any object. */

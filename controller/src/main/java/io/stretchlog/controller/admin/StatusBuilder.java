@@ -301,6 +301,7 @@ public final class StatusBuilder {
     /** As in the gate, a node with an active permit or a full disk is no part of a quorum. */
     final Set<Integer> excludedNodeIds = new HashSet<>();
 
+    final Set<Integer> nodeIdsWithoutObjects = new HashSet<>();
     final Map<Integer, Integer> replicaCounts = new HashMap<>();
     final Map<Integer, Integer> outOfSyncCounts = new HashMap<>();
     final Map<String, Integer> dependentCounts = new HashMap<>();
@@ -321,6 +322,10 @@ public final class StatusBuilder {
           .map(Node::nodeId)
           .filter(reports::isDiskFull)
           .forEach(excludedNodeIds::add);
+      image.getNodes().stream()
+          .map(Node::nodeId)
+          .filter(reports::mayLackObjects)
+          .forEach(nodeIdsWithoutObjects::add);
     }
 
     void addGroup(Partition partition) {
@@ -335,6 +340,8 @@ public final class StatusBuilder {
             || outOfSync.contains(third)
             || isExcluded(partition, second)
             || isExcluded(partition, third)
+            || mayLackObjects(partition, second)
+            || mayLackObjects(partition, third)
             || !health.hasSession(second.nodeId(), third.nodeId())) {
           dependentCounts.merge(replica.region(), 1, Integer::sum);
         }
@@ -359,6 +366,10 @@ public final class StatusBuilder {
         risks.add(
             new PartitionRisk(image.formatName(partition), leaderNodeId, listNodeIds(outOfSync)));
       }
+    }
+
+    private boolean mayLackObjects(Partition partition, ReplicaId replica) {
+      return nodeIdsWithoutObjects.contains(replica.nodeId()) && image.usesObjectStorage(partition);
     }
 
     private boolean isExcluded(Partition partition, ReplicaId replica) {

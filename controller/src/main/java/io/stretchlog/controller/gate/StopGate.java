@@ -253,10 +253,15 @@ final class StopGate {
       Set<ReplicaId> members,
       BlockerList blockers) {
     for (ReplicaId member : members) {
-      if (reports.lacksBucket(member.nodeId())
+      if (reports.mayLackObjects(member.nodeId())
           && (permit.wipesDisk() || !reports.lacksBucket(permit.nodeId()))
           && image.usesObjectStorage(partition)) {
-        blockers.addNode(member.nodeId(), "cannot read its region's bucket", partition);
+        blockers.addNode(
+            member.nodeId(),
+            reports.lacksBucket(member.nodeId())
+                ? "cannot read its region's bucket"
+                : "has not verified its region's bucket",
+            partition);
       }
     }
   }

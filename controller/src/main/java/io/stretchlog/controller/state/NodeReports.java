@@ -138,6 +138,14 @@ public final class NodeReports {
   }
 
   /** Returns whether the broker cannot show that its region's bucket has its evicted records. */
+  public boolean mayLackObjects(int nodeId) {
+    Wire.NodeReport report = findReport(nodeId);
+    return lacksBucket(nodeId)
+        || (report != null
+            && report.getCountersOrDefault(BucketState.UNVERIFIED_COUNTER_NAME, 0) > 0);
+  }
+
+  /** Returns whether the broker finds no owner record in its region's bucket. */
   public boolean lacksBucket(int nodeId) {
     Wire.NodeReport report = findReport(nodeId);
     return report != null

@@ -157,6 +157,7 @@ public final class RemotePartition implements TieredLog.ObjectSource {
   /** Call it when the log is deleted. */
   public void close() {
     setUsage(RemoteTier.Usage.NONE);
+    tier.removePartition(this);
   }
 
   @Override
@@ -237,6 +238,15 @@ public final class RemotePartition implements TieredLog.ObjectSource {
         && replica.isTrusted()
         && bucket.isOwnedFor(replica.getGroupId())
         && bucket.isAvailable(operation);
+  }
+
+  /**
+   * Returns whether a listing under the current claim has confirmed the catalog, and what it lacked
+   * has been repaired. Until then, the bucket may be one that was emptied.
+   */
+  boolean isCatalogVerified() {
+    return (log.getCatalog().getObjects().isEmpty() || !isListingRequired())
+        && getSealedGaps().isEmpty();
   }
 
   /** Returns whether the bucket may have usable objects that the catalog lacks. */

@@ -8,6 +8,8 @@ import io.stretchlog.metadata.BucketState;
  * @param storedBytes of the objects on which the replicas rely
  * @param pendingBytes of the sealed records that wait for their upload, before compression
  * @param lostObjectCount objects that have proved missing or corrupt
+ * @param unverifiedReplicaCount replicas that have not listed and repaired their objects since the
+ *     start, or the last claim
  */
 public record RemoteStats(
     BucketState state,
@@ -17,9 +19,10 @@ public record RemoteStats(
     long uploadedBytes,
     long readBytes,
     long requestCount,
-    long lostObjectCount) {
+    long lostObjectCount,
+    long unverifiedReplicaCount) {
   public static final RemoteStats NONE =
-      new RemoteStats(BucketState.NOT_CONFIGURED, 0, 0, 0, 0, 0, 0, 0);
+      new RemoteStats(BucketState.NOT_CONFIGURED, 0, 0, 0, 0, 0, 0, 0, 0);
 
   /** Combines the counters of two loops. */
   public RemoteStats add(RemoteStats other) {
@@ -31,6 +34,7 @@ public record RemoteStats(
         uploadedBytes + other.uploadedBytes,
         readBytes + other.readBytes,
         requestCount + other.requestCount,
-        lostObjectCount + other.lostObjectCount);
+        lostObjectCount + other.lostObjectCount,
+        unverifiedReplicaCount + other.unverifiedReplicaCount);
   }
 }

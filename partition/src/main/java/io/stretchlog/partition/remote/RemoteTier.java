@@ -3,7 +3,9 @@ package io.stretchlog.partition.remote;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -40,6 +42,12 @@ public final class RemoteTier {
   private final ObjectReader reader;
   private final JobQueue uploads;
   private final JobQueue maintenanceJobs;
+  private final Set<RemotePartition> partitions = new HashSet<>();
+
+  /** Those whose catalogs have not been verified since {@link #verifiedClaimId} was found. */
+  private final Set<RemotePartition> unverifiedPartitions = new HashSet<>();
+
+  private long verifiedClaimId;
   private Usage usage = Usage.NONE;
   private long uploadedBytes;
   private long lostObjectCount;
@@ -66,6 +74,8 @@ public final class RemoteTier {
     String prefix = placement.topicId() + "/" + placement.partitionIndex() + "/";
     RemotePartition partition = new RemotePartition(this, replica, log, prefix);
     log.setSource(partition);
+    partitions.add(partition);
+    unverifiedPartitions.add(partition);
     return partition;
   }
 
@@ -108,7 +118,22 @@ public final class RemoteTier {
         uploadedBytes,
         reader.getReadBytes(),
         bucket.getRequestCount(),
-        lostObjectCount);
+        lostObjectCount,
+        countUnverifiedPartitions());
+  }
+
+  private int countUnverifiedPartitions() {
+    if (verifiedClaimId != bucket.getClaimId()) {
+      verifiedClaimId = bucket.getClaimId();
+      unverifiedPartitions.addAll(partitions);
+    }
+    unverifiedPartitions.removeIf(RemotePartition::isCatalogVerified);
+    return unverifiedPartitions.size();
+  }
+
+  void removePartition(RemotePartition partition) {
+    partitions.remove(partition);
+    unverifiedPartitions.remove(partition);
   }
 
   void replaceUsage(Usage previous, Usage current) {

@@ -60,6 +60,11 @@ public final class TieredLog implements PartitionLog {
     this.source = source;
   }
 
+  /** Turns the evicted records into gaps. A listing can adopt their objects again. */
+  public void clearCatalog() {
+    catalog.removeObjectsBefore(Long.MAX_VALUE);
+  }
+
   LocalLog getLocalLog() {
     return local;
   }
@@ -226,7 +231,7 @@ public final class TieredLog implements PartitionLog {
   public void delete() {
     isDeleted = true;
     local.delete();
-    catalog.removeObjectsBefore(Long.MAX_VALUE);
+    clearCatalog();
   }
 
   @Override

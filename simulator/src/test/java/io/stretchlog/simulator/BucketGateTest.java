@@ -1,0 +1,74 @@
+package io.stretchlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.admin.ClusterStatus.RegionStatus;
+import io.stretchlog.metadata.BucketState;
+import io.stretchlog.metadata.Permit;
+import io.stretchlog.simulator.SimulatedObjectStore.Fault;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A region counts as a copy of the evicted records only while its bucket provably has them. */
+class BucketGateTest extends TieredFixture {
+  @Test
+  void otherRegionsCannotBeLostUntilAnEmptiedBucketIsRepaired() {
+    startWithEvictedHistory();
+    getBucket(1).objects.clear();
+    awaitState(1, BucketState.UNCLAIMED);
+    cluster.scheduler.runForMillis(5_000);
+    assertThat(listLosableRegions()).containsExactly("a");
+
+    getBucket(1).claimBucket("");
+    waitUntil("the bucket has objects", () -> !getBucket(1).listDataKeys().isEmpty());
+    awaitEviction(1);
+    cluster.scheduler.runForMillis(5_000);
+    assertThat(listLosableRegions()).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void claimOfAnEmptiedBucketPermitsNoStopBeforeItIsListed() {
+    startWithEvictedHistory();
+    getBucket(1).objects.clear();
+    awaitState(1, BucketState.UNCLAIMED);
+    cluster.scheduler.runForMillis(5_000);
+    long permitId = admin.requestPermit(2);
+    getBucket(1).faults = request -> request.startsWith("LIST") ? Fault.REFUSAL : Fault.NONE;
+    getBucket(1).claimBucket("");
+    cluster.scheduler.runForMillis(30_000);
+    assertThat(admin.getPermit(permitId).describeBlockers()).contains("has not verified");
+    assertThat(listLosableRegions()).containsExactly("a");
+
+    getBucket(1).faults = _ -> Fault.NONE;
+    waitUntil(
+        "the permit is granted", () -> admin.getPermit(permitId).state() == Permit.State.GRANTED);
+    assertThat(getCopiedBytes(1)).isGreaterThan(90_000);
+  }
+
+  @Test
+  void brokerWithoutItsBucketCopiesTheEvictedRecords() {
+    startWithEvictedHistory();
+    // The catalog must be durable, and the entries must have left the WAL.
+    cluster.scheduler.runForMillis(120_000);
+    SimulatedObjectStore bucket = buckets.remove("a");
+    restartBroker(1);
+    cluster.scheduler.runForMillis(10_000);
+    cluster.awaitInSync();
+    assertThat(getLocalBytes(1)).isGreaterThan(90_000);
+    assertRecords(1);
+
+    List<String> keys = bucket.listDataKeys();
+    buckets.put("a", bucket);
+    restartBroker(1);
+    awaitEviction(1);
+    assertThat(bucket.listDataKeys()).isEqualTo(keys);
+    assertRecords(1);
+  }
+
+  private List<String> listLosableRegions() {
+    return admin.getStatus().regions().stream()
+        .filter(RegionStatus::canBeLost)
+        .map(RegionStatus::name)
+        .toList();
+  }
+}
