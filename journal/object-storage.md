@@ -1,7 +1,6 @@
 # Object storage
 
-Built, and unreachable without `-Dstretchlog.objectStorage=true` on every node. [What remains](#what-remains) lists the steps to a release,
-and [Manual](#manual) is the page that then moves to `docs/`.
+[The manual](../docs/object-storage.md) describes the feature.
 
 ## Problem
 
@@ -136,65 +135,3 @@ The replay has not been profiled. Repeat it with separate cores for the broker, 
 - A copy at the same addresses in a separate network, made without `--new-cluster`, takes over the buckets if the metadata has not changed since its backup.
   Brokers could refuse to advance the owner record from a directory that is an unverified copy.
 - A recovery that abandons common gaps ignores a member on a lost disk, whose region's bucket may have the range, until its successor has joined.
-
-## Manual
-
-A topic with `remote.storage.enable=true` keeps its history in S3. Each region has its own bucket and credentials; a region without one keeps
-everything on its disks. Consumers need no change. It needs feature level 2.
-
-### Setting up a region
-
-```yaml
-regions:
-  a:
-    remote_storage:
-      endpoint: https://s3.eu-west-1.amazonaws.com
-      signing_region: eu-west-1
-      bucket: example-stretchlog-a
-      credentials_file: s3-credentials
-```
-
-1. Create a bucket without versioning or an expiry rule. It must support conditional writes. The keys need to get, put, list and delete objects.
-2. Add the section, and run `stretchlog remote-storage claim --config FILE --region a`. It tests the bucket, and makes this cluster its owner.
-3. Restart the region's brokers.
-
-| Key | Meaning | Default |
-| --- | --- | --- |
-| `endpoint`, `signing_region`, `bucket` | | required |
-| `credentials_file` | AWS's format, with a profile `[default]`. Read for each request, so it can be rotated. | required |
-| `prefix` | Keys are `PREFIX/CLUSTER_ID/REGION/TOPIC_ID/PARTITION/NAME` | none |
-| `path_style` | Names the bucket in the URL's path | `false` |
-| `object_bytes` | Largest object, and at most 1/32 of the heap | 32 MiB |
-| `audit_interval_seconds` | Longest time between two listings of a partition | 1 day |
-
-`stretchlog local up --object-storage` starts and claims a SeaweedFS server for each region. It needs `weed` in the `PATH`
-(`micromamba create -p DIR -c conda-forge seaweedfs`), and Linux. `REGION/object-storage/` has its data, log, `credentials` and `pid`.
-`kill-region` leaves it running.
-
-### Topic settings
-
-| Setting | Effect |
-| --- | --- |
-| `remote.storage.enable` | Cannot be combined with `compact`, or turned off |
-| `segment.bytes`, `segment.ms` | Records are uploaded once a partition has this many new bytes, or its oldest new record has this age, at most six hours |
-| `local.retention.ms`, `local.retention.bytes` | Uploaded segments beyond either limit leave the disk. The default, -2, equals `retention.*`. With less than a fifth of the disk free, all do. |
-| `retention.ms`, `retention.bytes` | Apply to the whole history, an object at a time. Objects are deleted about a minute later. |
-| `remote.log.copy.disable` | Stops uploads. Objects stay readable, and expire. |
-
-### Failures
-
-`stretchlog status` and the metric `remote_storage_state` show each region's state, and the brokers log its cause. In every state but
-`healthy`, disks can fill. `deploy/monitoring/object-storage-alerts.yml` has the alerts.
-
-| State or event | Behaviour | Action |
-| --- | --- | --- |
-| `unavailable`, `failing` | Reads go to another region, after up to 7 s. Uploads wait. Retention continues. An empty disk waits for the bucket. | Repair the bucket or the credentials |
-| `unclaimed` | The same. The bucket is new, or was emptied. | `remote-storage claim`. Brokers then copy what is missing from the other regions. |
-| `not_owned` | Objects are only read | None in a drill. After a restore or a recovery of the controllers, `claim --replace-owner`, which deletes the objects of topics that the cluster lacks. |
-| A region without its bucket | In the states `unavailable` and `unclaimed`, it blocks the permits of the other regions' brokers that share a tiered partition. A broker in such a state may itself restart with its disk. | |
-| A missing or corrupt object | A read or the audit makes it a gap. It is copied from another region and uploaded again. Only a read finds corruption. | None |
-| An empty disk, or a move | Adopts the region's objects, and copies only the rest | None |
-| Single-copy recovery | Abandons no uploaded range. If no region has one, run `recover` again once the new replicas have listed their buckets. | |
-
-A copy of a cluster that reaches its original's buckets must be made with `restore --new-cluster`. At the same addresses in a separate
-network, nothing else distinguishes it. Objects that have expired since a backup are a gap in the restored cluster: remove it with DeleteRecords.

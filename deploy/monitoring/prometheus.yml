@@ -5,6 +5,7 @@ global:
 
 rule_files:
   - alerts.yml
+  - object-storage-alerts.yml
 
 scrape_configs:
   # StretchlogScrapeFailing expects this job name. The nodes label their samples with role, region and node_id.

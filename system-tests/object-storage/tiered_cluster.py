@@ -194,7 +194,6 @@ def start_tiered_cluster(*options: object, partition_count: int = 4) -> Iterator
     with start_cluster(
         "--brokers-per-region=1",
         "--object-storage",
-        "--jvm-option=-Dstretchlog.objectStorage=true",
         *options,
     ) as cluster:
         yield TieredCluster(cluster, partition_count)

@@ -100,7 +100,6 @@ final class LocalCommand {
 
     @Option(
         names = "--object-storage",
-        hidden = true,
         description = "An S3 server for each region: SeaweedFS's weed, which must be in the PATH.")
     private boolean addsObjectStorage;
 

@@ -6,8 +6,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code stretchlog remote-storage}. Hidden until object storage is released. */
-@Command(name = "remote-storage", hidden = true, description = "Manage a region's bucket.")
+/** {@code stretchlog remote-storage}. */
+@Command(name = "remote-storage", description = "Manage a region's bucket.")
 final class RemoteStorageCommand {
   @Command(
       name = "claim",

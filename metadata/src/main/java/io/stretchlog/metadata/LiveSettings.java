@@ -136,7 +136,13 @@ public final class LiveSettings {
     if (name.startsWith(TOPIC_PREFIX)) {
       String topicSetting = name.substring(TOPIC_PREFIX.length());
       TopicConfig config = TopicConfig.parse(Map.of(topicSetting, text));
-      config.checkSupported(TopicConfig.DEFAULT);
+      if (config.usesObjectStorage()) {
+        throw new IllegalArgumentException(
+            "setting "
+                + name
+                + " cannot be a default, because a topic can never turn it off: set it on each"
+                + " topic");
+      }
       config.checkFeatureLevel(image.getFeatureLevel());
       return config.getString(TopicConfig.requireKey(topicSetting));
     }

@@ -1,5 +1,6 @@
 package io.stretchlog.metadata;
 
+import io.stretchlog.transport.FeatureLevel;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Map;
@@ -12,13 +13,6 @@ import java.util.TreeMap;
  */
 public record TopicConfig(Map<String, String> overrides) {
   public static final TopicConfig DEFAULT = new TopicConfig(Map.of());
-
-  /**
-   * The system property that lets topics use object storage, which keeps long histories off the
-   * disks. It is off until the feature has been tested independently; set it on every node of a
-   * test cluster. See journal/object-storage.md.
-   */
-  public static final String OBJECT_STORAGE_PROPERTY = "stretchlog.objectStorage";
 
   public TopicConfig {
     overrides = Collections.unmodifiableMap(new TreeMap<>(overrides));
@@ -50,28 +44,19 @@ public record TopicConfig(Map<String, String> overrides) {
   }
 
   /**
-   * Throws {@link IllegalArgumentException} if a setting asks for object storage. The values of
-   * {@code previous} pass, because release 0.2.1 stored them.
+   * Throws {@link IllegalArgumentException} unless object storage allows the change from {@code
+   * previous}. Compaction cannot remove a value from an object, so a tiered topic must never be
+   * compacted. Release 0.2.1 stored any combination, without effect.
    */
-  public void checkSupported(TopicConfig previous) {
-    if (Boolean.getBoolean(OBJECT_STORAGE_PROPERTY)) {
-      checkObjectStorage(previous);
-      return;
-    }
-    overrides.forEach((name, value) -> {
-      if (requireKey(name).requestsObjectStorage(value)
-          && !value.equals(previous.overrides.get(name))) {
-        throw new IllegalArgumentException(
-            "topic setting %s=%s is not supported: all retained records stay on the brokers' disks"
-                .formatted(name, value));
-      }
-    });
-  }
-
-  /** Compaction cannot remove a value from an object, so a tiered topic must never be compacted. */
-  private void checkObjectStorage(TopicConfig previous) {
+  public void checkObjectStorage(TopicConfig previous, int featureLevel) {
     boolean isEnabled = getBoolean(TopicConfigKey.REMOTE_STORAGE_ENABLE);
-    if (previous.usesObjectStorage() && !isEnabled) {
+    if (featureLevel < FeatureLevel.LEVEL_2) {
+      if (usesObjectStorage() && !previous.usesObjectStorage()) {
+        throw new IllegalArgumentException(
+            "topic setting remote.storage.enable=true needs feature level 2: run 'stretchlog"
+                + " upgrade finalize'");
+      }
+    } else if (previous.usesObjectStorage() && !isEnabled) {
       throw new IllegalArgumentException(
           "topic setting remote.storage.enable cannot be turned off: set"
               + " remote.log.copy.disable=true to stop uploads");
@@ -87,9 +72,7 @@ public record TopicConfig(Map<String, String> overrides) {
 
   /** Returns whether the topic's records move to object storage, from feature level 2. */
   public boolean usesObjectStorage() {
-    return getBoolean(TopicConfigKey.REMOTE_STORAGE_ENABLE)
-        && !isCompacted()
-        && Boolean.getBoolean(OBJECT_STORAGE_PROPERTY);
+    return getBoolean(TopicConfigKey.REMOTE_STORAGE_ENABLE) && !isCompacted();
   }
 
   private boolean isCompacted() {

@@ -49,6 +49,10 @@ public enum TopicConfigKey {
       TopicValueSyntax.FALSE.withReason("an election never loses acknowledged records")),
   /** How many brokers of each region the topic is placed on; 0 means all. */
   BROKERS_PER_REGION("stretchlog.brokers.per.region", 0, ofInt(0, Integer.MAX_VALUE)),
+  REMOTE_STORAGE_ENABLE("remote.storage.enable", false, BOOLEAN),
+  REMOTE_LOG_COPY_DISABLE("remote.log.copy.disable", false, BOOLEAN),
+  LOCAL_RETENTION_BYTES("local.retention.bytes", -2, ofLong(-2)),
+  LOCAL_RETENTION_MS("local.retention.ms", -2, ofLong(-2)),
 
   // All the following settings are only stored.
   COMPRESSION_GZIP_LEVEL("compression.gzip.level", -1, ofInt(-1, 9)),
@@ -63,14 +67,10 @@ public enum TopicConfigKey {
   INDEX_INTERVAL_BYTES("index.interval.bytes", 4096, ofInt(0, Integer.MAX_VALUE)),
   LEADER_REPLICATION_THROTTLED_REPLICAS(
       "leader.replication.throttled.replicas", "", TopicValueSyntax.REPLICAS),
-  LOCAL_RETENTION_BYTES("local.retention.bytes", -2, ofLong(-2)),
-  LOCAL_RETENTION_MS("local.retention.ms", -2, ofLong(-2)),
   PREALLOCATE("preallocate", false, BOOLEAN),
   REMOTE_COPY_LAG_BYTES("remote.copy.lag.bytes", -1, ofLong(-1)),
   REMOTE_COPY_LAG_MS("remote.copy.lag.ms", 0, ofLong(-1)),
-  REMOTE_LOG_COPY_DISABLE("remote.log.copy.disable", false, BOOLEAN),
   REMOTE_LOG_DELETE_ON_DISABLE("remote.log.delete.on.disable", false, BOOLEAN),
-  REMOTE_STORAGE_ENABLE("remote.storage.enable", false, BOOLEAN),
   SEGMENT_INDEX_BYTES("segment.index.bytes", 10 << 20, ofInt(4, Integer.MAX_VALUE)),
   SEGMENT_JITTER_MS("segment.jitter.ms", 0, ofLong(0));
 
@@ -114,15 +114,6 @@ public enum TopicConfigKey {
   /** Returns whether the setting is accepted and described, but has no effect. */
   public boolean isOnlyStored() {
     return compareTo(COMPRESSION_GZIP_LEVEL) >= 0;
-  }
-
-  /** Returns whether the canonical {@code value} asks for records to move to object storage. */
-  public boolean requestsObjectStorage(String value) {
-    return switch (this) {
-      case REMOTE_STORAGE_ENABLE -> Boolean.parseBoolean(value);
-      case LOCAL_RETENTION_BYTES, LOCAL_RETENTION_MS -> Long.parseLong(value) >= 0;
-      default -> false;
-    };
   }
 
   /** Returns the name of the value's type in Kafka's DescribeConfigs. */

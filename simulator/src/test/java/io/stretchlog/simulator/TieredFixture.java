@@ -6,7 +6,6 @@ import io.stretchlog.admin.TopicInfo;
 import io.stretchlog.broker.BrokerNode;
 import io.stretchlog.metadata.BucketState;
 import io.stretchlog.metadata.ControllerError;
-import io.stretchlog.metadata.TopicConfig;
 import io.stretchlog.partition.OffsetResult;
 import io.stretchlog.partition.PartitionError;
 import io.stretchlog.partition.PartitionHost;
@@ -29,9 +28,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 
 /**
@@ -64,16 +61,6 @@ abstract class TieredFixture {
   TieredFixture(long seed) {
     cluster = new SimulatedCluster(seed, 1);
     admin = cluster.getAdmin("a");
-  }
-
-  @BeforeAll
-  static void enableFeature() {
-    System.setProperty(TopicConfig.OBJECT_STORAGE_PROPERTY, "true");
-  }
-
-  @AfterAll
-  static void disableFeature() {
-    System.clearProperty(TopicConfig.OBJECT_STORAGE_PROPERTY);
   }
 
   @BeforeEach

@@ -67,9 +67,10 @@ record TopicCheck(String topicName, Findings findings) {
 
   private void checkValidSetting(TopicConfigKey key, TopicConfig config, boolean isMirrored) {
     String setting = key.getSettingName() + "=" + config.getString(key);
-    if (key.requestsObjectStorage(config.getString(key))
-        && (isMirrored || key == TopicConfigKey.REMOTE_STORAGE_ENABLE)) {
-      addFinding(BLOCKER, setting + " is not supported: the brokers' disks must hold all records");
+    if (key == TopicConfigKey.REMOTE_STORAGE_ENABLE) {
+      addFinding(
+          DIFFERENCE,
+          setting + " needs a bucket in each region, or the brokers' disks hold all records");
     } else if (key == TopicConfigKey.MESSAGE_TIMESTAMP_TYPE) {
       addFinding(
           DIFFERENCE, setting + " is not copied by MirrorMaker: set it before the producers move");

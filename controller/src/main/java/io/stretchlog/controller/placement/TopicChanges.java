@@ -12,7 +12,6 @@ import io.stretchlog.metadata.TopicConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.metadata.wire.Wire;
-import io.stretchlog.transport.FeatureLevel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -315,15 +314,8 @@ public final class TopicChanges {
       MetadataImage image, TopicConfig previous, Map<String, String> settings) {
     try {
       TopicConfig config = TopicConfig.parse(settings);
-      config.checkSupported(previous);
       config.checkFeatureLevel(image.getFeatureLevel());
-      if (config.usesObjectStorage()
-          && !previous.usesObjectStorage()
-          && image.getFeatureLevel() < FeatureLevel.LEVEL_2) {
-        throw new IllegalArgumentException(
-            "topic setting remote.storage.enable=true needs feature level 2: run 'stretchlog"
-                + " upgrade finalize'");
-      }
+      config.checkObjectStorage(previous, image.getFeatureLevel());
       return config;
     } catch (IllegalArgumentException e) {
       throw new RequestException(ControllerError.INVALID_CONFIG, String.valueOf(e.getMessage()));

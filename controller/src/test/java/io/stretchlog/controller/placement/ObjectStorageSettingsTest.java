@@ -10,29 +10,43 @@ import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.TopicConfig;
 import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.metadata.wire.Wire;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ObjectStorageSettingsTest {
   private final TopicChanges topics =
       new TopicChanges(Tuning.DEFAULTS, new SplittableRandom(1), _ -> Long.MAX_VALUE);
 
-  @ParameterizedTest
-  @CsvSource({
-    "remote.storage.enable,TRUE,false",
-    "local.retention.bytes,0,-2",
-    "local.retention.ms,60000,-1"
-  })
-  void onlyValuesThatKeepRecordsLocalAreAccepted(String name, String refused, String accepted) {
-    MetadataImage image = createTopic(Map.of(name, accepted));
+  @Test
+  void tieredTopicIsNeverCompactedAndStaysTiered() {
+    MetadataImage image = createTopic(Map.of("remote.storage.enable", "TRUE"));
 
-    assertThatThrownBy(() -> createTopic(Map.of(name, refused)))
-        .hasMessageContainingAll(name, "is not supported");
-    assertThatThrownBy(() -> alterTopic(image, Map.of(name, refused)))
-        .hasMessageContainingAll(name, "is not supported");
+    assertThatThrownBy(() -> alterTopic(image, Map.of("cleanup.policy", "compact,delete")))
+        .hasMessageContaining("cannot be combined");
+    assertThatThrownBy(() -> alterTopic(image, Map.of("remote.storage.enable", "false")))
+        .hasMessageContaining("cannot be turned off");
+  }
+
+  @Test
+  void belowLevel2TheSettingCanOnlyBeTurnedOff() {
+    TopicConfig tiered = new TopicConfig(Map.of("remote.storage.enable", "true"));
+
+    TopicConfig.DEFAULT.checkObjectStorage(tiered, FeatureLevel.LEVEL_1);
+    assertThatThrownBy(() -> tiered.checkObjectStorage(TopicConfig.DEFAULT, FeatureLevel.LEVEL_1))
+        .hasMessageContaining("needs feature level 2");
+  }
+
+  @Test
+  void objectStorageCannotBeTheClustersDefault() {
+    assertThatThrownBy(() ->
+            TestImages.applyChange(
+                createTopic(Map.of()),
+                (base, delta) ->
+                    LiveSettings.changeValue(
+                        base, delta, null, "topic.remote.storage.enable", "true")))
+        .hasMessageContaining("cannot be a default");
   }
 
   @Test
