@@ -14,6 +14,7 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [broker-memory](broker-memory.md): A broker's memory
 - [brokers-fail](brokers-fail.md): Brokers fail, not partitions
 - [bulk-throughput](bulk-throughput.md): Bulk throughput, replay and overload
+- [capacity-profile](capacity-profile.md): Where the time goes at 133,000 messages/s
 - [client-loops](client-loops.md): Client loops
 - [clients-never-cross-the-wan](clients-never-cross-the-wan.md): Clients never cross the WAN
 - [cluster-clock](cluster-clock.md): Whose clock decides what expires

@@ -15,6 +15,11 @@ record LoopCounts(int clientLoopCount, int replicaLoopCount) {
    */
   private static final int MIN_PROCESSOR_COUNT = 3;
 
+  // Each loop wakes up by itself, which costs CPU time. A write passes replica loops more often
+  // than client loops, so their queues must be shorter. See journal/capacity-profile.md.
+  private static final float PROCESSORS_PER_CLIENT_LOOP = 4;
+  private static final float PROCESSORS_PER_REPLICA_LOOP = 3;
+
   /** Returns the counts for the processors that this JVM may use. */
   static LoopCounts readFrom(Tuning tuning) {
     return compute(tuning, Runtime.getRuntime().availableProcessors());
@@ -25,17 +30,23 @@ record LoopCounts(int clientLoopCount, int replicaLoopCount) {
     return new LoopCounts(
         networkThreadCount > 0
             ? Math.min(networkThreadCount, MAX_CLIENT_LOOP_COUNT)
-            : resolveCount(tuning.get(Settings.BROKER_CLIENT_LOOPS), processorCount),
-        resolveCount(tuning.get(Settings.BROKER_REPLICA_LOOPS), processorCount));
+            : resolveCount(
+                tuning.get(Settings.BROKER_CLIENT_LOOPS),
+                processorCount,
+                PROCESSORS_PER_CLIENT_LOOP),
+        resolveCount(
+            tuning.get(Settings.BROKER_REPLICA_LOOPS),
+            processorCount,
+            PROCESSORS_PER_REPLICA_LOOP));
   }
 
-  /** Each role takes the same CPU time, and both together three quarters of the processors. */
-  private static int resolveCount(int configuredCount, int processorCount) {
+  private static int resolveCount(
+      int configuredCount, int processorCount, float processorsPerLoop) {
     if (configuredCount != Settings.AUTOMATIC_LOOP_COUNT) {
       return configuredCount;
     }
     return processorCount < MIN_PROCESSOR_COUNT
         ? 0
-        : Math.min(Math.round(processorCount * 3 / 8f), MAX_DEFAULT_COUNT);
+        : Math.min(Math.round(processorCount / processorsPerLoop), MAX_DEFAULT_COUNT);
   }
 }

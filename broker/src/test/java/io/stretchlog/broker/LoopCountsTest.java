@@ -10,10 +10,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LoopCountsTest {
   @ParameterizedTest
-  @CsvSource({"1, 0", "2, 0", "3, 1", "4, 2", "6, 2", "7, 3", "9, 3", "10, 4", "192, 4"})
-  void defaultsFollowTheProcessors(int processorCount, int expectedCount) {
+  @CsvSource({
+    "1, 0, 0",
+    "2, 0, 0",
+    "3, 1, 1",
+    "4, 1, 1",
+    "5, 1, 2",
+    "6, 2, 2",
+    "7, 2, 2",
+    "8, 2, 3",
+    "10, 3, 3",
+    "11, 3, 4",
+    "14, 4, 4",
+    "192, 4, 4"
+  })
+  void defaultsFollowTheProcessors(int processorCount, int clientLoopCount, int replicaLoopCount) {
     assertThat(LoopCounts.compute(Tuning.DEFAULTS, processorCount))
-        .isEqualTo(new LoopCounts(expectedCount, expectedCount));
+        .isEqualTo(new LoopCounts(clientLoopCount, replicaLoopCount));
   }
 
   @Test

@@ -1,0 +1,80 @@
+# Where the time goes at 133,000 messages/s
+
+**Problem.** One broker per region carried 133,000 messages/s, but with a p99 of 130 to 202 ms against a target of 100, and
+115 µs of CPU per message against 100. No thread was saturated, and in one run of three the latency stayed at seconds.
+
+## Method
+
+`harness/capacity.py` on an otherwise idle 32-core virtual machine: tmpfs, peer TLS, 6 GiB and 8 CPUs per broker, a step of 70,000/s and then one of
+133,000/s. A throw-away script added the brokers' latency histograms, `ss -ti`, async-profiler, the collector's log, and a thread that sampled the
+stack of any loop whose iteration had taken 7 ms. **Each variant ran once.** Five runs of one configuration had a p99 of 119, 133, 164, 169 and 172 ms, and
+111 to 115 µs, so a single run resolves CPU time but not the p99. Every run passed the checker.
+
+## A request
+
+Region `c`, the slowest, with three loops of each role, on `2589f25c`. Its writes need a round trip of 30 or 40 ms, and the client lingers for 5 ms, so the limit is 45 ms.
+
+| Stage | Typical, ms | Slowest 1%, ms |
+| --- | --- | --- |
+| Acknowledgement, at the client | 63 | 116 |
+| In the broker: queue before the Produce window | 0.0 | 0 |
+| In the broker: commit | 52 | 84 |
+| Of that: a probe's round trip (the two links' mean is 35 without load) | 38.5 | 50 |
+| Of that: a WAL write, on tmpfs | 0.2 | 2 |
+
+The broker's rows are means, and percentiles interpolated in histogram buckets. About 12 ms of a typical commit and 35 ms of a slow one are spent in the loops' queues.
+The client doubles the tail: its producers have 2.9 of their 5 requests in flight on average, so a slow request also delays the ones that are not yet sent.
+
+## The CPU
+
+| Cores per broker | Client loops | Replica loops | Core loop | Collector | Segments and merges | WAL | Compiler | Sum |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Computing | 1.66 | 1.60 | 0.65 | 0.33 | 0.42 | 0.20 | 0.15 | 5.0 |
+| Waiting for a CPU | 0.30 | 0.37 | 0.17 | | | 0.19 | | |
+
+The floor of 22 µs per message is 1.0 core per broker. The profile is flat. Its largest parts, as shares of a broker's samples: applying entries 8.7% (producer
+table 2.4, log 2.4), the clients' socket calls 8.1%, Fetch without them 7.0%, Raft messages 6.2%, completing Produce requests 3.5%. A broker allocates about 4.5 KB per message of 1 KB.
+
+## Suspects
+
+| Suspect | Test | p50 / p99, ms | µs per message | Verdict |
+| --- | --- | --- | --- | --- |
+| | Defaults, twice | 63 / 116; 66 / 135 | 114; 115 | |
+| BBR's pacing | CUBIC | 65 / 114 | 115 | No. With BBR, 90% of the sockets' samples had no unsent byte. |
+| The Produce window, the backlog pacer | A window of 16 MB | 62 / 111 | 113 | No. No request queued with the default either. |
+| The guest's scheduler | Background threads in `SCHED_IDLE` | 74 / 141 | 116 | No gain |
+| | Time slices of 0.3 ms for the loops | 73 / 150 | 112 | No gain |
+| Wake-ups of the core loop | `transport.defer_completions` | 72 / 148 | 110 | Stays off |
+| Too many loops | Two of each role | 66 / 117 | 100 | Less CPU, but 110 in a later series, with the stack sampler |
+| TLB misses | Huge pages for ZGC; three loops of each role, then two | 69 / 148; 65 / 116 | 108; 104 | About 5% less CPU; a setting of the machine |
+| The collector | Generational Shenandoah; two loops of each role | 60 / 150 | 99 | See below |
+
+**The tail follows the collector.** A batch lives for about 2 s, in the retained entries, the write buffer and the tail cache. ZGC's young collection therefore takes
+1.4 s of every 3 s. Its pauses are negligible, but the loops' barriers mark and relocate meanwhile. With two replica loops, 517 iterations of them took over 10 ms in 13 s,
+91% of that time on the CPU, and most samples were ordinary Raft flushes. Shenandoah collected less often, and shows the effect: ten of its 15 seconds had a p99 of 80 to 92 ms, and
+the seconds of the logged collection 189 and 198.
+
+**Wrong guesses.**
+
+- *Checkpoint slices stall the replica loops.* They had about 15% of the samples of long iterations, and mostly in the segments' sync, not in the capture.
+- *A fresh machine is starved because its memory is touched for the first time.* After 56 GB had been touched in advance, one first run was clean and the next lost 4.9 cores to the host.
+- A series that was to compare G1, inlining limits, tenuring and a replica poll of 1 ms dropped its JVM options through an error in the script. It supplied the five equal runs above.
+
+## Changes
+
+| Change | Gain alone |
+| --- | --- |
+| A client loop per four processors and a replica loop per three, instead of three eighths each | On 4 processors at 13,300 messages/s per broker: 219 instead of 297 µs per message, and a p99 of 57 instead of 58 ms. The wake-ups, WAL writes (1,554 instead of 2,760 a second) and packets of a loop do not depend on its load. On 8, two replica loops were 80% busy, so they stay three. |
+| A checkpoint captures 24 groups per WAL write, not up to 256 at once | Not shown: the run with it lost 1.15 cores to the host (217 ms), and the one without 0.05 (150 ms). |
+| A subscription retains its replica, and `OldestBatches` changes its entries in place | Not timed alone. The lookups had 2.4% of the samples. |
+
+## After starvation
+
+Two spinning processes per broker CPU, for 4 s at 133,000/s, raised the p99 to 4.7 s. Messages scheduled 9 s after their start had 155 ms again, without an election. So this state is not stable,
+but it ends slowly: the backlog waits in the producers, and drains at only about twice the offered rate, even with larger batches. A host that keeps taking several cores leaves no such
+surplus. In the run that lost 4.9 cores, the broker's queue had a p99 of 385 ms and its commit 269 ms, and the other 2.7 s were in the producers. `capacity.py` now prints the stolen time per step.
+
+## What stands in the way
+
+- The p99: copying live batches on the heap. Keeping payloads off the heap, in one ring per loop that the retained entries, the write buffer and the tail cache share, would remove most of the collector's work. It changes `Entry` and `StoredBatch` everywhere, and was not built.
+- The CPU: cache misses over 5,000 Raft groups, with no part above 3%. Cost reductions in `EntryRing`, the flush and the producer table are each worth 1 to 2%, and were not built.
