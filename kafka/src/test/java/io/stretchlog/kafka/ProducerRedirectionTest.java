@@ -12,6 +12,7 @@ import io.stretchlog.metadata.config.Tuning;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -68,6 +69,22 @@ class ProducerRedirectionTest {
     client.close();
     waitUntilStored(2);
     broker.waitUntil(() -> broker.service.getStats().listener().connectionCount() == 0);
+  }
+
+  /** The broker that answers its Metadata requests still names this substitute. */
+  @Test
+  void substituteAlternatelyRedirectsAndForwardsAJavaProducerThatKeepsReturning() {
+    startFormerGateway(Tuning.DEFAULTS, false);
+    client.identifyAs("apache-kafka-java", "4.4.0");
+    SimpleRecord record = new SimpleRecord(System.currentTimeMillis(), new byte[1]);
+    MemoryRecords batch =
+        MemoryRecords.withIdempotentRecords(Compression.NONE, 1, (short) 0, 0, record);
+    Supplier<Errors> produceBatch =
+        () -> Errors.forCode(client.produceBatch("t", 0, batch).errorCode());
+
+    assertThat(produceBatch.get()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    TestBroker.waitOutsideLoop(() -> produceBatch.get() == Errors.NONE);
+    TestBroker.waitOutsideLoop(() -> produceBatch.get() == Errors.NOT_LEADER_OR_FOLLOWER);
   }
 
   @Test

@@ -157,7 +157,7 @@ final class ProduceOperation {
     boolean isRetriedOutOfOrder =
         needsRetryOrder && ClientSoftware.isJavaClient(request.getConnection());
     boolean isRedirectDue =
-        !isGateway && context.redirector().isRedirectDue(request.getConnection(), groupId);
+        !isGateway && context.redirector().isRedirectDue(request, groupId, bytes);
     isRedirected |= isRedirectDue;
     boolean isForwardedFirstBatch =
         isRedirectDue && attempt.mayBeLostIfOvertaken() && context.view().canForwardWrites(request);

@@ -2,9 +2,11 @@ package io.stretchlog.kafka.produce;
 
 import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
+import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.loop.LoopCounter;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.metadata.Partition;
+import io.stretchlog.records.BatchHeader;
 import io.stretchlog.transport.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
@@ -65,7 +67,16 @@ final class ProducerRedirector {
   }
 
   /** Returns whether a producer must now be told that a group has another gateway. */
-  boolean isRedirectDue(Connection connection, long groupId) {
+  boolean isRedirectDue(KafkaRequest request, long groupId, byte[] batch) {
+    Connection connection = request.getConnection();
+    // Its sequences keep the order when a forwarded batch follows a refused one.
+    if (ClientSoftware.isJavaClient(connection)
+        && BatchHeader.isIdempotent(batch)
+        && !view.shouldRedirect(request)) {
+      return connection
+          .getAttachment(RedirectionHistory.class, RedirectionHistory::new)
+          .tryRedirect(groupId, loop.nanoTime());
+    }
     if (ClientSoftware.of(connection).refreshesMetadataOnError()) {
       return true;
     }
