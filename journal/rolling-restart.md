@@ -164,3 +164,7 @@ The peer listener still accepts one per pass. Its loop also sends heartbeats, an
 | Give shares back | Not built. Each change costs the clients a refresh and a backoff. |
 
 `ClientRampTest` checks this in the simulator. Neither change has been measured at full size by itself. Waits of 3 to 5 s also began with the drain of four brokers within 2 s; the accept queues of their substitutes may explain them, but that was not shown.
+
+**Third cause: brokers that disagree.** The seventh run had neither change, and logged each slow send's retries. Of 2,933 sampled sends of light producers over 3 s, 401 had been refused with `NOT_LEADER_OR_FOLLOWER` five times or more, up to 32 times in 5 s. In one episode, 19 of the region's brokers judged broker 84 degraded, for up to 5 s, and the others did not. A client's Metadata then named a substitute, which saw no reason to be one. A light client always asks the same broker; a Java client varies it. A substitute now refuses an idempotent Java producer's partition for 0.5 s, forwards it for 2 s, and repeats that. A broker that drains or is degraded itself still refuses always. librdkafka is unchanged, because its first batch and its retries without idempotence have their own rules.
+
+Another 234 of those sends last failed with a closed connection, mostly several times, at restarted brokers. By reading, a loop that stalls for 650 ms closes the older connections, whose clients then queued to be accepted again. That was not confirmed, and only the first two changes address it.
