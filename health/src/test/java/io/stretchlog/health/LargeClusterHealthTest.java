@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 /** Ninety brokers with sessions between all of them, as after many changes of gateway. */
 class LargeClusterHealthTest {
   private static final int REGION_SIZE = 30;
-  private static final int NODE_COUNT = 3 * REGION_SIZE;
+  private static final int BROKER_COUNT = 3 * REGION_SIZE;
   private static final int MEASURED_SECONDS = 3;
 
   private final SimulatedScheduler scheduler = new SimulatedScheduler(1);
@@ -37,7 +37,7 @@ class LargeClusterHealthTest {
 
   @BeforeEach
   void startNodes() {
-    List<Integer> nodeIds = IntStream.rangeClosed(1, NODE_COUNT).boxed().toList();
+    List<Integer> nodeIds = IntStream.rangeClosed(1, BROKER_COUNT).boxed().toList();
     for (int nodeId : nodeIds) {
       SimulatedNode node = network.startNode(nodeId, getRegion(nodeId), nodeId);
       nodeIds.forEach(
@@ -52,13 +52,13 @@ class LargeClusterHealthTest {
       views.add(health);
     }
     scheduler.runForMillis(2_000);
-    for (int index = 0; index < NODE_COUNT; index++) {
+    for (int index = 0; index < BROKER_COUNT; index++) {
       views
           .get(index)
           .setActivePeers(
               Set.of(
-                  (index + REGION_SIZE) % NODE_COUNT + 1,
-                  (index + 2 * REGION_SIZE) % NODE_COUNT + 1));
+                  (index + REGION_SIZE) % BROKER_COUNT + 1,
+                  (index + 2 * REGION_SIZE) % BROKER_COUNT + 1));
     }
     scheduler.runForMillis(3_000);
     callCounts.clear();
@@ -109,7 +109,7 @@ class LargeClusterHealthTest {
 
   /** Returns the calls per node and second. */
   private int getRate(String methodName) {
-    return callCounts.getOrDefault(methodName, 0) / NODE_COUNT / MEASURED_SECONDS;
+    return callCounts.getOrDefault(methodName, 0) / BROKER_COUNT / MEASURED_SECONDS;
   }
 
   private Transport countCalls(Transport transport) {
