@@ -54,9 +54,9 @@ The leader first compared the confirmed cluster time with the start time that th
 
 ## The commit that timed out
 
-`harness/transactions.py` sometimes hung with 500 producers on a starved machine: in 1 of 4 runs on 32 cores, and in 1 of 4 such phases on four. We suspected the event loops, a stuck marker and a stuck shard. The client's log had no request and no error, and its heap dump had two batches of the previous transaction that had never been sent. Java's `Sender` reads `accumulator.hasIncomplete()` before it takes the transaction manager's lock. If it stalls there while the application sends and commits, EndTxn overtakes the batches. They then block the next commit, and `close()` without a timeout had hidden that exception.
+`harness/transactions.py` sometimes hung with 500 producers on a starved machine: in 1 of 4 runs on 32 cores, and in 1 of 4 such phases on four. The heap dump is from the latter. We suspected the event loops, a stuck marker and a stuck shard. The client's log had no request and no error, and its heap dump had two batches of the previous transaction that had never been sent. Java's `Sender` reads `accumulator.hasIncomplete()` before it takes the transaction manager's lock. If it stalls there while the application sends and commits, EndTxn overtakes the batches. They then block the next commit, and `close()` without a timeout had hidden that exception.
 
-So the hang was the second symptom of a loss: we had acknowledged a commit without any record. Kafka's trunk (`2af3d9adac1`) accepts such a commit because its coordinator may be stale. Ours cannot be, and now refuses it. A commit that overtakes only its last records is the same requests as a correct run with fewer records, so no broker can detect it. `flush()` prevents both.
+So the hang was the second symptom of a loss: we had acknowledged a commit without any record. Kafka 4.4 refuses such a commit. Its trunk (`2af3d9adac1`) accepts it, because its coordinator may be stale. Ours cannot be, and now refuses it. A commit that overtakes only its last records is the same requests as a correct run with fewer records, so no broker can detect it. `flush()` prevents both. `java-commit-overtakes-records` shows them.
 
 ## Where the time goes
 
@@ -101,6 +101,12 @@ Each of these tests failed with its rule removed from the code. The other six ar
 The first Flink scenario passed without proving much, because the last checkpoint had almost certainly been committed before the cut. An operator now blocks the task between a checkpoint and its commit.
 
 librdkafka's tests 0098, 0103 and 0129 (`a0b50d36e`) pass against a local cluster with `kafka.auto_create_topics`; 0103 needs that setting. Their runner then aborts in `munmap_chunk` while it exits, also when its only test was skipped.
+
+With the default loops and transactions enabled, Streams resumed after 3.0 s, Spring after 2.2 s, Flink after 11.4 s, Connect after 11.8 to 14.1 s and librdkafka after 49 s, all with exact output. One of four Connect runs ended before the cut, because its output lagged by 60 s; its logs were not kept, and the cause is unknown. librdkafka's three tests pass again. 0098 needs RapidJSON and `KAFKA_PATH`, and is otherwise skipped. 0103 failed once on busy cores, in a call with a timeout of 1 ms that sends no request.
+
+## An abort without a registration
+
+If librdkafka's AddPartitionsToTxn has failed, its abort finds the previous transaction's commit, and gets the fatal `INVALID_TXN_STATE`. Accepting it would also confirm an abort that follows a commit whose response was lost, which librdkafka's `ABORTABLE_ERROR` state permits. The failed registration would tell them apart, but the client changes its connection after it. So the error stays.
 
 ## Withdrawn
 
