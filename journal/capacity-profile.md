@@ -56,7 +56,8 @@ the seconds of the logged collection 189 and 198.
 
 **Wrong guesses.**
 
-- *Checkpoint slices stall the replica loops.* They had about 15% of the samples of long iterations, and mostly in the segments' sync, not in the capture.
+- *Checkpoint slices stall the replica loops.* `791b1bfc` therefore captured 24 groups per WAL write, instead of up to 256 at once. But the sampler then found the
+  capture in under 2% of the long iterations without that change, and the segments' sync in 14%, so it was reverted.
 - *A fresh machine is starved because its memory is touched for the first time.* After 56 GB had been touched in advance, one first run was clean and the next lost 4.9 cores to the host.
 - A series that was to compare G1, inlining limits, tenuring and a replica poll of 1 ms dropped its JVM options through an error in the script. It supplied the five equal runs above.
 
@@ -65,7 +66,6 @@ the seconds of the logged collection 189 and 198.
 | Change | Gain alone |
 | --- | --- |
 | A client loop per four processors and a replica loop per three, instead of three eighths each | On 4 processors at 13,300 messages/s per broker: 219 instead of 297 µs per message, and a p99 of 57 instead of 58 ms. The wake-ups, WAL writes (1,554 instead of 2,760 a second) and packets of a loop do not depend on its load. On 8, two replica loops were 80% busy, so they stay three. |
-| A checkpoint captures 24 groups per WAL write, not up to 256 at once | Not shown: the run with it lost 1.15 cores to the host (217 ms), and the one without 0.05 (150 ms). |
 | A subscription retains its replica, and `OldestBatches` changes its entries in place | Not timed alone. The lookups had 2.4% of the samples. |
 
 ## After starvation

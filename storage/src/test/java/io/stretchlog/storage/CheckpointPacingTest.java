@@ -7,7 +7,6 @@ import io.stretchlog.storage.api.GroupState;
 import io.stretchlog.storage.api.Recovery;
 import io.stretchlog.storage.api.StorageConfig;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -157,36 +156,9 @@ class CheckpointPacingTest {
     assertThat(recovery.groups().values()).allMatch(group -> group.term() == 1);
   }
 
-  @Test
-  void capturesALargeSliceInStepsAndKeepsTheWritesBetweenThem() throws IOException {
-    List<Integer> stepEndCounts = new ArrayList<>();
-    node.afterTask =
-        () -> {
-          if (captureCount > 0 && !stepEndCounts.contains(captureCount)) {
-            stepEndCounts.add(captureCount);
-            // Group 0 has the oldest record, so the first step has captured it.
-            if (stepEndCounts.size() == 1) {
-              node.wal.saveHardState(0, term + 1, null);
-            }
-          }
-        };
-    while (captureCount == 0) {
-      writeGroups(2400);
-    }
-    node.flush();
-    node.afterTask = () -> {};
-
-    assertThat(stepEndCounts).containsExactly(24, 48, 72, 96, 100);
-    assertThat(node.restartAfterPowerLoss().groups().get(0L).term()).isEqualTo(term + 1);
-  }
-
   private void writeAllGroups() {
-    writeGroups(GROUP_COUNT);
-  }
-
-  private void writeGroups(int groupCount) {
     term++;
-    for (long groupId = 0; groupId < groupCount; groupId++) {
+    for (long groupId = 0; groupId < GROUP_COUNT; groupId++) {
       node.wal.saveHardState(groupId, term, null);
     }
     node.flush();

@@ -1,15 +1,22 @@
 package io.stretchlog.storage.wal;
 
+import com.google.protobuf.ByteString;
+import io.stretchlog.raft.Entry;
 import io.stretchlog.storage.api.CheckpointSource;
+import io.stretchlog.storage.api.GroupState;
 import io.stretchlog.storage.api.StorageConfig;
+import io.stretchlog.storage.checkpoint.CheckpointKey;
 import io.stretchlog.storage.disk.IoContext;
+import io.stretchlog.storage.proto.Mutation;
 import io.stretchlog.storage.segment.Segments;
+import io.stretchlog.storage.wal.DirtyState.Capture;
 import io.stretchlog.storage.wal.WalQueue.NodeValueCapture;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +37,6 @@ public final class Checkpointer {
   private static final int MIN_SLICE_GROUP_COUNT = 20;
   private static final int MAX_SLICE_GROUP_COUNT = 256;
   private static final int MAX_SLICE_SNAPSHOT_BYTES = 2 << 20;
-
-  /** The writes of the loop's groups wait while it captures this many. */
-  private static final int STEP_GROUP_COUNT = 24;
 
   /**
    * For loop 0 while other loops own most groups. Its own have large snapshots, and all peer
@@ -68,7 +72,7 @@ public final class Checkpointer {
 
   private final LongHashSet syncedSliceNumbers = new LongHashSet();
   private @Nullable CheckpointSource source;
-  private boolean isCapturing;
+  private boolean isCaptureScheduled;
   private int runningSliceCount;
   private long runningSnapshotBytes;
   private long startedSliceCount;
@@ -92,8 +96,22 @@ public final class Checkpointer {
   /** Completes with a slice numbered above {@code sliceNumber} that releases {@code position}. */
   private record Request(long position, long sliceNumber, Runnable onComplete) {}
 
-  /** With {@code contents}, recovery can begin at {@code replayStart}. */
-  private record Slice(long number, long shareBytes, SliceContents contents, WalMark replayStart) {}
+  /** Groups as of WAL {@code position}; with them, recovery can begin at {@code replayStart}. */
+  private record Slice(
+      long number,
+      long shareBytes,
+      List<Capture> captures,
+      SortedMap<String, ByteString> nodeValues,
+      long position,
+      WalMark replayStart) {
+    long getSnapshotBytes() {
+      return captures.stream()
+          .map(Capture::state)
+          .filter(Objects::nonNull)
+          .mapToLong(state -> state.snapshot().length)
+          .sum();
+    }
+  }
 
   Checkpointer(
       IoContext io,
@@ -172,8 +190,8 @@ public final class Checkpointer {
   }
 
   void startSliceIfDue() {
-    if (!isCapturing && isSliceDue()) {
-      isCapturing = true;
+    if (!isCaptureScheduled && isSliceDue()) {
+      isCaptureScheduled = true;
       io.scheduler().defer(this::runSlice);
     }
   }
@@ -189,52 +207,53 @@ public final class Checkpointer {
   }
 
   private void runSlice() {
+    isCaptureScheduled = false;
     sliceStartWalBytes = queue.getTotalBytes();
     peakGroupCount = Math.max(getPressure() > 0 ? peakGroupCount : 1, dirty.getGroupCount());
-    runStep(
-        ++startedSliceCount,
-        new SliceContents(
-            Math.min(dirty.getGroupCount(), getSliceGroupCount()),
-            MAX_SLICE_SNAPSHOT_BYTES,
-            config.checkpointWalBytes() / SLICE_ENTRY_BYTES_DIVISOR));
-  }
-
-  /** A step waits for a WAL write, so a late or requested slice is captured in one step. */
-  private void runStep(long sliceNumber, SliceContents contents) {
-    boolean isUrgent = getPressure() > 0 || !requests.isEmpty();
-    int maxGroupCount = isUrgent ? MAX_SLICE_GROUP_COUNT : STEP_GROUP_COUNT;
+    long groupWalBytes = getIntervalBytes() / peakGroupCount;
+    List<Capture> captures;
     try {
-      for (int count = 0; count < maxGroupCount && !contents.isFull(); count++) {
-        contents.addGroup(dirty.captureOldest(Objects.requireNonNull(source)));
-      }
+      captures = captureGroups();
     } catch (RuntimeException e) {
       io.scheduler().fail(e);
       return;
     }
     NodeValueCapture nodeValues = wal.flushAndCaptureEnd();
-    contents.endStep(nodeValues);
-    if (contents.isFull()) {
-      endCapture(sliceNumber, contents, nodeValues.end());
-    } else {
-      Runnable nextStep = () -> runStep(sliceNumber, contents);
-      wal.awaitDurable(nodeValues.end().position(), () -> io.scheduler().defer(nextStep));
-    }
-  }
-
-  private void endCapture(long sliceNumber, SliceContents contents, WalMark end) {
-    isCapturing = false;
-    List<Long> groupIds = contents.listGroupIds();
+    WalMark replayStart = Objects.requireNonNullElse(dirty.findOldestMark(), nodeValues.end());
     Slice slice =
         new Slice(
-            sliceNumber,
-            groupIds.size() * (getIntervalBytes() / peakGroupCount),
-            contents,
-            Objects.requireNonNullElse(dirty.findOldestMark(), end));
+            ++startedSliceCount,
+            captures.size() * groupWalBytes,
+            captures,
+            nodeValues.values(),
+            nodeValues.end().position(),
+            replayStart);
+    List<Long> groupIds = captures.stream().map(Capture::groupId).toList();
     uncommittedSlices.add(slice);
     runningSliceCount++;
-    runningSnapshotBytes += contents.getSnapshotBytes();
+    runningSnapshotBytes += slice.getSnapshotBytes();
     Runnable commit = () -> commitInOrder(slice);
-    wal.awaitDurable(end.position(), () -> segments.sync(groupIds, commit));
+    wal.awaitDurable(slice.position(), () -> segments.sync(groupIds, commit));
+  }
+
+  private List<Capture> captureGroups() {
+    List<Capture> captures = new ArrayList<>();
+    int groupCount = Math.min(dirty.getGroupCount(), getSliceGroupCount());
+    long snapshotBytes = 0;
+    long entryBytes = 0;
+    while (captures.size() < groupCount
+        && snapshotBytes < MAX_SLICE_SNAPSHOT_BYTES
+        && entryBytes <= config.checkpointWalBytes() / SLICE_ENTRY_BYTES_DIVISOR) {
+      captures.add(dirty.captureOldest(Objects.requireNonNull(source)));
+      GroupState state = captures.getLast().state();
+      if (state != null) {
+        snapshotBytes += state.snapshot().length;
+        for (Entry entry : state.entries()) {
+          entryBytes += entry.payload().length;
+        }
+      }
+    }
+    return captures;
   }
 
   /** A slice's replay start also releases the records of the groups of all earlier slices. */
@@ -249,13 +268,23 @@ public final class Checkpointer {
 
   /** Runs on the background queue. */
   private void commitSlice(Slice slice) throws IOException {
-    replayStarts.commitSlice(
-        io.loopIndex(), slice.contents().encodeMutations(), slice.replayStart());
+    List<Mutation> mutations = new ArrayList<>();
+    slice
+        .nodeValues()
+        .forEach((key, value) -> mutations.add(CheckpointKey.NODE_VALUE.put(key, value)));
+    for (Capture capture : slice.captures()) {
+      GroupState state = capture.state();
+      mutations.add(
+          state == null
+              ? CheckpointKey.GROUP.delete(capture.groupId())
+              : RecordCodec.encodeGroup(capture.groupId(), state, slice.position()));
+    }
+    replayStarts.commitSlice(io.loopIndex(), mutations, slice.replayStart());
   }
 
   private void finishSlice(Slice slice) {
     runningSliceCount--;
-    runningSnapshotBytes -= slice.contents().getSnapshotBytes();
+    runningSnapshotBytes -= slice.getSnapshotBytes();
     WalMark replayStart = slice.replayStart();
     releasedWalBytes = replayStart.walBytes();
     admittedWalBytes = queue.getTotalBytes() + slice.shareBytes() / 2;
