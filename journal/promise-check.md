@@ -347,3 +347,53 @@ reports. The checker is unchanged, because no second reader has seen these expla
   probably died in the power loss of all machines. Permits never expire, and the checker does not withdraw them.
 
 Both were faults of the system, not of the checker: see [fresh evidence and leases](fresh-evidence-and-leases.md).
+
+## The check of each promise
+
+Lower-case names are rules of the history checker, and upper-case names are invariants of the simulator. The suite is `FaultSuiteTest`.
+
+| Promise | Checked by |
+| --- | --- |
+| An acknowledged record is fsynced in two regions, and stays at its offset | `acknowledged_record_lost`, on all three regions' logs; suite; `DURABLE_IN_TWO_REGIONS` |
+| Offsets never repeat, skip or change their record | `offset_has_two_records`, `log_offsets_skip_or_repeat`, `corrupt_record`; suite; `REPLICAS_AGREE` |
+| A record sent after another was acknowledged gets a higher offset, in any region | `ordered_before_earlier_ack` |
+| Consumers read only committed records, and are never reset or made to skip, even in a gap or a damaged segment | `consumer_skipped_or_rewound`, `delivered_past_log_end`, `fatal_client_error`; suite; `NO_READ_PAST_COMMIT`, `NO_FALSE_OUT_OF_RANGE` |
+| An idempotent producer's records are stored once and in order | `duplicate`, `reordered`, `ack_without_offset`; suite; `PRODUCER_ORDER` |
+| The cluster itself never duplicates a record | `duplicate` and suite, with `retries=0`; `NO_DUPLICATES` |
+| A Java or librdkafka producer without idempotence is stored once and in order | `reordered_without_gateway_failure`, `duplicate_without_gateway_failure`; `GatewayRetriesTest`, `WriteOrderBarrierTest`, `PinnedProducerTest` |
+| `NOT_ENOUGH_REPLICAS` and `NOT_LEADER_OR_FOLLOWER` mean that nothing was written | `refused_record_stored`; `REFUSAL_IS_FINAL` |
+| The latest offset includes every earlier acknowledgement | `stale_latest_offset`, `latest_offset_past_log_end` |
+| A committed group offset never goes back | `committed_offset_went_back`; `CommittedOffsetsTest` |
+| A committed transaction is never lost or partly applied, and `read_committed` delivers no record of any other | `ABORTED_READ`, `COMMITTED_RECORD_LOST`, `TORN_TRANSACTION`; `TransactionsTest`, `TransactionalOffsetsTest`, `model/check`, `system-tests/exactly-once` |
+| A group receives every record at least once | `not_delivered_to_group`, for classic, consumer-protocol and librdkafka groups; suite |
+| Retention keeps records for `retention.ms`; compaction keeps each key's last record | `acknowledged_record_lost`; `COMPACTED_STATE` |
+| A deleted key does not return | `CompactionTest`, `DiskScheduleTest` |
+| An empty, damaged or restored disk catches up before it votes | All of the above under these faults; suite; `RollbackTest`, `NO_AMNESIA`, `LEADER_COMPLETENESS` |
+| A failed write or fsync stops the node; a full disk, and any fault elsewhere, does not | `running_after_io_error`, `unexpected_exit`; `DiskFaultTest` |
+| No request is served under ACLs, users, quotas or topic settings whose replacement was acknowledged before it arrived | `forbidden_send_accepted`; `SecurityTest`, `ReadLeaseTest`, `LeaseBarrierTest` |
+| The copies that `recover-from-single-copy` has abandoned acknowledge nothing | `WriteLeaseTest`, `AbandonedCopiesTest` |
+| With one region down, cut off, slow or full, the other two write and read within 15 s | `ack_wait_over_15_s`, `read_delay_over_15_s`, `failed_send_in_surviving_region`, `send_without_result`, `not_delivered_in_region`; suite; `AVAILABILITY` |
+| With one link cut, all three regions write | The same rules; suite |
+| Writes, reads, elections, new producers, logins and broker restarts need no controller | The same rules, with all controllers paused; suite |
+| A returning region serves within 15 s, and counts in quorums whatever its backlog | The same rules; `CatchUpTest` |
+| The cluster returns to three in-sync copies by itself | `not_in_sync_after_faults`; `CONVERGENCE` |
+| An isolated region acknowledges nothing | `ack_while_isolated`; suite |
+| A silent or degraded region's group members are evicted after 1.5 s, and the others take their partitions | `group_delay_over_15_s`; suite; `MembershipTest` |
+| Packet loss of 1% causes no election | The count `elections` in a run without other faults; `LivenessTest` |
+| Consumers and lookups by time get the same answers from objects as from disks, in every region | `TieredLogTest`, `TieredScheduleTest`; `system-tests/object-storage/run` |
+| A hung, failing, corrupted or emptied bucket loses nothing, and delays no write while the disks have space | `BucketFaultTest`; the same script |
+| No object of another history is served, after a restore, a recovery or the re-creation of a topic | `ObjectFencingTest`; `model/objects.pml` |
+| A copy of the cluster deletes none of its original's objects | `ObjectFencingTest` |
+| No permitted stop or move leaves a partition without a majority in two regions that is in sync, can append and is connected | `permit_while_other_region_down`; suite; `GateTest`, `MoveTest`, `GATE` |
+| One region is disrupted at a time, even if all ask at once | `permits_in_two_regions`; suite; `RollingRestartTest` |
+| Every partition has one voter in each region | `misplaced_partitions`; `PLACEMENT`; `DataDirectoryTest` |
+| Errors and missing evidence mean waiting; a confirmed permit never expires, and names one process | `GateTest`, `PermitLifecycleTest`, `GrantExpiryTest`, `SupervisorTest`, `AdmissionReviewerTest` |
+| After SIGTERM, a process that is connected to another region exits only once its own last check has passed | `SignalledStopTest` |
+
+The history checker excuses these cases:
+
+| Rule | Excused | Expected failure, which is printed and is not fatal |
+| --- | --- | --- |
+| No duplicate or reordering without idempotence | During the send, a broker of its region was dead, silent or degraded, other than by a pause of up to 9 s, or a send of that producer had waited 30 s | `librdkafka-reordered-at-restart`: librdkafka reorders within 15 s of a drain, a handover, a broker's return or a move |
+| No wait over 15 s | Seconds without two healthy, connected regions, or without a usable broker in the client's region. The 15 s start again after them. | `k15-silent-broker-stalls-client`: a broker of that region is silent, or lost power within the client's timeout. `k18-latency-starves-partitions`: an idempotent librdkafka producer's region lacks a broker. Two kinds of time from a client's own record are only deducted from its wait: while librdkafka sent nothing for that partition on a full, responsive connection (`k18-latency-starves-partitions`), and while Java connected to a bootstrap address in another region that the probes missed too (`rebootstrap-at-silent-region`). |
+| No failed send, if the producer retries | It waited at least 60 s, including such a second | |
