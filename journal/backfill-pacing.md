@@ -234,6 +234,7 @@ Without noise, 18 runs with 30 and 90 receivers gave the same figures as before.
 | Search again whenever a window falls to a third, or rises by a quarter | One receiver's rate follows its window even on a full link, because it takes from the others. They then search too: +50 to +200 ms for good. **Only a signal that all receivers share is safe.** So the search runs once, and later growth needs rounds with an empty queue. |
 | Rounds just after a probe as samples of the rate | The queue has not refilled, so they overstate it every 2 s: +130 ms with 90 receivers. |
 | A delay that outlasts a decrease counts before the first probe | Receivers that join hold the queue: +90 ms with 90 receivers and no noise. Waiting for a probe costs up to 2 s. |
+| A full search after each pause for an overload | Found on real TCP, on a link that was 78% full: the search itself caused the pause. Simulated with six seeds, that cycle used 28 to 35% at +25 to +28 ms. Stopping the next search at half the interrupted rate gave 51 to 95%, and **at 0.8 of it** 92 to 96% at +6 to +10 ms. |
 | A search ends at the first round with a long delay | One outlier left a window at a tenth of its share. |
 
 **What stands in the way.** A window that fills the link through a delay of N ms makes a queue of N ms when the delay ends. So 85% and +10 ms

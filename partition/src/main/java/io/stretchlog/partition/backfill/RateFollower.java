@@ -2,6 +2,7 @@ package io.stretchlog.partition.backfill;
 
 import io.stretchlog.replication.congestion.WindowedMinimum;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sizes a {@link TransferWindow} under noise, where one slow round says nothing about the queue.
@@ -39,6 +40,14 @@ final class RateFollower {
 
   private static final long MAX_SEARCH_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /**
+   * Live connections yield to a search, and queue in their sockets, which can pause backfill. So
+   * the search after such a pause stops at this share of the interrupted one's rate.
+   */
+  private static final double INTERRUPTED_RATE_SHARE = 0.8;
+
+  private static final long INTERRUPTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   // A round with less than this share of the allowed queue shows that the link is not full. Each
   // one that raises the rate doubles a share that is added to the window.
   private static final double UNUSED_QUEUE_RATIO = 0.6;
@@ -61,6 +70,10 @@ final class RateFollower {
   private boolean isSearching;
   private int fullRoundCount;
   private double fullBytesPerNano;
+  private double maxSearchBytesPerNano = Double.POSITIVE_INFINITY;
+
+  /** The last round of a search, or null if a pause has followed it. */
+  private @Nullable Round lastSearchRound;
 
   private double boost;
   private long boostNanos;
@@ -79,6 +92,17 @@ final class RateFollower {
     fullRoundCount = 0;
     boost = 0;
     boostNanos = nowNanos;
+  }
+
+  /** Records that live writes are delayed. Call it before {@link #restart}. */
+  void recordPause(long nowNanos) {
+    if (lastSearchRound != null) {
+      maxSearchBytesPerNano =
+          nowNanos - lastSearchRound.endNanos() < INTERRUPTION_NANOS
+              ? INTERRUPTED_RATE_SHARE * maxBytesPerNano
+              : Double.POSITIVE_INFINITY;
+      lastSearchRound = null;
+    }
   }
 
   /** Returns the RTT of a full link without noise. */
@@ -108,6 +132,7 @@ final class RateFollower {
     double roundBytes = round.departure().limitBytes();
     if (isSearching) {
       updateSearch(round.endNanos(), roundBytes > maxBytes);
+      lastSearchRound = round;
     } else {
       updateBoost(round, allowedRttNanos);
     }
@@ -131,7 +156,9 @@ final class RateFollower {
       fullBytesPerNano = maxBytesPerNano;
     }
     isSearching =
-        fullRoundCount < FULL_ROUND_COUNT && nowNanos - searchStartNanos < MAX_SEARCH_NANOS;
+        maxBytesPerNano < maxSearchBytesPerNano
+            && fullRoundCount < FULL_ROUND_COUNT
+            && nowNanos - searchStartNanos < MAX_SEARCH_NANOS;
   }
 
   private void updateBoost(Round round, long allowedRttNanos) {

@@ -248,7 +248,7 @@ final class TransferClient implements Transfers {
         transport.getRoundTripTime(nodeId).recentNanos(),
         isReceiverBusy || response.getIsDiskCongested());
     if (isPaused) {
-      flow.window.restartGrowth(nowNanos);
+      flow.window.yieldToWrites(nowNanos);
     }
     flow.log.recordSlice(
         response.getData().size(), isReceiverBusy, response.getIsDiskCongested(), isPaused);

@@ -199,6 +199,12 @@ final class TransferWindow {
     return rttNanos == 0 || nowNanos - lastSampleNanos > IDLE_RESTART_NANOS;
   }
 
+  /** Like {@link #restartGrowth}, because an overload delays live writes. */
+  void yieldToWrites(long nowNanos) {
+    follower.recordPause(nowNanos);
+    restartGrowth(nowNanos);
+  }
+
   /** Returns to the initial window and to the fastest growth. */
   void restartGrowth(long nowNanos) {
     if (targetNanos != 0) {

@@ -100,6 +100,19 @@ class PacingTest {
   }
 
   @Test
+  void aSearchThatDelaysLiveWritesDoesNotRepeat() {
+    var simulation =
+        new SharedLinkSimulation(1, 3, LINK_BYTES_PER_SECOND / 2, 40, BackfillConfig.DEFAULT);
+    simulation.varyRoundTrip(40, 15, 100);
+    Measurement idle = simulation.measureFor(10_000);
+    simulation.pauseBackfillAbove(45);
+    simulation.startBackfill(0);
+    simulation.measureFor(20_000);
+
+    assertTargetsMet(idle, simulation.measureFor(10_000));
+  }
+
+  @Test
   void aLastingRiseOfTheRoundTripDoesNotThrottleBackfill() {
     var simulation =
         new SharedLinkSimulation(1, 3, LINK_BYTES_PER_SECOND / 2, 40, BackfillConfig.DEFAULT);

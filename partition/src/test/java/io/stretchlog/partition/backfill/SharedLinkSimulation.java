@@ -46,6 +46,7 @@ final class SharedLinkSimulation {
   private final List<Long> liveDelayNanos = new ArrayList<>();
   private final long liveBytesPerSecond;
   private long linkBytesPerSecond;
+  private long maxLiveDelayNanos = Long.MAX_VALUE;
   private boolean isDiskCongested;
   private boolean areWritesDelayed;
 
@@ -107,6 +108,19 @@ final class SharedLinkSimulation {
     this.areWritesDelayed = areWritesDelayed;
   }
 
+  /** From now on, a live message that takes over {@code maxMillis} pauses backfill for 500 ms. */
+  void pauseBackfillAbove(long maxMillis) {
+    maxLiveDelayNanos = maxMillis * 1_000_000;
+  }
+
+  private void recordLiveDelay(long delayNanos) {
+    liveDelayNanos.add(delayNanos);
+    if (delayNanos > maxLiveDelayNanos && !areWritesDelayed) {
+      areWritesDelayed = true;
+      scheduler.scheduleMillis(500, () -> areWritesDelayed = false);
+    }
+  }
+
   void setDiskCongested(boolean isDiskCongested) {
     this.isDiskCongested = isDiskCongested;
   }
@@ -155,7 +169,7 @@ final class SharedLinkSimulation {
         .registerHandler(
             Service.REPLICATION,
             (peer, channel, payload) ->
-                liveDelayNanos.add(scheduler.getNowNanos() - payload.getLong()));
+                recordLiveDelay(scheduler.getNowNanos() - payload.getLong()));
     TransferServer server =
         new TransferServer(
             source.getLoop(),
