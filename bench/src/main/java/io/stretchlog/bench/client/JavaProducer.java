@@ -37,7 +37,8 @@ public record JavaProducer(KafkaProducer<byte[], byte[]> producer) implements Lo
         .filter(metric ->
             metric.metricName().group().equals("producer-metrics")
                 && DESCRIBED_METRICS.contains(metric.metricName().name()))
-        .map(metric -> "%s=%.0f".formatted(metric.metricName().name(), metric.metricValue()))
+        .map(metric ->
+            "%s=%.0f".formatted(metric.metricName().name(), (Double) metric.metricValue()))
         .sorted()
         .collect(Collectors.joining(" ", "java ", ""));
   }
