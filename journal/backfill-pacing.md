@@ -239,3 +239,71 @@ Without noise, 18 runs with 30 and 90 receivers gave the same figures as before.
 
 **What stands in the way.** A window that fills the link through a delay of N ms makes a queue of N ms when the delay ends. So 85% and +10 ms
 can both be met only up to about 30 ms of noise. Receivers also detect noise at different times, and a late one finds the link full: the slowest got 1 to 98% of the mean rate.
+
+## Rules in 0.3.0
+
+### Gaps
+
+A replica that is further behind than its leader's memory tail, which holds about 2 s of entries (more during a planned restart), does not replay what it missed. It installs a small snapshot (end offset, log start, tombstone horizon, producer state) and follows the live tail at once, so it counts in the quorum again whatever its backlog. The offsets that it skipped are a **gap**. Damage found on disk becomes a gap too.
+
+| While a replica has a gap | |
+| --- | --- |
+| Produce, and Fetch at the tail | Served locally |
+| Fetch inside the gap | Waits while that range is copied ahead of other gaps, so it crosses the link once for all consumers. It is forwarded instead if the disk is full or other gaps have fewer copies. Partitions with waiting reads take turns, which divide the bytes of 3 s among them. After 1.5 s, a turn moves to a source that is six times faster. Without a reachable source the response is empty; the consumer is never reset. |
+| ListOffsets by time | Answered by a replica without a gap, or with a retriable error |
+| Permits and moves | The replica is not in sync |
+| Leadership | It can be elected. Preferred leaderships return while its broker is copying. Retention by time waits at a leader's gap. |
+
+Each replica reports a **gap-free index**: the Raft index up to which it durably holds all retained records. It is conservative. It is 0 after damage to older records, and after a crash that follows a snapshot before the next checkpoint. It jumps to the match index when the last gap is durable.
+
+### Backfill
+
+The replica with the gap schedules the copy. It uses a replica of its own region if there is one (a move), and otherwise both other regions at once. Partitions with the fewest reachable copies go first, then the smallest gaps. Up to 512 small gaps share one transfer, and a large gap is split into ranges that are each written sequentially.
+
+A transfer is 64 KiB to 2 MiB, read from disk in one piece and verified by CRC32C, as is each batch. Nothing about progress is stored: after a restart, the gaps are whatever the log does not cover. If a source fails or has a gap itself, another one supplies the range; a range that nobody holds is retried twice a second and counted as stalled. Each request names the generation that the source must have, so a copy that a single-copy recovery abandoned supplies nothing. Offsets that retention deletes meanwhile are not copied. Backfill pauses while the disk is full.
+
+From feature level 2, batches travel as compressed blocks of one partition each, unless the receiver has `transport.compression: off`. Pacing and the cap count compressed bytes. Each source has 4 transfers in flight, and up to 16 on a fast link.
+
+`stretchlog status`, the status page and the metrics show each broker's progress, rate and estimated time left.
+
+### Pacing
+
+The receiver pulls each transfer in slices and measures their round trips. It keeps one window per source broker. The window shrinks when the link's queueing delay exceeds the target for two round trips, and otherwise grows, slowly at first. That needs no configured bandwidth and no coordination between brokers.
+
+For 200 ms of every 2 s of wall-clock time, all receivers slow down, so that the queue drains and they measure the path's own delay and jitter. This assumes clocks within about 50 ms of each other. More skew can lengthen the queue, but cannot affect correctness.
+
+| Condition | Effect on each source's rate |
+| --- | --- |
+| The link is full | Falls, to at least 1 KiB per round trip |
+| Jitter exceeds the target | The allowed delay rises to about the jitter, at most 8 ms |
+| A delay remains when the receivers slow down, so it is noise, such as that of busy hosts | Follows the highest rate of the last 3 s, with a queue of the target plus a sixth of the noise. Finding that rate adds a queue of up to about 70 ms once, in the first seconds. |
+| Another source fails | Starts again from 8 KiB per round trip, so that the writes that waited for elections pass first |
+| The WAL of either broker is more than 10 ms slower than its recent best, its storage pressure passes 0.1, or the receiver's backlog begins to delay other regions | Falls to 2 MB/s |
+| Slices are late but heartbeats are not, so an event loop is short of CPU | Falls to about 2 MB/s |
+
+Every 10 s, a backfilling broker logs a line `Backfill from node` for each source, with the rate, the window, the noise and how often it yielded to a disk or an overload.
+
+| Setting | Default | Meaning |
+| --- | --- | --- |
+| `backfill.target_delay_ms` | 2 | Queueing delay that backfill may add. Raise it if backfill leaves a link idle. 0 turns pacing off; then set a cap. |
+| `backfill.max_bytes_per_second` | 0 (none) | Cap per receiving broker, gap reads included |
+| `scrub.bytes_per_second` | 4 MiB | Least rate at which stored records are verified; 0 turns the scrub off |
+| `scrub.interval_ms` | 1 hour | Least time between the starts of two scrub passes |
+
+### Limits
+
+| Limit | Value | Beyond it |
+| --- | --- | --- |
+| Producers in memory, per partition | 131,072 | The least recently writing ones are archived |
+| Producers in memory, per broker, counted once per replica | A sixth of the heap: 1.8 million per GiB | The partitions with the most producers archive their least recently writing ones, and the broker logs a warning |
+| Bloom filters of archived producers, per broker | 4% of the heap: up to 14 million producers per GiB | A lookup reads the blocks without a filter from disk |
+| Batches whose sequence KafkaJS has reused, per partition | 4,096 | The oldest is forgotten, and its retry can be stored twice |
+| Transfers being received | 4 per source, 32 in all | Queued |
+| Backfilled bytes not yet durable | 32 MiB | No new transfer starts |
+| Transfers staged by a source | 48 MiB | Refused; the receiver retries |
+| Wait of a read inside a gap | 5 s | Empty response; the range keeps its priority |
+| Ranges into which reads split the gaps of one replica | 32 | The read is forwarded |
+| Concurrent forwarded reads, per broker | 16 MiB: 8 large or 64 small ones | Up to 16,384 are queued, for at most 5 s |
+| Concurrent lookups by time, per broker | 4 | Up to 65,536 are queued, for at most 30 s; then a retriable error |
+| Consumer reads waiting for the disk | 128 MiB | Empty response |
+| Distinct keys per compaction pass | 500,000 | Further passes, each of which rewrites the log |

@@ -46,3 +46,38 @@ Each broker sends one request a second to each controller and each connected bro
 - `AbandonedCopiesTest` now runs at feature level 1, with the same assertions. At level 2 its brokers copy a peer's metadata and delete the replicas that it inspects.
 - `ControllerRecoveryTest.executionRefusesACopyThatIsOlderThanThePlans` starts its stale broker after the others have stopped, because it would catch up from them.
 - `SingleCopyPhase` and `SimulatedAdmin` wait for the write lease before a recovery.
+
+## Rules in 0.3.0
+
+### In an outage
+
+| Fault | Effect |
+| --- | --- |
+| A region is isolated, or two regions are down | The remaining region stops serving reads after 5 s |
+| A region is down, and so is one more controller | None on the other two regions |
+| All controllers are down | None |
+| All controllers are down, and so is a region, or a region's only broker | The other brokers stop after 60 s, until one of those nodes returns |
+| The links between regions are overloaded | None, unless a change of settings takes over 4 s to reach a broker |
+
+A broker without a lease holds each request for 1 s, but a write for most of its timeout and an offset commit for 29 s, unless its region has a better
+broker. Then it answers as follows, and clients retry.
+
+| Request | Answer |
+| --- | --- |
+| Fetch, ListOffsets | `NOT_LEADER_OR_FOLLOWER` |
+| Produce | `NOT_ENOUGH_REPLICAS`, or `LEADER_NOT_AVAILABLE` if there is a better broker. Nothing is written. |
+| DescribeConfigs, DescribeClientQuotas | The connection is closed |
+| Any other, if clients do not authenticate | As with a lease |
+| Metadata for named topics | The brokers, and `LEADER_NOT_AVAILABLE` for each topic |
+| FindCoordinator for a group that the broker's ACLs allow | As if clients did not authenticate |
+| Group membership, InitProducerId | `COORDINATOR_NOT_AVAILABLE` |
+| Logins, OffsetCommit, listings and the rest | The connection is closed |
+
+### Renewal
+
+Once a second, a broker asks each controller and each connected broker of another region for a grant. These messages
+use the connections of the heartbeats. A grant carries the grantor's **lease version**: the metadata version of the last
+change of client or topic settings, topic deletion, decommission or recovery. It counts from the sending of its request,
+and only once the broker has that version. A node on an empty or copied disk grants nothing until it has registered.
+
+A broker that reaches no controller with a leader copies newer metadata from any node that it asks for grants.

@@ -114,3 +114,15 @@ That duplicate had nothing to do with the loops. The run's data directory had bo
 | 47.429 | The application sends the record again. |
 
 [proxy-closes.md](proxy-closes.md) has the fix, and [several-cores.md](several-cores.md#defaults) the present default.
+
+## Rules in 0.3.0
+
+### Produce
+
+A client loop validates a batch and sends it to the partition's owner, in one queue per pair of loops.
+
+- If a batch fails with a retriable error, its connection's later batches for that partition may be in
+  the queue. The owner drops them, and the client loop fails them too, so none overtakes the retry.
+- The owner refuses a batch that has waited through an absence of the broker, unless it has `acks=0`.
+- While the Produce window is open, a client loop admits requests itself. Otherwise a connection queues on
+  the core loop for turns of up to 64 KiB, or of one larger request.

@@ -32,3 +32,18 @@ has matching addresses and no id. Without the inference it would join its origin
 
 Tests: `ClusterBindingTest`, `SetupCommandsTest.restoreChangesOnlyTheIdentity`, `SessionTest`, and both scripts. The second script now runs
 `restore` when a node asks for it.
+
+## Rules in 0.3.0
+
+### Controller addresses
+
+A restored copy has the cluster id, certificates and metadata of its original, and dials its nodes. So its hello has
+`CLUSTER-ID/INSTANCE-ID` as the cluster id. Copies that 0.2.1 started have no instance id, so each hello also lists the controller addresses
+that its sender trusts and those that it knows, and each side must know one that the other trusts.
+
+| Address | Known | Trusted |
+| --- | --- | --- |
+| Configured | Yes | Yes. A controller that answers there is always accepted, and the address that it advertises is trusted too. |
+| In the metadata | Yes | Only once two controllers have left their configured addresses while the process ran, and then only addresses that changed meanwhile. All of them if the node has started at its registered address on a directory that is no copy and its configuration is that outdated. |
+
+A release before 0.2.1 sends no addresses, and is refused.

@@ -77,3 +77,35 @@ blocks of 32 KiB or more. The target decodes and verifies each block, indexes it
 no second way to write a segment: a block that overlaps covered offsets or a boundary of the index is compressed again. Its gain in CPU was not measured.
 
 Four transfers of 2 MiB per source would limit a fast link, since a transfer takes two round trips and now has a third of the bytes. Their number grows with the window, to 16. That was not measured either.
+
+## Rules in 0.3.0
+
+### Compression
+
+From format version 3, batches are compressed with zstd level 1 before their first write to a segment or an extent. The WAL stays raw.
+`storage.compression: none` in a region's `tuning` turns that off; compressed segments stay readable. Clients get identical bytes.
+
+| Mechanism | Rule |
+| --- | --- |
+| Write | Four threads compress each write into blocks, and decode and compare each block. A merge copies blocks unchanged. |
+| Incompressible data | After 64 KiB of a partition's writes have shrunk by less than a tenth, it continues in raw files, until a closed one proves compressible. |
+| Rewrite | A closed segment is rewritten if four sampled blocks show that it would shrink by a tenth: a raw one, such as from before the upgrade, or one that was written in small pieces. The copy is synced, then one checkpoint transaction swaps it in. |
+| Pace of rewrites | 16 MiB/s plus twice the rate of segment writes. They wait above a pressure of 0.1 unless less than 4 GiB are free, and may use half of `minFreeBytes`. |
+| Sizes | `retention.bytes`, `segment.bytes`, the dirty ratio and `topic describe` count bytes before compression, so replicas agree. DescribeLogDirs shows bytes on disk. |
+| Reads | I/O threads decode whole blocks, into a cache of heap / 32, at most 128 MiB. The scrub bypasses it. |
+| Damage | A block with a wrong checksum, size or position makes its index block a gap. |
+| Compaction | Writes compressed segments itself. |
+| Backfill and moves | Send stored blocks of 32 KiB or more unchanged, and compress the rest into blocks. The target verifies them and stores them as they are. |
+
+Each index block starts a block in the file. A block decodes to at most 1 MiB, so a larger batch spans several.
+
+| Block bytes | Field |
+| --- | --- |
+| 0-3 | CRC32C of bytes 4-48, salted |
+| 4 | Codec: 1 for zstd, or 0 if the block did not shrink |
+| 5-12 | CRC32C and length of the payload |
+| 13-24 | Decoded length, and its position in the raw file |
+| 25-48 | First offset, end offset and maximum timestamp of its batches |
+| From 49 | Payload |
+
+Your ratio is `segment_compression_output_bytes_total` divided by `segment_compression_input_bytes_total`. Performance has measurements.

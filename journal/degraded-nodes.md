@@ -78,3 +78,33 @@ wait did not change.
 
 An idle broker of nine took 21 to 22 ms of CPU per second in release 0.1.0, and 25 to 27 ms with all changes since.
 Aligning the periodic timers, so that they share wake-ups, gained at most 0.5 ms. Not tried: probing a neighbor only while another region waits for it.
+
+## Rules in 0.3.0
+
+### Load is no fault
+
+A fault makes a node fall behind its usual throughput, and added load does not. A node reports an overload in its heartbeats if:
+
+- a probe lags by 125 ms on a connection that keeps its throughput, or
+- its event loop or disk is late by 16 ms, and it replicates 15% more than before that began.
+
+Both need about 1 MB/s. While a node or one of its peers reports an overload, admission shortens the queues, and these rules apply:
+
+| Judgement | During an overload |
+| --- | --- |
+| `late_responses`, `slow_link` | The connection must fall below half of its throughput, with a lag of 450 ms that is twice the third region's. |
+| `interruptions` | None |
+| `slow_process`, `slow_disk` | If added load delays the node itself, its throughput must halve, or a WAL write take 450 ms. |
+| A silent session | It ends after 500 ms if another node misses the peer too, and otherwise after 3 s. |
+
+Requests other than Produce get 5 ms per iteration of the event loop, so a burst of them delays clients, but no probe.
+
+### What moves
+
+| Fault | Response |
+| --- | --- |
+| An impaired leader | It transfers its leaderships. Independently, its two followers agree to ignore it, and elect one of themselves. They stop ignoring it once they have a leader, when one of them fails, or after 0.8 s. |
+| A gateway with a slow disk | It answers producers from the leader's result instead of its own write. |
+| A degraded gateway | The region's other brokers take its clients, and read and write through the other regions. If more than half of a region's brokers lack CPU time, or any has `slow_link`, their clients stay. |
+| One link is cut or slow | The leaderships move to the region that reaches both others, unless it is recovering. Other traffic is relayed around a cut. |
+| All brokers of a region are degraded | Its group members are evicted. For `slow_process` that also takes a probe that is 225 ms late. |

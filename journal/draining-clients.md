@@ -40,3 +40,20 @@ Only more broker ids would give it more requests. Releases before 2.10 merge ids
 ## Consumers
 
 A consumer waits 0.5 to 1 s at a gateway change. By reading, not measured: the Java consumer has one Fetch in flight per broker, so its Metadata request, and then its first Fetch of the moved partitions, can each wait behind a long poll of 500 ms. Ending a long poll when another request arrives, and shortening long polls for some seconds after a change, would remove both. Neither was built, because the second adds Fetch requests just when a broker is missing.
+
+## Rules in 0.3.0
+
+### Planned restarts
+
+A draining broker keeps serving for half of `controller.client_drain_ms`, while the other brokers of its region connect to the remote replicas of its partitions. Then it redirects its clients. After its restart it takes them back in steps, and the substitutes redirect them in the same way.
+
+| Client | How a former gateway redirects it |
+| --- | --- |
+| Consumers; Java and librdkafka producers | `NOT_LEADER_OR_FOLLOWER`, at once; only idempotent librdkafka's first batch to a partition is forwarded. A draining or degraded broker instead disconnects librdkafka without idempotence, which keeps its order. A substitute refuses all partitions of such a connection until the client has moved, for about 0.5 s. |
+| Other producers | It forwards for `kafka.forwarding_grace_ms` (6.2 s), and refuses only then. kafka-go refreshes its metadata only every 6 s, and franz-go at most every 5 s. |
+| Producers with `acks=0` | It never refuses. It half-closes the connection, and stores what arrives until the client disconnects. A stopping broker waits 2 s for that. Requests without tagged fields get the half-close only at the stop. |
+| Java producers without idempotence | It never refuses, because this client reverses its retries. A draining broker throttles it until its pipeline is empty, and closes the connection; a substitute forwards until the next metadata refresh. |
+
+A substitute does not redirect other libraries' requests in versions without tagged fields, such as those of KafkaJS, kafka-python 2.0 and sarama 1.22. They move at their next metadata refresh.
+
+A draining broker hands its clients over itself unless it is silent, and takes none from a degraded broker that responds. At its stop, it waits up to 5 s for Java and librdkafka producers to read their last responses. A drain lasts for the grace period while a producer of the second or third kind is connected. A producer that neither retries nor refreshes on a timer needs a grace period as long as its metadata age, such as kafka-python 2.0 with its default `retries=0`.

@@ -125,3 +125,62 @@ librdkafka is only a model on that `NetworkClient`. Unlike the real one, it drai
 
 The other failures were the simulation's own: an audit that ran after the single-copy phase had wiped two regions, faults that began before the
 offsets topic existed, and a topic creation without a retry.
+
+## Rules in 0.3.0
+
+### What one seed does
+
+The cluster has three controllers, two or three brokers per region, a copyset width of 1 or 3, and two or three partitions with
+unlimited, size-based, time-based or compacting retention. Storage, sessions, Raft, forwarding,
+backfill, the broker agent, the controller, the Kafka listener and the group coordinator are production code. Sockets, TLS,
+real threads, group membership, `acks=0` and resumed machine snapshots are not part of it.
+
+1. **Faults, for 8 to 40 simulated seconds.** Each seed enables a random subset of the kinds below.
+   Faults overlap, and are aimed at leaders, elections, configuration changes and granted permits.
+   One seed in twelve has no faults, only permits and moves.
+2. **One outage.** All faults end at once and one tolerated outage begins: a region, a link, or all
+   controllers. Every client outside it must succeed within 15 s.
+3. **Heal.** The cluster must converge, and every replica must equal the model.
+4. **Single-copy recovery, in one seed of five.** The brokers of two regions are wiped under load, while the third may lag or have gaps.
+
+| Actor | Behaviour |
+| --- | --- |
+| Producers | One per partition and region, five batches in flight, through any broker of the region. Idempotent ones resend; the others never do. In one seed of five, brokers keep evicting their state; only an evicted producer may see a duplicate or a sequence error. |
+| Consumers, offset readers | Change brokers, rewind, and jump to the most advanced replica's end |
+| Kafka clients, which replace those two in half of the seeds | A producer, a consumer and an offset committer per region, on the Java client's own `NetworkClient` and `Metadata`, with timeouts of 1 to 6 s. Some identify as librdkafka and model its pipelining, also without idempotence. |
+| Operator | Moves and cancels, decommissions, transfers leaders, deletes records, creates and deletes a topic under load, and writes settings that make snapshots large |
+| Three supervisors | Request, delay, withdraw and confirm permits independently; restart, readdress and wipe nodes; restart paused ones |
+| Network faults | Isolated region or node, link cut in one or both directions, resets, stalled channels, loss on a link or a node, jitter, low bandwidth, slow links, a flapping region |
+| Process faults | Kill, pause of a process or of one of its loops, repeated pauses, a slow event loop, clock rate 0.25 to 4 and jumps of an hour, all controllers down |
+| Disk faults | Power loss of a node, a region or all nodes, also within an I/O operation, with torn and lost writes; failed fsync; stalled, slow and full disks |
+| Disk loss | Wipes, bit flips and restored backups in one region per seed, or else wipes in any region under permits. A backup is restored with all peers up, with another region down, or milliseconds after it was taken and a power loss everywhere. |
+
+| Invariant | Checked |
+| --- | --- |
+| `ONE_LEADER_PER_TERM`, `PLACEMENT`, `LOG_START` | After every step |
+| `LEADER_COMPLETENESS` | Each election: the winner has every entry that any replica has committed |
+| `NO_AMNESIA` | After every step: no replica takes part without entries that it has acknowledged, unless the acknowledgement left no trace on any disk or running process |
+| `PUBLISHED_VIEW` | Every 200 ms, at the end of a batch of each replica's loop |
+| `REPLICAS_AGREE` | Each committed entry and each applied batch; at the end, every stored byte |
+| `DURABLE_IN_TWO_REGIONS` | When a batch is first applied, its marker must have appeared in synchronous disk writes in two regions. After snapshots, moves and fault periods, real recovery runs on the durable content of the disks and must find every batch in two regions. |
+| `NO_DUPLICATES`, `PRODUCER_ORDER`, `REFUSAL_IS_FINAL` | When a batch is first applied |
+| `ACKNOWLEDGED_OFFSET`, `NO_FALSE_SEQUENCE_ERROR` | Each produce response, and each outcome that a gateway learns after a failure |
+| `CONTIGUOUS_OFFSETS`, `NO_READ_PAST_COMMIT`, `NO_FALSE_OUT_OF_RANGE`, `LATEST_OFFSET_MONOTONIC` | Each read and offset lookup |
+| `COMMITTED_OFFSET_MONOTONIC`, `NO_FATAL_CLIENT_ERROR` | Each response to a Kafka client |
+| `GATE` | At a confirmation, both other regions have been in sync since it was requested. Without faults, every group has a running quorum after every step. |
+| `NO_UNEXPECTED_FAILURE` | No process fails or loses its disk id without an injected cause |
+| `SINGLE_COPY_RECOVERY` | In step 4: every region serves what the survivor held, and new batches |
+| `AVAILABILITY`, `CONVERGENCE`, `COMPACTED_STATE` | In steps 2 and 3. If a partition has a lost disk and a restarted replica, and neither broker has reached a controller, the 15 s of that partition's clients count from the controllers' return. |
+
+### Transactions
+
+With `--transactions`, three jobs copy numbered inputs to three topics, one of them compacted, and commit their offsets in the
+same transactions. Each job has two instances that fence each other, and pipeline and number their batches
+as Java 4, Java 3, librdkafka 2, librdkafka 1 or KafkaJS does. They abort some transactions, also with stored or delayed batches. After 16 s of random faults, all instances crash as a region fails. After a heal they
+resume, and new consumers read everything again. `TransactionSimulationTest` runs seeds 1 to 12.
+
+| Invariant | Checked |
+| --- | --- |
+| `ABORTED_READ`, `FENCED_PRODUCER_COMMITTED`, `REGIONS_DISAGREE` | Each record that a `read_committed` consumer gets, in every region |
+| `COMMITTED_RECORD_LOST`, `TORN_TRANSACTION`, `INPUT_NOT_PROCESSED_ONCE` | At the end, against the acknowledged commits and the committed offsets |
+| `HANGING_TRANSACTION` | After the region has failed, the other regions' consumers reach the end within the transaction timeout plus 15 s |

@@ -58,3 +58,49 @@ would be a 500 and abort the drain. A paused controller (SIGSTOP) tests this.
 One run on a heavily loaded 32-core machine; two brokers per region, 60 messages/s in total. All pods of
 each cluster were on one node, and the three nodes were drained at once: nine gated restarts and six
 operator evictions in 102 s, 5,948 sends, none failed, longest wait 794 ms.
+
+## Rules in 0.3.0
+
+### The webhook
+
+| Request on a broker or controller | Answer |
+| --- | --- |
+| Eviction, deletion (also forced, or of a collection), image change | Allowed under a confirmed permit. It waits up to 5 s for one, then refuses with 429. |
+| An eviction that a PodDisruptionBudget or a precondition forbids | Refused, without a permit. |
+| A shorter grace period | An eviction's is ignored. A deletion's is refused, unless it is 0 or 1 s. |
+| Deletion of its volume claim | The same, with a permit to lose the disk. None is needed for a stopped broker that is decommissioned or has never registered. |
+| Eviction or deletion of a pod whose claim is being deleted | Needs that permit too, even if the pod does not run. |
+| Any stop of a running pod whose StatefulSet was deleted | Refused until the operator has created it again and the pod is adopted. |
+| Any of these while the controller is unreachable or isolated | Refused with 429, so a drain keeps retrying. |
+| Any of these while no operator replica runs | Refused by the API server; a drain aborts. |
+| A dry run | Allowed with a warning. It requests no permit. |
+| Setting `activeDeadlineSeconds` | Refused. |
+| The pod is terminating, or its container is not running | Allowed. The phase `Failed` does not count: `kubectl delete node` sets it on running pods. |
+| The controller's pod is unready or `Failed`, and does not answer at its Service | Allowed. |
+
+A pod's grace period is a year, because a node refuses SIGTERM while its last check is blocked. If a process still runs a
+minute after its permit was confirmed, the operator kills it, once the gate passes again. Deleting a pod that is already
+terminating with `--grace-period=1` or `--force` kills it without the gate.
+
+A hung broker gets its permit without the gate. The operator then shortens the
+pod's grace period to 1 s, so that it cannot resume first.
+
+A refused request leaves its permit in the queue for 30 s, and a repeated request takes it up. The operator
+withdraws a grant that nobody has used for 30 s, if its node is up. If an allowed request then fails for another reason,
+the operator evicts the pod after 15 s, once the gate passes again and its disruption budgets allow it. It leaves a permit of `permit acquire` or of an
+uninstallation alone, and a rollout waits for it. After an interrupted uninstallation,
+revoke that permit.
+
+The operator has two replicas and a disruption budget, and its own pods are not gated.
+
+**In an emergency**, annotate a pod or volume claim with `stretchlog.io/skip-permit=true` and delete
+it, a pod with `--grace-period=1`. That works without the operator and the controllers, and it can cost partitions their majority.
+It is needed for the claim of a controller that is down, and for a pod that runs but never gets in sync.
+
+The webhook cannot prevent node failures, node shutdowns and the kubelet's evictions under memory or
+disk pressure. Replication alone covers those. If Kubernetes has tried in vain to remove a pod, as from
+a failed node (the condition `DisruptionTarget`), the operator removes it under a permit.
+
+Drain a node before you delete its Node object. Otherwise its pods leave their Services. A controller there
+is not deleted while it accepts connections at its pod's address, and the region gets no permits meanwhile.
+Shut that machine down, or delete the pod with `stretchlog.io/skip-permit`.

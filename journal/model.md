@@ -31,3 +31,20 @@ merges only equivalent states, so the search stays exhaustive; bitstate hashing 
 **What went wrong.** The first version chose replica, term and operand in one process, with 192
 choices per state; Spin also refused its jumps out of `d_step`. One process per (replica, term) with
 the guard first fixed both.
+
+## Searches of 0.3.0
+
+### Models
+
+Spin searches each configuration exhaustively, and finds each of 20 planted bugs.
+
+| Command | Bounds | States | Errors |
+| --- | --- | --- | --- |
+| `model/check` | 3 terms, 3 entries | 234,563 | 0 |
+| `model/check` | A move; 1 term, 4 entries | 1,059,650 | 0 |
+| `model/check` | 2 transactions, 2 delayed requests; protocol versions 1 and 2 | 375,141 and 159,167 | 0 |
+| `model/check --large` | Pipelined batches; 3 transactions, 2 abandoned connections | 6,673,077 | 0 |
+| `model/check --large` | 3 transactions | 4,309,712 and 3,179,880 | 0 |
+| `model/check --large` | 4 terms, 3 entries | 1,677,278 | 0 |
+| `model/check --large` | A move; 2 terms, 3 entries | 2,682,506 | 0 |
+| `model/check --largest` (56 minutes, 11 GB) | A move; 2 terms, 4 entries | 67,215,577 | 0 |

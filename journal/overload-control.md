@@ -223,3 +223,46 @@ A later run of `group-join-burst`, with the loops' new defaults and on a saturat
 
 The shared delay first took each region's lower median. With two brokers per region that is the shorter delay, and a backlog drained at 0.88 to 0.92 of the
 capacity in four simulated seeds, which failed `LinkOverloadTest`. The upper median gives 0.96 to 0.98 in the same seeds. The window's headroom was the wrong guess: without it the runs were identical.
+
+## Rules in 0.3.0
+
+### Live writes
+
+Each gateway has a window of Produce bytes in replication. A request counts until it is answered, or held for a partition
+without a leader. Further requests wait at the gateway, where connections
+get equal shares. The window tends to the size at which the gateway's rate times the queueing delay is 4 MiB, so
+gateways that share an overloaded link get equal rates. A delay counts once it has lasted for 250 ms, which an
+election's does not. The reports of an impaired node are ignored.
+
+Storage pressure on any healthy replica counts as a delay: 100 ms at 0.5, and 900 ms at 0.9.
+It lowers the least rate in proportion, so producers settle at the rate of the disks.
+
+### Overload
+
+During an overload of links, CPU or disk, a gateway admits nothing past its window, and paces
+large requests. Each gateway follows the longest delay among its own and those of each region's median gateway, so rates are equal, and one stalled connection throttles only its ends. The queue to a peer counts from 10 s after that peer's return. Beyond a delay of
+330 ms, the queue that they aim for shrinks with the square of the delay. The excess waits in the producers.
+
+BBR ignores packet loss. So a peer socket that retransmits 5% of its bytes during an overload gets a rate limit, which holds the loss near that. In its first 20 s, a socket carries the entries that a returned peer has missed, so it yields at 1% loss.
+
+`harness/overload.py` on 11 to 16 cores of a 32-core machine, with nine brokers, 100 Mbit/s links, 8 KB messages, no TLS and tmpfs.
+The target is a goodput of 0.9 without an election. The journal has the details.
+
+| Load, times the capacity | Build | Goodput in three runs | Elections |
+| --- | --- | --- | --- |
+| 3 for 45 s | Just before `67246122` | 0.93, **0.898**, 0.96 | None |
+| 3 for 120 s | `3b84a720` | **0.89**, 0.93, 0.92 | 0, **24**, **27** |
+
+In `outage-at-peak`, on the first of those builds, the survivors waited **0.59 to 0.62 s** at the failure and 0.42 to **0.56 s** after the return, in three runs.
+
+### A backlog
+
+A broker has a backlog after it has had no replication peer for 1 s, or when it starts while the rest of its region
+cannot serve its clients. Its writes are live again 10 s after requests have stopped queueing.
+
+A backlog starts at 2.1 MB/s and doubles about once a second, until the other regions' latency rises. Its batches,
+resent ones included, are spread evenly over time. Without live writes in other regions, it is not paced. "Usual" is the lowest latency of the last
+one to two minutes, plus up to 15 ms on machines that add delay of their own. A rise that occurs during 10 s at a rate of
+at most 2.1 MB/s has another cause, so its 90th percentile is ignored for as long as it recurs.
+
+If the other regions overload the cluster by themselves for 10 s, a backlog gets an equal share meanwhile. A region whose own live rate exceeds the spare capacity does not drain its backlog.

@@ -47,3 +47,33 @@ A partition without an archive pays nothing but one small object per batch. With
 **KafkaJS.** [The hashes of displaced batches](bugs/kafkajs-retry-stored-twice.md) are now replicated, up to 4,096 per partition, and `apply` hashes only the batches of a producer that has one. The gateway used to drop a hash at its first refusal, so a lost response still caused the duplicate. It now drops it only when the same connection sends those records again. Below level 2 the hashes stay local to the gateway.
 
 **Java.** [A stored batch whose retry is invalid](bugs/invalid-timestamp-duplicates-idempotent-batch.md) is now acknowledged. The gateway proposes the bare header, which is ordered after its earlier attempts and finds an archived state like any batch. By reading, one race remains: a first attempt that another gateway still holds can be stored between the refusal and the client's new epoch.
+
+## Rules in 0.3.0
+
+### Idempotent producers
+
+Every replica checks a batch's producer id, epoch and sequence when it applies the batch, so the result is the same after any failover, restart or move. A retry of one of the last five batches returns its original offset, and an older one returns DUPLICATE_SEQUENCE_NUMBER. A new epoch must start at sequence 0.
+
+A sequence error is reported only for a producer's oldest batch, because clients stop on it or start a new epoch. Otherwise the gateway answers NOT_ENOUGH_REPLICAS.
+
+| Client | A batch counts as its oldest |
+| --- | --- |
+| Java | Always: the client decides that itself |
+| librdkafka | If its retries start with the batch that had the lowest sequence error |
+| Others | Unless it is one of the five after a retriable failure on the same connection |
+
+Some of the other clients reuse a sequence for different records. The gateway therefore compares each of their batches with the stored one before it acknowledges it, and a difference is a sequence error. A substitute gateway needs one more round trip between regions for that.
+
+A partition remembers a producer until retention has deleted its last batch, and for at least a day. Without the policy `delete`, it does so for 30 days.
+
+States beyond the memory limits, and large numbers that have been idle for a day, move to the partition's **archive** on disk, at 25 to about 50 bytes each. It is scrubbed and backfilled like the records, and a gap in it counts as a gap of the replica, also in a recovery plan. A gateway searches it for each producer that is not in memory, which costs a returning producer one more round trip. If no reachable replica has the whole archive, such producers get a retriable error. Before feature level 2 there is no archive, and those states are forgotten.
+
+A producer whose state is gone, or whose topic was recreated, continues:
+
+| Client | Its next batch |
+| --- | --- |
+| Java | Gets OUT_OF_ORDER_SEQUENCE_NUMBER (before 2.5, UNKNOWN_PRODUCER_ID), on which the client restarts its sequence in a new epoch |
+| librdkafka | Is accepted at any sequence on its first or second retry. From feature level 2, each success in that epoch is DUPLICATE_SEQUENCE_NUMBER with the offset, because a plain success would report all earlier batches as delivered. Unknown libraries get the same. |
+| Others | Is accepted at any sequence, unless an earlier batch has failed on the same connection. A sequence from before that point gets OUT_OF_ORDER_SEQUENCE_NUMBER, never a duplicate's success. |
+
+As in Kafka, a stored batch that is retried after its producer's state is gone is written twice.

@@ -89,3 +89,39 @@ measured only 3 s, and that commit did not yet count a replica loop's delay towa
 One loop had 215 to 248 ms at 40,000. At 133,000 the checker passed, without an election, at 107 µs per message. A broker's replica
 loops then took 1.32 cores, its client loops 1.36, its core loop 0.60 and the collector 0.64. No loop was saturated, so the p99 misses
 its target of 100 ms for another reason, perhaps the hand-offs or the collector. The gain of replica loops alone was not measured.
+
+## Rules in 0.3.0
+
+### Assignment of groups
+
+`LoopTable` gives the core loop the ids up to the last one of `__consumer_offsets`, and hashes the others. A broker that starts with
+groups on its disk but without stored metadata keeps those groups on the core loop until its next start.
+
+One partition never uses more than one replica loop.
+
+### Hand-offs
+
+All traffic between the core loop and one replica loop passes one `LoopBridge`, so each direction has one order.
+
+| Direction | Messages | Bound |
+| --- | --- | --- |
+| To a replica loop | Decoded peer messages, session events, health snapshots, ticks, commands of the agent, peers' reads | Above 1/32 of the heap in all inboxes, or 256 KiB while one is 30 ms behind, no `LIVE` connection is read until half is handled |
+| To the core loop | Peer messages, calls to other brokers, answers | Raft messages count toward the outbox budget from the moment they are sent |
+
+| Invariant | Mechanism |
+| --- | --- |
+| No message enters a later session | A loop sends on the session that it last saw connected. The core loop drops messages of any other. |
+| A peer's position is durable no later than its message's effects | The core loop submits the position to the WAL before it routes the frame. |
+| A header's position covers the acknowledgements behind it | The core loop reads the WAL's durable position when it encodes the frame. |
+| A permit's evidence is newer than the session events before its probe | Probes follow those events on the bridge, and each loop answers from its own copy of the sessions. |
+| A metadata version counts as applied only when every loop has applied it | `ReplicaManager` sends a slice of changes, and waits for all loops. Leases, reports and the confirmation of retention settings use that state. |
+| Nothing is sent or handled after a rollback of the disk is detected | The core loop stops the links at once; the replica loops stop later. |
+
+### Node-wide limits
+
+| Limit | Rule |
+| --- | --- |
+| Pending proposals; uncommitted, unreported, retained and pinned entries | One loop may use all of it. A loop below half of an equal share is never limited, so the sum stays below 1.5 times the limit. |
+| Disk reads, filters of archived producers, backfill buffers, scrub rate, election sweeps, leadership transfers | Divided equally among the replica loops |
+| Producer states | The partitions of all loops share the limit. |
+| Compaction | One pass at a time; the loops take turns. |

@@ -76,3 +76,53 @@ until every other voter has reported a log that ends in no higher term. That cos
 third voter is down, the leader had no quorum without this replica, so the election had the same wait already.
 
 A probe that arrived while the WAL was saturated bypassed the guard; it no longer does.
+
+## Rules in 0.3.0
+
+### Disks that come back different
+
+A replica is (node id, disk id, region, generation), and only that identity votes.
+
+| Disk | Detection | Result |
+| --- | --- | --- |
+| Empty | It has a new random disk id. | No configuration names it. The controller adds it as a learner. |
+| Damaged | Recovery finds a bad checksum in data that had been synced. | It takes a new disk id and keeps its valid data. |
+| Restored from a copy | Each peer stores the latest (boot id, WAL position) that it saw of each of the node's last 16 disks, and sends it back at the start of a session. | It takes a new disk id, keeps its data and restarts. |
+| Restored by copying files | Also locally: a marker file has another inode number or birth time. | Until they have caught up, its replicas wait for every voter without a timeout, and serve no records without a leader. A complete copy looks the same: if the original has not run since, deleting the file `origin` before the start ends the wait. So does a single-copy recovery. |
+| Rolled back to a snapshot of its volume | Also locally, by evidence from outside the volume. | As for copied files. |
+| Resumed with its process from a machine snapshot | A peer reports a position that this process never sent to it. | It takes a new disk id. |
+| Left over from before a restore of the whole cluster | It reports a boot that the restored disks lack. Either it lacks a boot too, or they have never met it and nodes of both other regions confirm their boots. | Its peers refuse it and keep their disk ids; it exits. Until that confirmation, they take no part in their groups. |
+| Full | Free space is below the reserve. | It refuses writes and hands over its leaders; the other two regions continue. It serves reads, and resumes when there is space. |
+
+Three rules protect what a rollback has lost. None adds an fsync to a write.
+
+- Every message carries the sender's position, and idle peers get it once a second. The receiver queues
+  it in its WAL ahead of the message's effects, and writes it within 100 ms.
+- After its first session with another region, a starting node waits up to 1.5 s for its former peers.
+  Each replica waits likewise for a voter that is not among them.
+- A gateway commits before any peer sees its write, so a rollback can leave no trace. Until a starting
+  replica has caught up with a leader, it therefore elects only a log that is as complete as **every**
+  voter's, and follows only a leader whose term no voter's log exceeds (`ElectionGuard`). It waits 1.5 s
+  for an unreachable voter, and 6 s for a connected one. A broker waits without limit until it has registered with a controller
+  leader, because its group may have been deleted, or recovered from the absent voter alone.
+
+A restore can lose an acknowledged record only if all of these hold:
+
+1. No reachable node has a record of the disk from after the backup. Either all such nodes are down, or
+   the backup lacks only the last 1.1 s before the node stopped, or their power failed with it.
+2. The record's only other holder is unavailable for the waits above, before it has sent the record again.
+3. The restore preserved the files' inodes: it is a snapshot of a volume or machine, or overwrote the files in place (as `rsync` does) with a backup that was taken since the node's last start.
+4. No outside evidence shows it: there is none, it was rolled back too, or it is older than the snapshot.
+
+That is a lost disk in one region during an outage in another. No protocol that keeps writing with one
+region down can detect it: every reachable disk and process is exactly as if the node had lost power at
+the moment of the backup, and in that case the two regions must elect a leader. So while a region is
+down, start with an empty disk, never a snapshot.
+
+When the other holder returns, it finds a committed entry whose term differs from the leader's. That replica
+stops, keeps its data and is repaired by the operator. Terms follow the wall clock, so
+the two histories do not share one; while a clock is behind the current term, they do with a probability of about 0.1%. A holder that
+had not yet recorded any conflicting entry as committed, which takes up to 1 s, discards those entries instead.
+
+A resumed process does not know that it is starting, so it does not wait: its rollback is detected at
+its first session with a peer that heard from it after the snapshot. Never start two copies of one directory.

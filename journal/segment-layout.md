@@ -232,3 +232,22 @@ The final version, on an idle machine that `dd` read at 2.2 to 2.7 GB/s, gave 56
 1,549 to four and 1,629 to 1,702 to eight. **That is 73%, so the target of 80% is missed.** The loop's 0.55 s
 per GB (from a profile on the busy machine) is probably the next limit. `kafka.network_threads` would move
 the copies and sends off it, and was not tried.
+
+## Rules in 0.3.0
+
+### Extents
+
+A partition with at least 256 KiB to write gets a write and a sync of its own segment. The batches
+of all others become **extents** of a shared file, with one write and sync per 2 MiB. The cost of
+releasing WAL therefore follows bytes, not partitions.
+
+A **merge** later copies a segment's extents into the segment file, oldest first, and a shared file is
+deleted with its last extent. Each 512 KiB of new extents pays for one merge. No checkpoint waits for
+merges, and they yield to a burst of writes. An idle node merges the rest within an hour.
+
+### Index
+
+A segment's sparse index has one **block** per 512 KiB. When the segment stops growing, the index
+moves to a file. Memory and the checkpoint keep a **summary** with one block per eighth of the segment
+or per two hours. Retention uses the summary. Reads load the file into a 25 MB cache, and use the
+summary if the file is damaged.

@@ -108,3 +108,19 @@ In one run of `GatewayChangeTest` on a busy machine, one of four Java producers 
 There are no client logs, so the step that it missed is unknown. The steps ran only once per failure. A producer that
 has the new metadata but still waits sends the successors of its missing batches, so a sequence gap now starts the
 steps again. That cannot help a producer whose Metadata request itself went to the silent broker.
+
+## Rules in 0.3.0
+
+### When a broker fails
+
+A broker that exits closes its connections, and its clients move at once. One that loses power, hangs or is degraded may send nothing, and a client would wait for its own timeout of 30 to 60 s. So the other brokers of its region act on the connections that they have:
+
+| Client | Step |
+| --- | --- |
+| Java and librdkafka | One Produce or Fetch gets `NOT_LEADER_OR_FOLLOWER`, which makes the client refresh its metadata. librdkafka gets up to ten. A producer without idempotence gets it only once its pin has expired. |
+| librdkafka before 2.10 | For 60 s, Metadata lists the failed broker at a healthy one's address. |
+| Java producers from 4.4 | Four Metadata responses, the last with `REBOOTSTRAP_REQUIRED`, make them close the connection to that broker, if it is silent, or if it loses packets and they are idempotent. They log a rebootstrap. For this, brokers close a Java client's bootstrap connections after 1 s. |
+
+These steps cannot reach older Java producers, other libraries, a client that is using no other broker, or a classic consumer inside `commitSync`. A Java client also waits for its timeout if it sends a Metadata request to the silent broker, as it may if it has no other request there, or if that broker went silent within a second of its bootstrap. HAProxy moves those after 10.5 s. A group member that uses no other broker is evicted, so that its partitions are read. Compatibility has the measured waits.
+
+Except for pinned producers, a broker that has paused for 650 ms, or has lost all its peers, closes its older connections instead of executing the requests that have queued on them, because their clients may have repeated them elsewhere. It disconnects idle Java producers at once, so that their later batches keep their order. A Java or librdkafka connection whose ApiVersions request is answered after the pause stays open. It still stores batches with `acks=0`. The only broker of a region executes everything.

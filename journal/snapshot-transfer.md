@@ -69,3 +69,23 @@ transfers, at the cost of another snapshot.
 
 A limit per shard would be the same on every replica, but 48 equal shares leave too little for one large group. The limit per broker
 is checked only where a shard is led, so a follower of several leaders can hold more than its own limit.
+
+## Rules in 0.3.0
+
+### Large messages
+
+From feature level 1, a Raft snapshot above 16 KiB and a controller response above 1 MiB, such as a metadata snapshot,
+travel in acknowledged chunks on `BULK` (`chunks.proto`). They have no size or time limit.
+
+| Rule | Value |
+| --- | --- |
+| Unacknowledged chunks per session | 4 KiB to 8 MiB; shrinks while the round trip is 20 ms above its minimum, or 120 ms on a path with jitter |
+| Messages in transfer per session | One below 4 MiB and one above, in alternating chunks. Others wait, unserialized. |
+| Messages above 4 MiB in transfer per node | 3 |
+| Entries that a leader keeps for the receiver of a snapshot | All later ones until it has caught up, up to three times the snapshot's size plus 1 MiB. They are sent at about the snapshot's rate. Over all groups, at most an eighth of the heap. |
+
+A transfer starts again when its session ends. At level 0 a snapshot is one message on `LIVE`. One above 63 MiB travels in chunks, once its sender and its receiver have been upgraded.
+
+An append or a forwarded batch of 2 MiB or more travels on `LIVE` in acknowledged fragments of 8 KiB, if the peer's hello accepts them (0.2.1).
+Other groups' messages pass between the fragments. The window is 32 KiB to 8 MiB: what the link has recently carried in a round trip, measured every 500 ms, plus 10 ms.
+A leader does not count the receiver as silent meanwhile. A change of leader or session starts the transfer again, and a batch that then waits 10 s for other brokers' transfers fails retriably.

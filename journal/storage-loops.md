@@ -41,3 +41,17 @@ and `ConcurrentLoopsTest` runs everything on real threads.
 
 Lincheck restores the objects that existed before an interleaving, so results cannot be collected for later assertions, and
 it calls `equals` on receivers, which AssertJ refuses. The test uses JUnit's assertions.
+
+## Rules in 0.3.0
+
+### Event loops
+
+Each loop that owns groups has its own checkpoint slices, write buffer, tail cache and extent files. All loops share
+the WAL and the checkpoint file. Nothing on disk names a loop, so their number can change at any start.
+
+| Shared | Rule |
+| --- | --- |
+| WAL | A loop submits its records once per iteration. The WAL thread starts the next write itself, and notifies only the loops that wait. |
+| Replay position | The oldest over all loops. A stuck loop therefore raises the pressure, and stops all writes after two intervals. |
+| Write buffer, tail cache | A loop writes or evicts while the sum exceeds the limit and it holds more than an equal share. One busy partition can use the whole limit. |
+| I/O errors | The first one stops all loops. |

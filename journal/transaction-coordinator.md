@@ -111,3 +111,14 @@ If librdkafka's AddPartitionsToTxn has failed, its abort finds the previous tran
 ## Withdrawn
 
 The first version lost records after aborts; see [transaction-aborts.md](transaction-aborts.md).
+
+## Summary of the design in 0.3.0
+
+| Part | Design |
+| --- | --- |
+| Coordinator | A transactional id hashes to a shard of `__consumer_offsets`. Its state is a deterministic table in that Raft group, so each region runs a command in one round trip. The shard's leader runs the timeouts on monotonic clocks. |
+| Produce | With version 2 of the protocol (Java 4), a partition's first batch is appended and registered in parallel, and acknowledged after both. |
+| Markers | The region that has proposed a decision sends them, and the shard's leader repeats those that are pending for a second. Each names its transaction's number, so a repetition has no effect. |
+| Offsets | They are sent to the group's shard once the transaction lists it, and stay invisible until its marker. An OffsetFetch that requires stable offsets gets `UNSTABLE_OFFSET_COMMIT` meanwhile. |
+| Reads | Brokers remove aborted batches from `read_committed` responses. |
+| Delayed requests | Version 1 (Java 3, librdkafka, KafkaJS) does not say which transaction a request belongs to. So an abort ends librdkafka's epoch. Otherwise, after an abort or a reconnection, the first request gets a retriable error, and only its retry is executed. |

@@ -85,3 +85,52 @@ two sync slices, on a node that is catching up anyway. The delay has not been me
   7 ms, and the G1 log shows a young pause of 72 ms, most likely copying the memory tail.
 - Bulk load reaches only 175 to 300 MB/s. `dd` on the same disk gave 966 MB/s direct and 205 MB/s
   buffered, so buffered segment writes are the likely limit. Direct segment writes are untried.
+
+## Rules in 0.3.0
+
+### Checkpoints
+
+Checkpoints run continuously, in **slices** of the 20 to 256 groups with the oldest WAL records:
+
+1. Capture the groups on the event loop: 24 per WAL write, or all at once if the checkpoints are behind.
+2. Wait until the WAL is durable up to the capture.
+3. Write and sync their batches, and record where they are.
+4. Record the group states and the new replay position, and release the WAL before it.
+
+The growth of the WAL paces the slices, so that each written group is captured once per **interval**
+of `checkpointWalBytes`, and about one interval is retained. Up to eight slices overlap, and commit in order.
+If the group states together exceed an
+eighth of it, the interval grows with them, up to four times or an eighth of the heap. Everything is
+checkpointed after a crash, at shutdown, and after 5 minutes without a completed interval.
+
+A snapshot from a leader supersedes a group's entries, but waits for no segment sync. If applied
+batches are still unsynced, its WAL record names the applied index. Recovery then applies the
+superseded entries up to that index before it loads the snapshot.
+
+### Pressure
+
+`storage_pressure` is the largest of these backlogs, scaled from 0 to 1. It measures load, not the
+health of the disk.
+
+| Backlog | 0 at | 1 at |
+| --- | --- | --- |
+| Queued WAL records | None | Half of `checkpointWalBytes` |
+| Retained WAL | 1.25 intervals | 2 intervals |
+| Unwritten batches | Half of `writeBufferBytes` | All of it |
+| Unmerged extents | 512 KiB per partition that has any, plus `writeBufferBytes` | Twice that |
+
+It slows producers gradually. At 1, the node acknowledges writes at the pace at which the backlog advances: each completed write,
+slice or merge admits more. A slice waits for the queued WAL writes, so sources that ignore the
+pressure see pauses: up to 3 s at 2.5 times the capacity of a 125 MiB/s disk.
+
+### Failing and full disks
+
+- A failed write or fsync stops the node. It is never retried, except when a write finds no space.
+- Below `minFreeBytes`, storage reports that it is full, and brokers refuse produce requests. Votes
+  still fit in the preallocated WAL, and reads and retention continue. Compaction may use half of the reserve, so a compacted topic's files have at most 128 MiB. So may merges of extents, which also run whenever all extents fit into half of the free space. The node recovers by itself.
+- Without a free byte or inode, a node still starts and stores metadata, in space from the `reserve` file. So deleting a topic
+  frees its space. Elections and retention continue in the `wal-reserve`, for about 2,000 writes. A broker that has used
+  that up leaves its groups until you free space or delete a topic, but keeps receiving metadata.
+- A full follower takes a snapshot only once the batches that it has applied are synced to segments,
+  so that snapshots do not use up the WAL. It applies the snapshot's log start at once, up to its own end.
+  It receives no batches, so it forwards reads from its end on to another replica.
