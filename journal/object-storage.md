@@ -47,6 +47,10 @@ the old history had committed and the survivor lacks. The region then repairs th
 
 Uploads do not wait for the last stable offset: a committed batch does not change when its transaction ends, and aborted ranges are replicated state.
 
+A partition keeps 16,384 epochs. It used to stop sealing there, which would have filled the disks. It now drops the epoch with the fewest offsets.
+That only makes objects invalid, which is always safe: catalogs keep them, and an empty disk copies those records. Trusting every object below some offset
+would avoid the copy, but would adopt an abandoned history's.
+
 ### The catalog
 
 The plan stored only merged ranges, and listed each partition after every start. A replica was then "unverified" until it had listed,
@@ -68,6 +72,30 @@ object until the record has its creation.
 
 A missing record is not claimed automatically. A misspelled bucket would otherwise start the copy of the whole history.
 
+A copy at the same addresses has the same instance id, and its metadata can descend from the record. Options, compared by reasoning:
+
+| Option | Result |
+| --- | --- |
+| A broker whose directory is an unverified copy does not advance the record | The mark ends once it has caught up, and an empty disk never has it |
+| The owner renews the record, and a starting broker waits for silence | A periodic write, a delay at each start, and the copy takes over during any outage of the original's region |
+| **A controller that leads from a copied directory, before it has met another leader, records that in the metadata** | Survives restarts and wipes. It needs evidence of the copy. It is wrong, but safe, if one moved controller is elected first after a full stop. |
+| **A running owner marks a record that another history has advanced as contested.** Nobody deletes in the first minute of a process, claim or branch. | Needs no evidence. Both clusters stop uploading until a claim. Taking the record back instead could select metadata that a recovery has made incomplete. |
+
+A copy without evidence whose original is stopped has the inputs of a restart, which must keep its buckets. That limit is in the manual.
+
+### Counting a region as a copy
+
+An independent test found no loss, and three answers that counted a replica whose bucket lacked its records.
+
+| Answer | Cause | Fix |
+| --- | --- | --- |
+| A broker without its `remote_storage` section was in sync | Its catalog still covered the gaps | The catalog is cleared, so it copies the records |
+| The gate opened at the claim of an emptied bucket | The state was healthy before the listing | Brokers report the replicas that have not listed and repaired since the start or the claim |
+| `status` said that the only region with the history could be lost | Only the gate looked at buckets | Both use `NodeReports.mayLackObjects` |
+
+A recovery also abandoned a range while a lost disk's bucket had it. Waiting for that region's answer exposed a second defect: the successor was never added
+while the other replicas had gaps. For a tiered topic it now becomes a learner at once.
+
 ### Smaller decisions
 
 | Question | Choice | Reason |
@@ -84,10 +112,10 @@ A missing record is not claimed automatically. A misspelled bucket would otherwi
 
 | Test | Covers |
 | --- | --- |
-| `TieredLogTest`, `BucketFaultTest`, `ObjectFencingTest` in `simulator` | One schedule each, with a simulated bucket |
+| `TieredLogTest`, `BucketFaultTest`, `BucketGateTest`, `ObjectFencingTest` in `simulator` | One schedule each, with a simulated bucket |
 | `TieredScheduleTest` | Random schedules; `-Dtiered.seedCount` |
 | `ObjectFormatTest`, `EvictionTest`, `S3ObjectStoreTest` | Format, catalog, and the classification of S3's errors |
-| `system-tests/object-storage/run`, `measure` | Real processes, SeaweedFS and librdkafka. Not in CI. |
+| `system-tests/object-storage/run`, `measure` | Real processes, SeaweedFS and librdkafka. CI runs the first. |
 
 Twelve rules were each removed once, and a test failed for each: validity by epoch, the refresh before a deletion, the instance id, the metadata
 position, the proof before a recovery abandons a range, the owner check before a loss, that a failure is no loss, the check before an eviction, the
@@ -99,39 +127,56 @@ The first run on real processes read nothing from the bucket: the memory tail st
 
 ## Measurements
 
-`system-tests/object-storage/measure 100`, with the cluster, three SeaweedFS servers and the clients on four cores of a machine whose load
-average was over 50. **The times are not reportable figures.** Records have 1,000 bytes and compress to a quarter.
+### Replay
 
-| Measure | Three runs | Target |
+`measure replay 1000`, with heaps of 2 GiB: four `kcat`s against four `curl`s, on 13 of 32 EPYC cores for the whole cluster, and tmpfs. Three
+measurements ran side by side, and a timeout of 100 s ended half of the replays. The table has all that finished, before and after `RangePlanner` and
+`S3ObjectStore.readBody`. The memory tail served 10 to 24%, which only the rate of records includes.
+
+| Records | Version | MB/s of records | MB/s of objects | Share of the server's rate (target 70%) | Live p99 in ms, idle and in the replay (target +10) | Requests per stored GB |
+| --- | --- | --- | --- | --- | --- | --- |
+| Compress to a quarter | Before | 883, 891 | 194, 194 | 14%, 23% | 58 to 103, 70 to 100 | 494, 475 |
+| | After | 861, 821 | 202, 195 | 16%, 17% | 69 to 97, 75 to 134 | 372, 346 |
+| Random | Before | 663 | 507 | 28% | 67 to 114 | 404 |
+| | After | 722 | 561 | 33% | 66 to 101 | 368 |
+
+**Both targets are missed, and the changes gained no measurable throughput.** They save a quarter of the requests for compressible records. With more readers than the
+cache holds, a simulated replay fetched each byte 2.9 times, and now fetches it under 1.3 times.
+
+A profile on four saturated cores, with a heap of 768 MiB, gave about 3 ns of broker CPU per delivered byte:
+
+| Threads | Before | After | Work |
+| --- | --- | --- | --- |
+| S3 | 32% | 31% | Reading and copying bodies fell from about 10 points to 3. The rest is about 4 ms per request in the SDK, which a thousand calls leave uncompiled. |
+| Event loop | 22% | 22% | Half is the copy into the socket |
+| JIT compiler | 16% | 19% | |
+| Garbage collector | 13% | 12% | Ranges and large batches are humongous objects at this heap size |
+| Decoding | 12% | 13% | zstd is under 3 points |
+
+The wrong guesses were librdkafka's queue limits, the size of a fetch and the start of `kcat`: none changed the time. Each consumer gets about 1 MiB per 5 ms whether or not
+the records compress, so the limit seems to be the serial path of one fetch, not the bucket. That and the live p99 have not been profiled on idle cores.
+At a ratio of 4, 70% of the server's rate would be 0.6 to 1 GB/s per consumer.
+
+### Rebuild
+
+`measure rebuild 800 --partitions 40`, on four cores of a machine with a load average of 90. **The times are not reportable figures.** On the 32 cores above, the
+small history took 8.8 to 12.2 s, and the timeout ended every run before the large one.
+
+| History | Objects | Three runs |
 | --- | --- | --- |
-| Rebuild of a wiped broker with 100 MB of history | 13.9, 12.8, 11.5 s | |
-| The same with 1,000 MB | 11.5, 12.8, 12.1 s | At most 20% more |
-| Four `curl`s on whole objects | 487, 525, 538 MB/s | |
-| Replay by four `kcat`s, in bytes of records | 249, 302, 302 MB/s | |
-| The same, in bytes of objects | 64, 78, 78 MB/s | 70% of the server's rate: missed, at about 14% |
-| Live p99, idle and during the replay | 104 to 111 ms; 225 to 371 ms | 10 ms more: missed, on shared cores |
-| Requests per stored GB that is read | 539 to 547 | |
+| 80 MB | 40 to 41 | 8.8, 12.8, 14.8 s |
+| 800 MB | 185 to 207 | 8.2, 11.8, 11.9 s |
 
-A rebuild is mostly the start of a process, and 21 objects say little about 30 days. By arithmetic, 500 replicas of 280 objects need 500
+A rebuild is mostly the start of a process. By arithmetic, 30 days are 500 replicas of 280 objects, which need 500
 listings, 16 at a time: seconds. The records that are not yet uploaded then dominate. They are up to `segment.bytes` per partition, 34 GB on
 average for 500 busy ones, so ten minutes need 57 MB/s of backfill before compression.
 
-The replay has not been profiled. Repeat it with separate cores for the broker, the server and the consumers before changing anything.
-
 ## What remains
 
-- An independent test, above all of a restored copy, a replaced process and a recreated topic. Real processes have had none of these three.
-- The replay targets, measured on an idle machine.
-- The release: remove the property, show `remote-storage` and `--object-storage`, move the manual to `docs/`, add the module `s3` to the architecture,
-  merge the alerts into `alerts.yml`, and let `migration check` and `TopicConfigKey.isOnlyStored` know the settings. `upgrade finalize` must list the topics whose
-  stored `remote.storage.enable` takes effect.
-- The chart has no value for the credentials. They fit into `secrets.clientSecurity`, which is untried. `.ci/run` does not install SeaweedFS, and
-  `system-tests/object-storage/run` takes three minutes.
-- No test has used AWS itself, TLS, transactions, or more than 30 tiered partitions. `Simulation` has no tiered topic.
-- A topic can be tiered although no region has a bucket. `remote.storage.enable` as a cluster-wide topic default would make the creation of compacted topics fail.
-- `EARLIEST_LOCAL_TIMESTAMP` answers with the log start. Sizes in `top` and the rebalancer count only the disk.
+- The replay targets. Next steps: profile one fetch on idle cores, keep parsed indexes, decode ahead of the reader, and read ahead into the next object.
+- The contest of a bucket has run only in the simulator, one side at a time, and `model/objects.pml` lacks it.
+- No test has used AWS itself, TLS, a pod with a bucket, or more than 40 tiered partitions. `Simulation` has no tiered topic.
+  Transactions had one manual run: after eviction and a wipe, both isolation levels read the right records.
+- In the independent test, while both brokers of a region restarted on saturated cores, one replay did not finish in 50 s. The cause is unknown.
+- A topic can be tiered although no region has a bucket. `upgrade finalize` does not list the topics whose stored `remote.storage.enable` takes effect.
 - A move does not wait for other regions' buckets.
-- A partition refuses seals at 16,384 unexpired epochs, without an alert. Unlimited retention reaches that after as many changes of leader with writes between them.
-- A copy at the same addresses in a separate network, made without `--new-cluster`, takes over the buckets if the metadata has not changed since its backup.
-  Brokers could refuse to advance the owner record from a directory that is an unverified copy.
-- A recovery that abandons common gaps ignores a member on a lost disk, whose region's bucket may have the range, until its successor has joined.
