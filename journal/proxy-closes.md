@@ -50,3 +50,11 @@ skipped some values, and the test waited for them until its timeout.
 | The proxy keeps only the pinned connections | Not built. HAProxy chooses a connection's server before the first request, and TLS hides the requests. A second port for coordinators would still leave a client that has one connection per broker. |
 | Extend only the sessions of the shard's gateway | A member stays at a substitute gateway after a failover, and the coordinator does not know its broker. |
 | **At the report of a silent broker, extend every session of its region to 14 s from then** | Chosen. A heartbeat ends the extension, and a second report does not renew it, so a flapping broker cannot keep a dead member. It delays the takeover from a dead member only if its session timeout is under 15 s. |
+
+## The remaining miss
+
+In six runs of `GatewayChangeTest` with this close, @platformatic/kafka's producer waited 11.9, 12.4, 12.8, 13.5, 15.8 and 18.0 s. The two misses were on four cores, at a load average of 100 or more. No other client waited over 12.7 s.
+
+By its source, the first failed request of a closed connection synchronously fails all queued ones. So its other requests in flight, which are the oldest, are retried last, and wait for the whole backlog at five requests per commit latency.
+
+The run with 15.8 s tried a bootstrap listener that closes after 1.3 s, so that only the silent broker's partitions would queue. That did not suffice, and was not kept. Not tried: naming the substitute at once to pinned libraries that abandon no request when the metadata changes.
