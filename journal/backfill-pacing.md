@@ -307,3 +307,17 @@ Every 10 s, a backfilling broker logs a line `Backfill from node` for each sourc
 | Concurrent lookups by time, per broker | 4 | Up to 65,536 are queued, for at most 30 s; then a retriable error |
 | Consumer reads waiting for the disk | 128 MiB | Empty response |
 | Distinct keys per compaction pass | 500,000 | Further passes, each of which rewrites the log |
+
+### On real TCP, with saturated cores
+
+`rebuild.py` with 500 partitions, 3,000 JSON events/s and links of 30 Mbit/s, on four cores of a machine with a load average of 80. **These are not reportable timings**:
+the wiped broker needed 18 to 23 s to start copying, and the runs without compression did not finish.
+
+| Pacer, compression | Copied, MB/s | Spare used in the last 10 s | p99 in region a: before, during |
+| --- | --- | --- | --- |
+| Fourth design, on | 10.1 | 24 to 78% | 81, 252 ms |
+| Fourth design, off | 2.9 and 2.5 | 51 to 99% | 105, 901 ms; 97, 627 ms |
+| Third design, off | 2.5 | 37 to 69% | 155, 438 ms |
+
+So compression gave about 3.5 times the rate. The fourth design may cost more latency than the third on a capped link with starved hosts: live connections
+yield to a search and queue in their sockets, where no slice sees it. One run of the third design does not settle that, and neither ran on an idle machine.

@@ -266,3 +266,24 @@ one to two minutes, plus up to 15 ms on machines that add delay of their own. A 
 at most 2.1 MB/s has another cause, so its 90th percentile is ignored for as long as it recurs.
 
 If the other regions overload the cluster by themselves for 10 s, a backlog gets an equal share meanwhile. A region whose own live rate exceeds the spare capacity does not drain its backlog.
+
+## Moves during an overload
+
+The elections of the long overload fit rebalancing, which starts after 60 s: a move takes its leadership along, and `overload.py` counts that as an election. In simulation, nine
+brokers at 1.3 times the links' capacity, with writes to half of the partitions and a delay of 6 s, had 19 elections in 30 s. The real runs' logs are gone, so their cause is inferred.
+
+| A move starts | Elections | Goodput |
+| --- | --- | --- |
+| As today | 19 | 0.79 |
+| Unless most brokers have a long queue on a connection | 11 | 0.79 |
+| Unless most brokers or their peers are overloaded | 0 | 0.88 |
+
+The last rule was not kept. It also holds for an overload of CPU or disk, where it would keep an added broker empty for as long as the cluster needs it. It takes a signal for links alone.
+
+## Runs with a short drain
+
+The reports of the two failed runs of `outage-at-peak` were not kept. A run with the same drain of 5 s, 32 KB messages and far too little CPU, in which 18,461 sends timed out, also
+ended with `FAIL`. Its only violation was `not_delivered_to_group`, and the read-back found all 30,801 acknowledged messages. Two runs of `second-outage` passed.
+
+In the one of them that had enough CPU (32 KB messages, 200 partitions, a busy machine), region c waited at most 2.6 s. The waits of 5 s coincide with `return-producers b`. At that point, b's gateway was
+still paced as a backlog, at 1.4 to 4 MB/s of the 6 offered, and its requests queued for up to 4.9 s on average. Whether the earlier figures counted those producers is not known.
