@@ -53,7 +53,7 @@ skipped some values, and the test waited for them until its timeout.
 
 ## The remaining miss
 
-In six runs of `GatewayChangeTest` with this close, @platformatic/kafka's producer waited 11.9, 12.4, 12.8, 13.5, 15.8 and 18.0 s. The two misses were on four cores, at a load average of 100 or more. No other client waited over 12.7 s.
+In six runs of `GatewayChangeTest` with this close, @platformatic/kafka's producer waited 11.9, 12.4, 12.8, 13.5, 15.8 and 18.0 s. The two misses were on four cores, at a load average of 100 or more. No other client waited over 12.8 s. With `maxInflights` at 100, its one run took 12.3 s.
 
 By its source, the first failed request of a closed connection synchronously fails all queued ones. So its other requests in flight, which are the oldest, are retried last, and wait for the whole backlog at five requests per commit latency.
 
