@@ -97,3 +97,4 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [transaction-participants](transaction-participants.md): Transactions in a partition
 - [volume-rollback-evidence](volume-rollback-evidence.md): Evidence of a rollback from outside the volume
 - [wal-and-segments](wal-and-segments.md): Consensus covers the tail; history is immutable
+- [where-the-time-goes](where-the-time-goes.md): Where the time goes at full size

@@ -150,3 +150,17 @@ The second question is open: the generator limits this set-up before the brokers
 1. Where does the time of each phase go, now that brokers have several loops, and which machines are last? See [the table](where-the-time-goes.md).
 2. Does the change of the backlog's pacing end the returned region's wait, and which clients wait in a rolling restart?
 3. With 12 client machines per region, how few brokers carry the rate?
+
+## Sixth to tenth runs
+
+All had 36 client machines. The [table](where-the-time-goes.md) compares the sixth, seventh and tenth, which were `full-outage`.
+
+- **Sixth** (`2589f25c`): the cluster [collapsed](health-at-scale.md) in the rolling restart, so the checker could not read it back.
+- **Seventh** (`99d09435` with the bounds on health reports): 198 million messages passed the checker. Its logs showed the [causes of the waits in a restart](rolling-restart.md).
+- **Eighth** (the same code, 30 brokers, no fault): 200,000 messages/s had a p99 of 1.7 s. At 300,000 the busiest gateways fell behind, and the throughput stayed at 320,000 under offers of 400,000 and 500,000.
+  The machines were 16% idle, and nothing collapsed. 6,319 sends timed out; all others passed the checker.
+- **Ninth** (`a040f578`, 60 brokers, no fault): 400,000 and then 500,000 messages/s for 50 s each, with medians of 155 and 182 ms and a p99 of 823 and 619 ms. `PASS`.
+- **Tenth** (`4b8757b8`): the first in which every node restarted. Eight sends failed, all in the region that was killed.
+
+So the fewest such brokers for 400,000 messages/s are more than 30 and at most 60, without a fault. CPU limits them: a broker got about 1.8 of its 4 cores, and the tunnel most of the rest.
+Both of those runs had five loops per broker. Whether 60 brokers survive a region's loss was not run.
