@@ -49,7 +49,7 @@ table 2.4, log 2.4), the clients' socket calls 8.1%, Fetch without them 7.0%, Ra
 | TLB misses | Huge pages for ZGC; three loops of each role, then two | 69 / 148; 65 / 116 | 108; 104 | About 5% less CPU; a setting of the machine |
 | The collector | Generational Shenandoah; two loops of each role | 60 / 150 | 99 | See below |
 
-**The tail follows the collector.** A batch lives for about 2 s, in the retained entries, the write buffer and the tail cache. ZGC's young collection therefore takes
+**The tail seems to follow the collector.** A batch lives for about 2 s, in the retained entries, the write buffer and the tail cache. ZGC's young collection therefore takes
 1.4 s of every 3 s. Its pauses are negligible, but the loops' barriers mark and relocate meanwhile. With two replica loops, 517 iterations of them took over 10 ms in 13 s,
 91% of that time on the CPU, and most samples were ordinary Raft flushes. Shenandoah collected less often, and shows the effect: ten of its 15 seconds had a p99 of 80 to 92 ms, and
 the seconds of the logged collection 189 and 198.
@@ -74,7 +74,17 @@ Two spinning processes per broker CPU, for 4 s at 133,000/s, raised the p99 to 4
 but it ends slowly: the backlog waits in the producers, and drains at only about twice the offered rate, even with larger batches. A host that keeps taking several cores leaves no such
 surplus. In the run that lost 4.9 cores, the broker's queue had a p99 of 385 ms and its commit 269 ms, and the other 2.7 s were in the producers. `capacity.py` now prints the stolen time per step.
 
+## The result
+
+[docs/performance.md](../docs/performance.md#one-broker-per-region) has the runs of `f95061a1`, with two client and three replica loops. The last 40 s of a minute at 133,000/s took
+106 and 104 µs per message, with a p99 of 171 and 113 ms. The earlier runs were shorter, and had more compilation and collection, so part of that fall from 114 µs is warm-up.
+
+The same minute with generational Shenandoah, `-XX:-ShenandoahPacing` and `-XX:ConcGCThreads=1` had 232, 177 and 133 ms, and 117, 111 and 107 µs. That is no better, so ZGC stays.
+It also shows that the collector is not the whole cause: the load generators' 12 threads take 8 cores, only 8 CPUs are not a broker's, and about three server threads waited for a CPU at any time.
+
+With one loop, `small` took 5.4 cores against 4.4 for 0.2.1, in one run each. The newer run's CPUs waited 46 s for the host, against 1 s, and its unchanged stock clients took 10% more too. The rest was not profiled.
+
 ## What stands in the way
 
-- The p99: copying live batches on the heap. Keeping payloads off the heap, in one ring per loop that the retained entries, the write buffer and the tail cache share, would remove most of the collector's work. It changes `Entry` and `StoredBatch` everywhere, and was not built.
+- The p99: probably copying live batches on the heap, and CPUs that the brokers share with their clients. No run separated the two. Keeping payloads off the heap, in one ring per loop that the retained entries, the write buffer and the tail cache share, would remove most of the collector's work. It changes `Entry` and `StoredBatch` everywhere, and was not built.
 - The CPU: cache misses over 5,000 Raft groups, with no part above 3%. Cost reductions in `EntryRing`, the flush and the producer table are each worth 1 to 2%, and were not built.

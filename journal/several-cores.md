@@ -81,7 +81,7 @@ CPU; the first touch of tmpfs pages is the likely cause. The ZGC row of the prev
 
 ## Defaults
 
-A broker derives both counts from its processors: three eighths of them each, at most 4, and none below three processors. At 133,000/s the two roles
+[A later profile](capacity-profile.md#changes) lowered these defaults. At first a broker derived both counts from its processors: three eighths of them each, at most 4, and none below three processors. At 133,000/s the two roles
 took the same CPU time (1.6 cores each), and the core loop 0.62, so it would be saturated before a fifth loop of each is needed. **Only 8 cores were measured.**
 
 The runs below held one rate for 10 s after 15 s of warm-up, on 8 cores per broker and tmpfs. One run each, in this order, on one machine; all passed
