@@ -73,3 +73,11 @@ On four idle cores, the session with the neighbor reopened 82 ms after SIGCONT, 
 For 12 s, the client and all other nodes receive the same bytes in both histories. In the first, a write must succeed within 15 s, and a move takes up to 2 s in simulation and 6 s behind HAProxy, so they move the client at 10 s in both. It resends X. The new gateway cannot drop that batch, because there is a third history: G never read the client's X, and the committed one was an earlier, acknowledged batch with the same records. librdkafka also rebuilds its batches for a retry.
 
 A longer lease, or a sign of life that needs less time than a renewal, only changes the two durations. Apache Kafka has the same limit at `broker.session.timeout.ms`, by its design; we did not run it.
+
+## Overlapping pauses of two brokers
+
+A tester paused two brokers of a region for 7 s each, with an overlap of 0.3 s (`overlapping-pauses-duplicate-records`). Seven of seven runs duplicated or reordered records. The first broker resumed, read that the
+second had closed their session, and took that for its exit. It also discarded a witness's newer copy of the pins.
+
+**Invariant:** a broker draws no conclusion from a session that ended during its own absence. It marks those pins as stale, and any witness's copy replaces them. With two brokers in a region there is no witness,
+so the pins then last until the lease that it knows of ends.

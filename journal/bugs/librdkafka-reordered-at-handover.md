@@ -61,3 +61,9 @@ Broker D has recovered. A client asks broker B for Metadata on a new connection,
 Until X arrives, no open connection shows a difference. To keep the order in the second history, B must name S in both, so no client of that address and id could ever use D again. That includes consumers, whose Metadata requests are the same, and whose reads at S cross the WAN. If B names D, Y is stored first, and [X can only follow it](librdkafka-reordered-at-restart.md#no-broker-can-decide-it).
 
 Two producers with one key, of which one has kept its metadata from before the degradation and writes to D, send equal Metadata requests too. Any answer moves one of them.
+
+## The argument was partly refuted
+
+An independent tester showed that the connection on which a broker named the substitute is usually still open, so a server can decide that case (`idle-librdkafka-reordered-at-recovery`, 2 of 2 runs).
+It is an open issue. A fix would hold the key for each librdkafka connection to which a substitute was named, until it closes or shows that it is unpinned. An idle connection would then keep other clients
+with its key at the substitutes. What remains undecidable is a connection that has closed, and two producers that share a key.

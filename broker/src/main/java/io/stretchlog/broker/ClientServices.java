@@ -63,7 +63,7 @@ public final class ClientServices {
                 node.getGroups().getCongestionMonitor(),
                 health,
                 new PeerGateways(loop, transport),
-                new PeerPinExchange(loop, transport)),
+                new PeerPinExchange(loop, transport, health::getLastAbsenceNanos)),
             ClientLoops.startLoops(node, nodeId, tuning, corePartitions),
             security);
     groups =

@@ -29,6 +29,9 @@ public final class BrokerPins {
   private long expiryNanos;
   private boolean isRelayed;
 
+  /** Whether this broker was absent when the session ended, and may have missed updates. */
+  private boolean isStale;
+
   /** Set if the broker was serving when it closed its session, and has sent no update since. */
   private @Nullable Long sessionCloseNanos;
 
@@ -60,10 +63,15 @@ public final class BrokerPins {
   }
 
   /**
-   * Returns whether {@code copy} replaces these pins. It never replaces their broker's own update.
+   * Returns whether {@code copy} replaces these pins. It replaces their broker's own update only if
+   * that is stale.
    */
   synchronized boolean isSupersededBy(RelayedPins copy, long nowNanos) {
-    return isRelayed && nowNanos - updateNanos >= copy.getUpdateAgeNanos();
+    return isStale || (isRelayed && nowNanos - updateNanos >= copy.getUpdateAgeNanos());
+  }
+
+  synchronized void markStale() {
+    isStale = true;
   }
 
   /** Applies {@code update}, which was received at {@code nowNanos}. */
@@ -79,6 +87,7 @@ public final class BrokerPins {
       expiryNanos = nowNanos + LEASE_NANOS;
     }
     isRelayed = false;
+    isStale = false;
     mode = update.getMode();
     updateNanos = nowNanos;
     sessionCloseNanos = null;

@@ -19,6 +19,8 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.agrona.collections.MutableInteger;
 
 /** {@link PinExchange} on the sessions that client routing keeps within a region. */
@@ -26,8 +28,12 @@ public final class PeerPinExchange implements PinExchange {
   /** A broker that is silent for this long moves no clients, and reads the update first. */
   private static final long ACK_TIMEOUT_MILLIS = 500;
 
+  /** A broker learns within this time after its absence of the sessions that ended during it. */
+  private static final long RESUMPTION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final EventLoop loop;
   private final Transport transport;
+  private final LongSupplier lastAbsenceNanos;
   private final Rpc<PinUpdate, PinUpdateAck> rpc;
   private final Map<Long, Integer> connectionCountsByKey = new HashMap<>();
   private final Map<Integer, BrokerPins> pinsByNodeId = new ConcurrentSkipListMap<>();
@@ -43,7 +49,9 @@ public final class PeerPinExchange implements PinExchange {
 
   private PinUpdate.Mode mode = PinUpdate.Mode.SERVING;
 
-  public PeerPinExchange(EventLoop loop, Transport transport) {
+  /** {@code lastAbsenceNanos} returns the last time at which this broker was paused or cut off. */
+  public PeerPinExchange(EventLoop loop, Transport transport, LongSupplier lastAbsenceNanos) {
+    this.lastAbsenceNanos = lastAbsenceNanos;
     this.loop = loop;
     this.transport = transport;
     rpc =
@@ -210,12 +218,15 @@ public final class PeerPinExchange implements PinExchange {
       subscriberIds.remove(nodeId);
       boolean wasSilent = timedOutIds.remove(nodeId) | unresponsiveIds.remove(nodeId);
       BrokerPins pins = pinsByNodeId.get(nodeId);
-      if (pins == null || wasSilent) {
+      if (pins == null) {
         return;
       }
-      if (pins.getMode() == PinUpdate.Mode.DRAINING) {
+      if (!wasSilent && pins.getMode() == PinUpdate.Mode.DRAINING) {
         pinsByNodeId.remove(nodeId);
-      } else {
+      } else if (loop.nanoTime() - lastAbsenceNanos.getAsLong() < RESUMPTION_NANOS) {
+        // Any peer closes its session with an absent broker, so only a witness knows its state.
+        pins.markStale();
+      } else if (!wasSilent) {
         // A broker with a stalled disk closes its sessions too, and may still answer its clients.
         pins.recordSessionClose(loop.nanoTime());
       }

@@ -24,11 +24,13 @@ class PeerPinExchangeTest {
   private final class Broker {
     final SimulatedNode node;
     final PeerPinExchange exchange;
+    long lastAbsenceNanos;
 
     Broker(int nodeId) {
       node = network.startNode(nodeId, "a", nodeId);
       Transport transport = node.getTransport();
-      exchange = new PeerPinExchange(node.getLoop(), transport);
+      lastAbsenceNanos = node.getLoop().nanoTime();
+      exchange = new PeerPinExchange(node.getLoop(), transport, () -> lastAbsenceNanos);
       for (int peerId : List.of(1, 2, 3)) {
         transport.declarePeer(SimulatedNetwork.getAddress(peerId, "a"));
         transport.setInterest(Service.CLIENT_ROUTING, peerId, PeerInterest.FAST);
@@ -84,6 +86,40 @@ class PeerPinExchangeTest {
 
     scheduler.runUntil(() -> !restarted.keepsProducerAtBroker1(), 10_000);
     assertThat(witness.keepsProducerAtBroker1()).isFalse();
+  }
+
+  @Test
+  void brokerThatResumesDuringAnotherPauseKeepsThePinsUntilTheirLeaseEnds() {
+    Broker resumed = new Broker(3).startServing();
+    scheduler.runForMillis(2_000);
+    resumed.node.pause();
+    scheduler.runForMillis(6_700);
+    owner.node.pause();
+    scheduler.runForMillis(300);
+    resumed.lastAbsenceNanos = resumed.node.getLoop().nanoTime();
+    resumed.node.resume();
+
+    for (int step = 0; step < 90; step++) {
+      scheduler.runForMillis(100);
+      assertThat(resumed.keepsProducerAtBroker1()).as("step %d", step).isTrue();
+    }
+    scheduler.runForMillis(1_500);
+    assertThat(resumed.keepsProducerAtBroker1()).isFalse();
+  }
+
+  @Test
+  void brokerThatResumesAfterAnExitLearnsOfItFromAWitness() {
+    Broker resumed = new Broker(3).startServing();
+    scheduler.runForMillis(2_000);
+    resumed.node.pause();
+    scheduler.runForMillis(4_000);
+    owner.node.kill();
+    scheduler.runForMillis(1_000);
+    resumed.lastAbsenceNanos = resumed.node.getLoop().nanoTime();
+    resumed.node.resume();
+
+    scheduler.runForMillis(1_500);
+    assertThat(resumed.keepsProducerAtBroker1()).isFalse();
   }
 
   @Test
