@@ -280,6 +280,22 @@ brokers at 1.3 times the links' capacity, with writes to half of the partitions 
 
 The last rule was not kept. It also holds for an overload of CPU or disk, where it would keep an added broker empty for as long as the cluster needs it. It takes a signal for links alone.
 
+## Goodput after a return
+
+`LinkOverloadTest` failed with 0.894 after `7cb1b549`, which added two counters to each node's report. Its case of three brokers per region and an isolation had always been at the limit: five seeds gave
+0.897 to 0.984 and 0.901 to 0.933 on two earlier commits. After the return, region c's gateways fill their links while those from region a stay at 0.8, and the rates need over 40 s to become equal.
+
+| Change | Goodput from 25 to 40 s, seeds 1 to 6 | Mean |
+| --- | --- | --- |
+| None | 0.894, 0.916, 0.925, 0.929, 0.909, 0.907 | 0.913 |
+| **Gain 0.25 instead of 0.2** | 0.943, 0.922, 0.900, 0.933, 0.917, 0.935 | 0.925 |
+| Growth limit times 1.5 | 0.904, 0.903, 0.925, 0.904, 0.887, 0.897 | 0.903 |
+| Pacing share times 0.9 | 0.886, 0.957, 0.923, 0.972, 0.878, 0.872 | 0.915 |
+| Target delay times 1.1 | 0.943, 0.921, 0.927, 0.906, 0.950, 0.923 | 0.928 |
+
+The higher gain addresses the slow convergence, and lengthens no queue. Its effect is barely larger than the seeds' spread, so the case remains marginal, and it was not measured on real TCP.
+Two wrong guesses: rebalancing moves, which cannot start that early, and the survey of log sizes during the fault, without which the result was 0.885.
+
 ## Runs with a short drain
 
 The reports of the two failed runs of `outage-at-peak` were not kept. A run with the same drain of 5 s, 32 KB messages and far too little CPU, in which 18,461 sends timed out, also

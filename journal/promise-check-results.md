@@ -119,3 +119,11 @@ One 31-minute run of each kind, at once. Other tests saturated the other 16 core
 | `group_delay_over_15_s` | 26,099 | 0 | One episode of a librdkafka group, of up to 20 counted seconds, after a power loss of all machines, a cut and an isolation. Not traced. |
 | `ack_wait_over_15_s` | 0 | 7 | Idempotent librdkafka while another region was restored, up to 18.8 s. Ten other waits of that episode are attributed to `k18-latency-starves-partitions`. |
 | `read_delay_over_15_s` | 0 | 226 | A Java consumer of a region that returned from a power loss and an isolation, up to 16.5 s. Not traced. |
+
+## `d20af244`
+
+`plain`, seed 7, for 540 s on four saturated cores. No acknowledged record was lost. The waits began before the first fault, so CPU starvation is their likely cause. Four rewinds and 38 lowered offsets were
+traced to librdkafka (`late-list-offsets-resets-librdkafka`). Wiped disks, supervisors and object storage were not exercised.
+
+An independent checker of transactions found no loss, duplicate, torn commit or aborted read in 9,988 transactions on that commit. One Java 4 group left a partition unread for three minutes. That is not traced;
+each change of coordinator may have restarted a killed member's session timeout.
