@@ -58,3 +58,9 @@ In six runs of `GatewayChangeTest` with this close, @platformatic/kafka's produc
 By its source, the first failed request of a closed connection synchronously fails all queued ones. So its other requests in flight, which are the oldest, are retried last, and wait for the whole backlog at five requests per commit latency.
 
 The run with 15.8 s tried a bootstrap listener that closes after 1.3 s, so that only the silent broker's partitions would queue. That did not suffice, and was not kept. Not tried: naming the substitute at once to pinned libraries that abandon no request when the metadata changes.
+
+## Withdrawn again
+
+`GatewayChangeTest` then failed in a full CI run with nothing else on the machine: @platformatic/kafka waited 16.5 s. So starvation was a wrong explanation for its earlier misses. The close at 10.5 s leaves too little of
+the 15 s for that client's backlog. `a9cb7211` is reverted, with its extension of sessions, and both rows are open. Raising the client's `maxInflights` passed once, but the promise is for default settings.
+A shorter lease for pins, with an earlier close, is the untried option.

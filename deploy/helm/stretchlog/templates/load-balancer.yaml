@@ -3,7 +3,6 @@
 {{- $firstId := include "stretchlog.firstBrokerId" . | int }}
 {{- $indexes := until $routeCount }}
 {{- $firstPort := 10000 }}
-{{- $bootstrapPort := 9092 }}
 {{- $brokerPorts := "9092,9080" }}
 {{- if .Values.loadBalancer.proxyProtocol }}
 {{- if not .Values.brokers.proxyCidrs }}
@@ -37,7 +36,6 @@ spec:
           args:
             - /etc/haproxy/haproxy.cfg
             - --follow-dns
-            - --bootstrap-listener=0.0.0.0:{{ $bootstrapPort }}
             {{- range $indexes }}
             - --route=0.0.0.0:{{ add $firstPort . }},stretchlog-broker-{{ add $firstId . }}.stretchlog.{{ $.Release.Namespace }}.svc.{{ $.Values.loadBalancer.clusterDomain }}:{{ $brokerPorts }}
             {{- end }}
@@ -52,7 +50,8 @@ spec:
           image: {{ quote .Values.loadBalancer.image }}
           command: [haproxy, -db, -n, {{ int .Values.loadBalancer.maxConnections | quote }}, -f, /etc/haproxy/haproxy.cfg]
           ports:
-            - {name: client, containerPort: {{ $bootstrapPort }}}
+            # The bootstrap Service uses the first listener, which fails over like the others.
+            - {name: client, containerPort: {{ $firstPort }}}
           readinessProbe:
             tcpSocket: {port: client}
             periodSeconds: 2

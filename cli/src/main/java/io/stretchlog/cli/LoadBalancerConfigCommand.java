@@ -71,21 +71,9 @@ final class LoadBalancerConfigCommand implements Runnable {
       description = "Resolve the brokers' fully qualified names every second.")
   private boolean followsDns;
 
-  @Option(
-      names = "--bootstrap-listener",
-      paramLabel = "HOST:PORT",
-      description = "Also listen here, and pass the connections to any broker that is up.")
-  private @Nullable String bootstrapListener;
-
   @Override
   public void run() {
     List<Route> routes = source.region == null ? source.routes : source.region.readRoutes();
-    String text = HaproxyConfig.format(List.of(routes), followsDns);
-    if (bootstrapListener != null) {
-      text +=
-          HaproxyConfig.formatBootstrapListener(
-              HostPort.parse(bootstrapListener), routes, followsDns);
-    }
-    spec.commandLine().getOut().append(text).flush();
+    spec.commandLine().getOut().append(HaproxyConfig.format(List.of(routes), followsDns)).flush();
   }
 }

@@ -41,21 +41,15 @@ class SetupCommandsTest {
     assertThat(
             run(
                     "load-balancer-config",
-                    "--bootstrap-listener=proxy:3",
                     "--route=proxy:1,first:9092,9080",
                     "--route=proxy:2,second:9094,9080,proxy")
                 .assertSuccess()
                 .out())
         .containsSubsequence(
-            "second:9094 send-proxy-v2 proxy-v2-options unique-id backup",
+            "second:9094 send-proxy-v2 backup",
             "bind proxy:2",
             "server broker second:9094 send-proxy-v2",
-            "bind proxy:3",
-            "first:9092 track first:9092/broker",
-            "second:9094 send-proxy-v2 track second:9094/broker")
-        .doesNotContain("server backup-1 first:9092");
-    run("load-balancer-config", "--bootstrap-listener=proxy:1", "--route=proxy:1,first:9092,9080")
-        .assertFailure(1, "the bootstrap listener proxy:1 is a broker's address");
+            "first:9092 backup");
   }
 
   @Test

@@ -120,7 +120,7 @@ final class CoordinatorHost implements OffsetsStateMachine.Listener {
     ShardCall call = runtime.openCall(request, gatewayRegion, responder);
     call.runIfOpen(() -> {
       if (request.hasSilentNodeId()) {
-        handleSilentBroker(runtime, call);
+        evictStalledMembers(runtime, call);
       } else {
         dispatch(runtime, call);
       }
@@ -183,7 +183,7 @@ final class CoordinatorHost implements OffsetsStateMachine.Listener {
     List.copyOf(leaderships.keySet()).forEach(this::onLeadershipLost);
   }
 
-  private void handleSilentBroker(ShardRuntime runtime, ShardCall call) {
+  private void evictStalledMembers(ShardRuntime runtime, ShardCall call) {
     ShardRequest request = call.getRequest();
     var finder =
         new StalledMemberFinder(runtime.getShard(), metadata.getImage(), request.getSilentNodeId());
@@ -191,7 +191,6 @@ final class CoordinatorHost implements OffsetsStateMachine.Listener {
         .getMemberRegions()
         .evictStalledMembers(
             call.getGatewayRegion(), finder, finder.isOnSilentBroker(request.getRaftGroupId()));
-    runtime.extendSessions(call.getGatewayRegion());
     call.respondWithStatus(ShardStatus.SHARD_STATUS_OK);
   }
 

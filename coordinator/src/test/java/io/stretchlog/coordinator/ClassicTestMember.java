@@ -31,7 +31,6 @@ final class ClassicTestMember extends TestMember {
   private final int version;
 
   boolean withholdsSync;
-  int sessionTimeoutMillis = SESSION_TIMEOUT_MILLIS;
   String protocolType = "consumer";
   String protocolName = "range";
 
@@ -46,7 +45,6 @@ final class ClassicTestMember extends TestMember {
     partitions = List.of();
     send(
         createJoinRequest(groupId, memberId, instanceId, topics, protocolName)
-            .setSessionTimeoutMs(sessionTimeoutMillis)
             .setProtocolType(protocolType),
         getVersion(ApiKeys.JOIN_GROUP),
         this::handleJoinResponse);

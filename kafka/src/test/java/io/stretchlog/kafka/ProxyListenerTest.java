@@ -1,6 +1,5 @@
 package io.stretchlog.kafka;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.metadata.NewTopic;
@@ -57,7 +56,7 @@ class ProxyListenerTest {
   }
 
   @Test
-  void resumedBrokerExecutesTheWritesOfAPinnedProducerBehindAProxy() throws Exception {
+  void resumedBrokerDiscardsTheWritesOfAProducerBehindAProxy() throws Exception {
     broker.createTopic(new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21)), Map.of()));
     broker.runOnLoop(() -> broker.pins.isEnabled = true);
     try (RawClient client = connectToProxyListener("127.0.0.0/8")) {
@@ -65,22 +64,8 @@ class ProxyListenerTest {
       assertThat(client.produceBatch("t", 0, RawClient.createBatch(1)).errorCode()).isZero();
       broker.runOnLoop(() -> broker.health.lastAbsenceNanos = System.nanoTime());
 
-      assertThat(client.produceBatch("t", 0, RawClient.createBatch(1)).baseOffset()).isOne();
-    }
-  }
-
-  @Test
-  void fallbackConnectionServesMetadataButStartsNoWriteWithoutIdempotence() throws Exception {
-    broker.createTopic(new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21)), Map.of()));
-    try (RawClient fallback = connectToProxyListener("127.0.0.0/8");
-        RawClient direct = broker.connect()) {
-      fallback.sendBytes(createFallbackHeader());
-      MetadataResponseData response = fallback.exchange(new MetadataRequestData(), 12);
-      assertThat(response.brokers()).hasSize(1);
-
-      fallback.sendBatch("t", 0, RawClient.createBatch(1));
-      assertThat(fallback.isClosedByBroker()).isTrue();
-      assertThat(direct.produceBatch("t", 0, RawClient.createBatch(1)).baseOffset()).isZero();
+      client.sendBatch("t", 0, RawClient.createBatch(1));
+      assertThat(client.isClosedByBroker()).isTrue();
     }
   }
 
@@ -112,12 +97,6 @@ class ProxyListenerTest {
 
   private static byte[] createHeader(String sourceHex) {
     return HexFormat.of().parseHex(SIGNATURE + "2111000c" + sourceHex + "7f000001" + "c0002384");
-  }
-
-  private static byte[] createFallbackHeader() {
-    HexFormat hex = HexFormat.of();
-    String uniqueIdField = "050013" + hex.formatHex("stretchlog-fallback".getBytes(US_ASCII));
-    return hex.parseHex(SIGNATURE + "21110022" + "0a0100017f000001c0002384" + uniqueIdField);
   }
 
   private RawClient connectToProxyListener(String sourceCidr) {

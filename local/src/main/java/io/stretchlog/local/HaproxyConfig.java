@@ -8,8 +8,7 @@ import java.util.List;
 
 /**
  * Formats an HAProxy configuration with one listener per broker. It closes the connections to a
- * silent broker, and no connection on which a producer without idempotence may still get a
- * response. See docs/load-balancer.md.
+ * silent broker, and passes new ones to another broker of the region. See docs/load-balancer.md.
  */
 public final class HaproxyConfig {
   private static final int MAX_BACKUP_COUNT = 2;
@@ -25,9 +24,7 @@ public final class HaproxyConfig {
         option redispatch 1
         retries 5
         option httpchk
-        unique-id-format %s
-      """
-          .formatted(ProxyListenerConfig.FALLBACK_UNIQUE_ID);
+      """;
 
   private static final String RESOLVERS =
       """
@@ -89,37 +86,17 @@ public final class HaproxyConfig {
       for (int index = 0; index < routes.size(); index++) {
         text.append(formatListener(routes.get(index), followsDns));
         for (int step = 1; step <= Math.min(MAX_BACKUP_COUNT, routes.size() - 1); step++) {
-          text.append(formatBackup(step, routes.get((index + step) % routes.size())));
+          Route backup = routes.get((index + step) % routes.size());
+          text.append(
+              "  server backup-%d %s backup track %s/broker\n"
+                  .formatted(step, backup.formatServer(), formatName(backup)));
         }
       }
     }
     return text.toString();
   }
 
-  /**
-   * Returns the section of a listener that accepts connections for any of {@code routes}. Its
-   * address is no broker's, so clients do not write to it.
-   */
-  public static String formatBootstrapListener(
-      HostPort listener, List<Route> routes, boolean followsDns) {
-    if (routes.stream().map(Route::listener).anyMatch(listener::equals)) {
-      throw new ConfigException("the bootstrap listener " + listener + " is a broker's address");
-    }
-    StringBuilder text = new StringBuilder("\nlisten bootstrap\n  bind " + listener + "\n");
-    text.append(formatServerDefaults(followsDns));
-    for (Route route : routes) {
-      text.append(
-          "  server %1$s %2$s track %1$s/broker\n"
-              .formatted(formatName(route), route.formatServer()));
-    }
-    return text.toString();
-  }
-
-  /**
-   * The check is not /readyz, because a draining broker must keep its connections. 33 checks fail
-   * in 0.3 s if they are refused, and in 10.2 to 10.5 s if they time out. That is after the lease
-   * of the broker's pins, so a client's next Metadata response no longer names it.
-   */
+  /** The check is not /readyz, because a draining broker must keep its connections. */
   private static String formatListener(Route route, boolean followsDns) {
     return """
 
@@ -129,31 +106,16 @@ public final class HaproxyConfig {
       http-check send meth GET uri /healthz
       http-check expect status 200
       http-check connect port %d
-    %s  server broker %s check inter 300ms fastinter 10ms fall 33 on-marked-up shutdown-backup-sessions
+      default-server%s on-marked-down shutdown-sessions
+      server broker %s check inter 300ms fastinter 50ms fall 3 on-marked-up shutdown-backup-sessions
     """
         .formatted(
             formatName(route),
             route.listener(),
             route.httpPort(),
             route.broker().port(),
-            formatServerDefaults(followsDns),
+            followsDns ? " init-addr none resolvers system" : "",
             route.formatServer());
-  }
-
-  private static String formatServerDefaults(boolean followsDns) {
-    return "  default-server%s on-marked-down shutdown-sessions\n"
-        .formatted(followsDns ? " init-addr none resolvers system" : "");
-  }
-
-  /**
-   * HAProxy closes a backup's connections when the addressed broker returns, so the backup must
-   * start no write without idempotence on them. Only the PROXY protocol can identify them to it.
-   */
-  private static String formatBackup(int step, Route backup) {
-    return backup.usesProxyProtocol()
-        ? "  server backup-%d %s proxy-v2-options unique-id backup track %s/broker\n"
-            .formatted(step, backup.formatServer(), formatName(backup))
-        : "";
   }
 
   private static String formatName(Route route) {

@@ -33,11 +33,8 @@ public interface Connection {
     return false;
   }
 
-  /**
-   * Returns whether a proxy has passed this connection here because the addressed broker is down.
-   * The proxy closes it without notice when that broker returns.
-   */
-  default boolean isProxyFallback() {
+  /** Returns whether this connection came through the {@code proxy_listener}. */
+  default boolean isProxied() {
     return false;
   }
 

@@ -390,8 +390,8 @@ final class ClientConnection implements Connection {
   }
 
   @Override
-  public boolean isProxyFallback() {
-    return channel.hasAttr(ProxyHeaderReader.IS_FALLBACK);
+  public boolean isProxied() {
+    return channel.hasAttr(ProxyHeaderReader.HAS_HEADER);
   }
 
   @Override

@@ -24,16 +24,17 @@ public final class ConnectionPins implements PinPolicy {
 
   /**
    * Pins {@code connection}, whose first write lacks idempotence and expects a response. That write
-   * may start when {@code task} runs, which can be at once, or never if the connection is closed.
+   * may start when {@code task} runs, which can be at once.
    */
   public void pinProducer(
       Connection connection, InetAddress address, String clientId, Runnable task) {
-    // The proxy could close it between a write and its response. This close causes a refresh.
-    if (connection.isProxyFallback()) {
-      connection.closeWhenIdle();
+    ConnectionPin pin = ConnectionPin.of(connection);
+    // A proxy disconnects it from a silent broker anyway.
+    if (connection.isProxied()) {
+      pin.kind = Kind.UNPINNED;
+      task.run();
       return;
     }
-    ConnectionPin pin = ConnectionPin.of(connection);
     pin.kind = Kind.PINNED;
     // The output may have ended, so the client would resend this write.
     if (pin.isFenced) {
@@ -57,7 +58,10 @@ public final class ConnectionPins implements PinPolicy {
     boolean isPinned =
         pin.withdrawal != null
             || (pin.kind == Kind.UNKNOWN && ClientSoftware.isJavaClient(connection));
-    return isPinned && exchange.isEnabled() && !connection.isClosedByPeer()
+    return isPinned
+            && exchange.isEnabled()
+            && !connection.isProxied()
+            && !connection.isClosedByPeer()
         ? lease.getLastLongAbsenceNanos()
         : brokerAbsenceNanos;
   }
