@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.stretchlog</groupId>
     <artifactId>stretchlog</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
   </parent>
   <artifactId>stretchlog-lint</artifactId>
   <description>Runs the formatter and Checkstyle as tests, so that they use JDK 25 whichever JDK runs Maven</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.stretchlog</groupId>
     <artifactId>stretchlog</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
   </parent>
   <artifactId>stretchlog-monitoring</artifactId>
   <description>Prometheus metrics and health endpoints of brokers and controllers</description>

@@ -1,5 +1,5 @@
 # Build it in the unpacked release archive:
-#   docker build -f deploy/image/Dockerfile -t stretchlog:0.3.0 .
+#   docker build -f deploy/image/Dockerfile -t stretchlog:0.3.1 .
 ARG BASE_IMAGE=eclipse-temurin:25-jre
 FROM ${BASE_IMAGE}
 

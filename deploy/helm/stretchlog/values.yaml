@@ -5,7 +5,7 @@ region: ""
 clusterConfig: ""
 
 # The image of the brokers, the controller and the operator.
-image: stretchlog:0.3.0
+image: stretchlog:0.3.1
 imagePullSecrets: []
 
 # The address that all processes bind. It may be $(POD_IP).

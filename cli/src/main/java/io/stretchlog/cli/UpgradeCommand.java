@@ -21,7 +21,7 @@ import picocli.CommandLine.Command;
 final class UpgradeCommand {
   static final String UNSUPPORTED_CONTROLLER =
       "the leading controller reports no feature level: upgrade the cluster to release "
-          + Release.PREVIOUS.version()
+          + Release.OLDEST_COMPATIBLE.version()
           + " first";
 
   private UpgradeCommand() {}

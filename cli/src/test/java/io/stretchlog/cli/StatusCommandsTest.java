@@ -84,7 +84,7 @@ class StatusCommandsTest {
     assertThat(run("upgrade", "status", "--controller", url).assertSuccess().out())
         .contains("an upgrade is in progress");
     run("upgrade", "finalize", "--controller", url)
-        .assertFailure(1, "level 2 needs release 0.3.0 on every node");
+        .assertFailure(1, "level 3 needs release 0.3.1 on every node");
   }
 
   @ParameterizedTest

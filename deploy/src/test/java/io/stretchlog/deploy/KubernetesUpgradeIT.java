@@ -50,7 +50,7 @@ class KubernetesUpgradeIT extends KubernetesFixture {
     clusters.getRegions().forEach(region -> awaitRollout(region, CURRENT_IMAGE));
 
     try (AdminClient admin = regionA.connectAdmin()) {
-      assertThat(admin.finalizeUpgrade().featureLevel()).isEqualTo(2);
+      assertThat(admin.finalizeUpgrade().featureLevel()).isEqualTo(3);
     }
   }
 

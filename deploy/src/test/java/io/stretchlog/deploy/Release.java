@@ -12,7 +12,7 @@ record Release(Path home) {
   static final Release PREVIOUS =
       new Release(Path.of("../.build/previous-release").toAbsolutePath());
 
-  static final String PREVIOUS_IMAGE = "stretchlog:0.2.1";
+  static final String PREVIOUS_IMAGE = "stretchlog:0.3.0";
 
   static Release unpack(Path directory) {
     Path home = directory.resolve("release");

@@ -267,8 +267,9 @@ class PartitionStateTest {
 
   @Test
   void refusesASnapshotOfAnotherVersion() {
-    assertThatThrownBy(
-            () -> new PartitionState(PartitionSnapshot.newBuilder().setVersion(4).build()))
+    assertThatThrownBy(() ->
+            new PartitionState(
+                PartitionSnapshot.newBuilder().setVersion(FeatureLevel.MAX_SUPPORTED + 2).build()))
         .hasMessageContaining("version 4");
   }
 

@@ -106,7 +106,7 @@ class SnapshotTransferTest {
   @Test
   void snapshotAboveTheMessageLimitIsChunkedAtLevelZero() {
     cluster.network.setFeatureLevel(FeatureLevel.INITIAL);
-    cluster.network.setRelease(Release.PREVIOUS);
+    cluster.network.setRelease(Release.OLDEST_COMPATIBLE);
     runOutage(0, 65 * MIB);
 
     runLoadUntil(() -> isInSync(1), 10_000);

@@ -85,13 +85,13 @@ class FeatureLevelTest {
   @Test
   void newClusterStartsAtTheHighestLevelAndRefusesThePreviousRelease() {
     cluster.startAll();
-    assertVersions(2, 3);
+    assertVersions(3, 4);
     assertThat(admin.getStatus().upgrade())
         .isEqualTo(
             new UpgradeStatus(
                 State.FINALIZED,
-                2,
-                "0.3.0",
+                3,
+                "0.3.1",
                 Map.of(Release.CURRENT.version(), NODE_IDS),
                 List.of()));
 
@@ -107,23 +107,23 @@ class FeatureLevelTest {
     assertThat(admin.getStatus().upgrade().state()).isEqualTo(State.READY_TO_FINALIZE);
     assertThat(admin.asScheduler().call("POST", UpgradeStatus.FINALIZE_PATH, null).error())
         .isEqualTo(ControllerError.FORBIDDEN);
-    assertVersions(1, 2);
+    assertVersions(2, 3);
 
     assertThat(finalizeUpgrade().parse(UpgradeStatus.class).state()).isEqualTo(State.FINALIZED);
 
-    assertVersions(2, 3);
+    assertVersions(3, 4);
     NODE_IDS.forEach(nodeId -> restartNode(nodeId, Release.CURRENT));
-    assertVersions(2, 3);
-    assertThat(finalizeUpgrade().parse(UpgradeStatus.class).featureLevel()).isEqualTo(2);
+    assertVersions(3, 4);
+    assertThat(finalizeUpgrade().parse(UpgradeStatus.class).featureLevel()).isEqualTo(3);
   }
 
   @Test
   void clusterAtLevelZeroRollsBackAndThenFinalizesInOneStep() {
     cluster.network.setRelease(new Release("0.1.0", FeatureLevel.INITIAL));
     cluster.startAll();
-    NODE_IDS.forEach(nodeId -> restartNode(nodeId, Release.PREVIOUS));
+    NODE_IDS.forEach(nodeId -> restartNode(nodeId, Release.OLDEST_COMPATIBLE));
     NODE_IDS.forEach(nodeId -> restartNode(nodeId, Release.CURRENT));
-    restartNode(3, Release.PREVIOUS);
+    restartNode(3, Release.OLDEST_COMPATIBLE);
     assertThat(finalizeUpgrade().result().message()).contains("nodes [3] run release 0.2.1");
     assertThat(admin.getStatus().upgrade().minRelease()).isEqualTo("0.2.1");
     assertVersions(0, 1);
@@ -131,7 +131,7 @@ class FeatureLevelTest {
     restartNode(3, Release.CURRENT);
     finalizeUpgrade().parse(UpgradeStatus.class);
 
-    assertVersions(2, 3);
+    assertVersions(3, 4);
   }
 
   @Test
@@ -145,7 +145,7 @@ class FeatureLevelTest {
     cluster.scheduler.runForMillis(100);
     assertThat(finalizeUpgrade().error()).isEqualTo(ControllerError.BLOCKED);
     cluster.awaitInSync();
-    assertThat(finalizeUpgrade().result().message()).contains("nodes [3] run release 0.2.1");
+    assertThat(finalizeUpgrade().result().message()).contains("nodes [3] run release 0.3.0");
 
     cluster.kill(3);
     cluster.scheduler.runForMillis(1_000);
@@ -154,7 +154,7 @@ class FeatureLevelTest {
     startNode(3, Release.CURRENT);
     admin.call("POST", "/v1/permits", Map.of("nodeId", 2)).parse(PermitInfo.class);
     assertThat(finalizeUpgrade().result().message()).contains("nodes [2] have an open permit");
-    assertVersions(1, 2);
+    assertVersions(2, 3);
   }
 
   @Test
@@ -164,14 +164,14 @@ class FeatureLevelTest {
       replaceDisk(nodeId, Release.CURRENT);
     }
     cluster.awaitInSync();
-    assertVersions(1, 2);
+    assertVersions(2, 3);
 
     finalizeUpgrade().parse(UpgradeStatus.class);
     for (int nodeId : List.of(3, 1003)) {
       replaceDisk(nodeId, Release.CURRENT);
     }
     cluster.awaitInSync();
-    assertVersions(2, 3);
+    assertVersions(3, 4);
   }
 
   @Test
@@ -180,18 +180,18 @@ class FeatureLevelTest {
     // The controller does not notice at once, so it starts to finalize.
     cluster.powerOff(3);
     admin.send("POST", UpgradeStatus.FINALIZE_PATH, null, _ -> {});
-    cluster.scheduler.runUntil(() -> cluster.getImage().getTargetFeatureLevel() == 2, 1_000);
+    cluster.scheduler.runUntil(() -> cluster.getImage().getTargetFeatureLevel() == 3, 1_000);
     startNode(3, Release.PREVIOUS);
 
     assertThat(finalizeUpgrade().result().message())
-        .contains("level is still 1", "nodes [3] run release 0.2.1");
+        .contains("level is still 2", "nodes [3] run release 0.3.0");
     cluster.awaitInSync();
-    assertThat(cluster.getProcess(3).storage().getFormatVersion()).isEqualTo(2);
+    assertThat(cluster.getProcess(3).storage().getFormatVersion()).isEqualTo(3);
     assertThat(admin.getStatus().upgrade().state()).isEqualTo(State.FINALIZING);
 
     restartNode(3, Release.CURRENT);
     finalizeUpgrade().parse(UpgradeStatus.class);
-    assertVersions(2, 3);
+    assertVersions(3, 4);
   }
 
   @Test
@@ -200,7 +200,7 @@ class FeatureLevelTest {
     restartNode(3, Release.PREVIOUS);
     assertThat(getTransport(1).isUp(3)).isTrue();
 
-    getTransport(1).raiseFeatureLevel(2);
+    getTransport(1).raiseFeatureLevel(3);
     cluster.scheduler.runForMillis(2_000);
 
     assertThat(getTransport(1).getPeers())

@@ -45,7 +45,8 @@ public final class ReleaseCheck {
                 .findFirst()
                 .map(running ->
                     "%s holds release %s, which cannot run beside release %s: run release %s on every node first"
-                        .formatted(libDirectory, version, running, Release.PREVIOUS.version())));
+                        .formatted(
+                            libDirectory, version, running, Release.OLDEST_COMPATIBLE.version())));
   }
 
   /**
@@ -80,8 +81,8 @@ public final class ReleaseCheck {
   }
 
   private static boolean canRunTogether(String firstVersion, String secondVersion) {
-    String previous = Release.PREVIOUS.version();
-    return compareVersions(firstVersion, previous) * compareVersions(secondVersion, previous) >= 0;
+    String oldest = Release.OLDEST_COMPATIBLE.version();
+    return compareVersions(firstVersion, oldest) * compareVersions(secondVersion, oldest) >= 0;
   }
 
   private static int compareVersions(String first, String second) {

@@ -23,6 +23,8 @@ class ReleaseCheckTest {
     "0.2.1, 2, true",
     "0.2.1, 3, false",
     "0.3.0, 3, true",
+    "0.3.0, 4, false",
+    "0.3.1, 4, true",
     "0.1.0, 2, false"
   })
   void releaseMustReadTheFormatVersion(String version, int formatVersion, boolean isAllowed)

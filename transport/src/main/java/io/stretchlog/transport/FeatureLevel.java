@@ -13,8 +13,10 @@ public final class FeatureLevel {
 
   public static final int LEVEL_2 = 2;
 
+  public static final int LEVEL_3 = 3;
+
   /** The highest level that this release supports, and the level of a new cluster. */
-  public static final int MAX_SUPPORTED = LEVEL_2;
+  public static final int MAX_SUPPORTED = LEVEL_3;
 
   private FeatureLevel() {}
 }

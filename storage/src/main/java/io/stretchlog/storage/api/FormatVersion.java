@@ -12,7 +12,7 @@ public final class FormatVersion {
   public static final int SALTED_CHECKSUMS = 3;
 
   /** The highest version that this release reads. */
-  public static final int MAX_SUPPORTED = 3;
+  public static final int MAX_SUPPORTED = 4;
 
   private FormatVersion() {}
 

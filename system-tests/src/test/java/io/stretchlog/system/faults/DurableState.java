@@ -45,6 +45,7 @@ import org.junit.jupiter.api.function.ThrowingConsumer;
 final class DurableState {
   private static final TopicPartition PLAIN = new TopicPartition("plain", 0);
   private static final TopicPartition COMPACTED = new TopicPartition("compacted", 0);
+  private static final TopicPartition TRANSACTIONAL = new TopicPartition("transactional", 0);
   private static final String GROUP_ID = "idle-group";
   private static final String PASSWORD = "test-password";
   private static final String IDEMPOTENT_PRODUCE =
@@ -59,6 +60,8 @@ final class DurableState {
   private final long startMillis = System.currentTimeMillis();
   private final List<Entry> plainEntries = new ArrayList<>();
   private final Map<String, Entry> latestEntriesByKey = new HashMap<>();
+  private final List<Entry> committedEntries = new ArrayList<>();
+  private boolean hasTransactions;
   private OffsetAndMetadata committedOffset;
   private int sequence = -1;
 
@@ -99,10 +102,35 @@ final class DurableState {
     }
   }
 
+  /** Adds committed and aborted transactions to the state, now and at each extension. */
+  void startTransactions() throws Exception {
+    cluster.createTopic(TRANSACTIONAL.topic(), 1, Map.of());
+    hasTransactions = true;
+    runTransactions("a");
+  }
+
+  private void runTransactions(String region) throws Exception {
+    Map<String, Object> config = createConfig(region);
+    config.put("transactional.id", "durable-state");
+    try (var producer =
+        new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      sendRecord(producer, TRANSACTIONAL, "aborted", "step " + sequence);
+      producer.abortTransaction();
+      producer.beginTransaction();
+      committedEntries.add(sendRecord(producer, TRANSACTIONAL, "committed", "step " + sequence));
+      producer.commitTransaction();
+    }
+  }
+
   /** Appends, overwrites and deletes records through {@code region}, and commits an offset. */
   void extendState(String region) throws Exception {
     sequence++;
     checkIdempotentProduce(region);
+    if (hasTransactions) {
+      runTransactions(region);
+    }
     try (var producer =
             new KafkaProducer<>(
                 createConfig(region), new StringSerializer(), new StringSerializer());
@@ -131,6 +159,11 @@ final class DurableState {
       Map<String, Entry> entriesByKey = new HashMap<>();
       readEntries(region, COMPACTED).forEach(entry -> entriesByKey.put(entry.key(), entry));
       assertThat(entriesByKey).as("region " + region).isEqualTo(latestEntriesByKey);
+      if (hasTransactions) {
+        assertThat(readEntries(region, TRANSACTIONAL))
+            .as("region " + region)
+            .isEqualTo(committedEntries);
+      }
       checkIdempotentProduce(region);
       try (Admin admin = Admin.create(createConfig(region))) {
         assertThat(admin.listConsumerGroupOffsets(GROUP_ID).partitionsToOffsetAndMetadata().get())
@@ -224,6 +257,9 @@ final class DurableState {
     Map<String, Object> config = createConfig(region);
     // Closing a consumer waits for its pending Fetch.
     config.put("fetch.max.wait.ms", 20);
+    if (partition.equals(TRANSACTIONAL)) {
+      config.put("isolation.level", "read_committed");
+    }
     try (var consumer =
         new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
       consumer.assign(List.of(partition));

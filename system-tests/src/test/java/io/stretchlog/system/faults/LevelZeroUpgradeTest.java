@@ -7,6 +7,7 @@ import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ConfigFile;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.supervisor.process.StateFiles;
+import io.stretchlog.transport.Release;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,10 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 @Timeout(value = 30, unit = TimeUnit.MINUTES)
 class LevelZeroUpgradeTest extends UpgradeFixture {
   private InstalledRelease first;
+
+  LevelZeroUpgradeTest() {
+    super(Release.OLDEST_COMPATIBLE);
+  }
 
   @BeforeEach
   void findFirstRelease() throws IOException {
@@ -58,7 +63,7 @@ class LevelZeroUpgradeTest extends UpgradeFixture {
           runCommand(previous, formatRollingUpgrade("b", current));
           awaitAdviceToFinalize();
           assertThat(runCommand(previous, "upgrade finalize"))
-              .contains("Feature level 1", "release 0.3.0 on 2 nodes");
+              .contains("Feature level 1", "release " + CURRENT_VERSION + " on 2 nodes");
           state.extendState("b");
           runCommand(current, formatRollingUpgrade("b", previous));
           awaitReleases(Map.of("0.2.1", List.of(1, 2, 3, 6, 1001, 1002, 1003)));

@@ -8,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 import io.stretchlog.local.ClusterAdmin;
 import io.stretchlog.local.LocalCluster;
 import io.stretchlog.metadata.config.NodeConfig;
+import io.stretchlog.transport.FeatureLevel;
+import io.stretchlog.transport.Release;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,20 +24,31 @@ import org.slf4j.LoggerFactory;
 
 /** A cluster that an earlier release has created, with recorded load and faults. */
 abstract class UpgradeFixture {
+  static final String CURRENT_VERSION = Release.CURRENT.version();
+
   private static final Logger LOG = LoggerFactory.getLogger(UpgradeFixture.class);
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
+  final Release previousRelease;
   InstalledRelease previous;
   InstalledRelease current;
   LocalCluster cluster;
   DurableState state;
   RecordedClients clients;
 
+  UpgradeFixture(Release previousRelease) {
+    this.previousRelease = previousRelease;
+  }
+
   @BeforeEach
   void findReleases() throws IOException {
-    previous = InstalledRelease.findInBuildDirectory("previous-release");
+    previous =
+        InstalledRelease.findInBuildDirectory(
+            previousRelease.equals(Release.PREVIOUS)
+                ? "previous-release"
+                : "release-" + previousRelease.version());
     current = InstalledRelease.installCurrent(directory.resolve("lib"));
   }
 
@@ -54,6 +67,9 @@ abstract class UpgradeFixture {
       runCommand(creator, "supervisor scale --region a --brokers 2");
       state = new DurableState(cluster);
       state.createState(compactionSettings);
+      if (previousRelease.maxFeatureLevel() >= FeatureLevel.LEVEL_2) {
+        state.startTransactions();
+      }
       try (RecordedClients load = new RecordedClients(cluster, "load")) {
         clients = load;
         clients.startClients();
@@ -94,9 +110,9 @@ abstract class UpgradeFixture {
       runCommand(current, formatRollingUpgrade(region, current));
       state.extendState(region);
     }
-    awaitReleases(Map.of("0.3.0", List.of(1, 2, 3, 6, 1001, 1002, 1003)));
+    awaitReleases(Map.of(CURRENT_VERSION, List.of(1, 2, 3, 6, 1001, 1002, 1003)));
     awaitAdviceToFinalize();
-    assertThat(runCommand(current, "upgrade finalize")).contains("Feature level 2");
+    assertThat(runCommand(current, "upgrade finalize")).contains("Feature level 3");
     verifyCluster("after finalizing");
     state.extendState("c");
   }
