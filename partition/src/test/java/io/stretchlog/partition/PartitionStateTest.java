@@ -270,7 +270,7 @@ class PartitionStateTest {
     assertThatThrownBy(() ->
             new PartitionState(
                 PartitionSnapshot.newBuilder().setVersion(FeatureLevel.MAX_SUPPORTED + 2).build()))
-        .hasMessageContaining("version 4");
+        .hasMessageContaining("version " + (FeatureLevel.MAX_SUPPORTED + 2));
   }
 
   private void raiseFeatureLevel() {
