@@ -48,9 +48,18 @@ final class SignalledStops {
         .filter(permit ->
             permit.state() == Permit.State.STOPPING
                 && permit.region().equals(region)
-                && permit.reason().equals(Permit.formatRegionStopReason(region)))
+                && reservesRegion(permit))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns whether the other nodes of the permit's region may stop without permits. */
+  static boolean isRegionStop(MetadataImage image, Permit permit) {
+    return reservesRegion(permit) || findRegionReservation(image, permit.region()) != null;
+  }
+
+  private static boolean reservesRegion(Permit permit) {
+    return permit.reason().equals(Permit.formatRegionStopReason(permit.region()));
   }
 
   /** Returns the reservation of its region as a grant for {@code process}. */

@@ -266,14 +266,16 @@ final class StopGate {
     }
   }
 
-  /** Any node of the region can relay, so one that stays is enough. */
+  /** Any node of the region can relay, so one that stays is enough. None stays in a region stop. */
   private void checkRelay(MetadataImage image, Permit permit, BlockerList blockers) {
     if (!reports.isRelay(permit.region())) {
       return;
     }
+    boolean isRegionStop = SignalledStops.isRegionStop(image, permit);
     for (Node node : image.getNodes()) {
       Permit open = image.findOpenPermit(node.nodeId());
-      if (node.region().equals(permit.region())
+      if (!isRegionStop
+          && node.region().equals(permit.region())
           && node.nodeId() != permit.nodeId()
           && reports.isUp(node.nodeId())
           && (open == null

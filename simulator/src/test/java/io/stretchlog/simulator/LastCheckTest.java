@@ -1,0 +1,35 @@
+package io.stretchlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.admin.PermitRequest;
+import io.stretchlog.metadata.ControllerError;
+import io.stretchlog.metadata.Permit;
+import io.stretchlog.metadata.Permit.State;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The last check evaluates every condition of the first, on fresh evidence. */
+class LastCheckTest extends GateFixture {
+  @Test
+  void reservedRegionKeepsRelayingUntilTheLinkReturns() {
+    startCluster(2);
+    long permitId =
+        admin.requestPermit(
+            new PermitRequest(1001, false, false, Permit.formatRegionStopReason("a")));
+    awaitState(permitId, State.GRANTED);
+    assertThat(admin.confirmPermit(permitId).error()).isEqualTo(ControllerError.NONE);
+    cluster.network.cut("b", "c");
+    cluster.scheduler.runForMillis(15_000);
+
+    List<Integer> nodeIds = cluster.listNodeIds("a");
+    nodeIds.forEach(nodeId -> cluster.terminate(nodeId, () -> {}));
+    cluster.scheduler.runForMillis(BLOCKED_MILLIS);
+
+    assertThat(nodeIds).anyMatch(cluster::isRunning);
+    load.awaitWritesToAllPartitions(15_000);
+    cluster.network.heal();
+    cluster.waitUntil(
+        "region a has stopped", () -> nodeIds.stream().noneMatch(cluster::isRunning), 60_000);
+  }
+}
