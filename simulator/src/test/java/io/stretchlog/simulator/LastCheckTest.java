@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.admin.PermitRequest;
 import io.stretchlog.metadata.ControllerError;
+import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.Permit.State;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /** The last check evaluates every condition of the first, on fresh evidence. */
@@ -31,5 +33,27 @@ class LastCheckTest extends GateFixture {
     cluster.network.heal();
     cluster.waitUntil(
         "region a has stopped", () -> nodeIds.stream().noneMatch(cluster::isRunning), 60_000);
+  }
+
+  @Test
+  void crashDuringADelayedProbeFailsTheLastCheck() {
+    startCluster(3);
+    Partition partition = cluster.getPartition("orders", 0);
+    int brokerId = partition.findReplicaInRegion("a").nodeId();
+    int targetId = brokerId == 1 ? 4 : 1;
+    long permitId = admin.requestPermit(brokerId);
+    awaitState(permitId, State.GRANTED);
+    cluster.getProcess(targetId).node().pause();
+    admin.startMove("orders", 0, targetId);
+
+    AtomicReference<SimulatedAdmin.Response> response = new AtomicReference<>();
+    admin.send("POST", "/v1/permits/" + permitId + "/confirm", null, response::set);
+    cluster.scheduler.runForMillis(1_000);
+    assertThat(response.get()).as("the response while the target delays the probe").isNull();
+    int peerId = partition.findReplicaInRegion("c").nodeId();
+    cluster.kill(peerId);
+    cluster.scheduler.runUntil(() -> response.get() != null, 30_000);
+
+    assertThat(response.get().result().message()).contains("broker " + peerId + " (region c) did not answer the probe");
   }
 }

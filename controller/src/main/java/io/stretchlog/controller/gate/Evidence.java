@@ -5,6 +5,7 @@ import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,17 @@ public final class Evidence {
   /** Forgets the answers about a group that will be probed again. */
   void discardAnswers(long groupId) {
     answersByGroupId.remove(groupId);
+  }
+
+  /** Forgets the node's response, and its answers about {@code groupIds}. */
+  void discardResponse(int nodeId, Collection<Long> groupIds) {
+    responses.remove(nodeId);
+    for (long groupId : groupIds) {
+      List<Answer> answers = answersByGroupId.get(groupId);
+      if (answers != null) {
+        answers.removeIf(answer -> answer.replica().nodeId() == nodeId);
+      }
+    }
   }
 
   /** Returns the node's response, or null if it did not answer. */

@@ -232,6 +232,9 @@ final class StopGate {
             .distinct()
             .toList();
     for (ReplicaId voter : voters) {
+      if (!reports.isReachable(voter.nodeId())) {
+        blockers.addNode(voter.nodeId(), "is unreachable", partition);
+      }
       // A full node adds nothing to a quorum, and two of them must not block each other's repair.
       if (reports.isDiskFull(voter.nodeId()) && !reports.isDiskFull(permit.nodeId())) {
         blockers.addNode(voter.nodeId(), "cannot append, because its disk is full", partition);
