@@ -54,6 +54,45 @@ class LastCheckTest extends GateFixture {
     cluster.kill(peerId);
     cluster.scheduler.runUntil(() -> response.get() != null, 30_000);
 
-    assertThat(response.get().result().message()).contains("broker " + peerId + " (region c) did not answer the probe");
+    assertThat(response.get().result().message())
+        .contains("broker " + peerId + " (region c) did not answer the probe");
+  }
+
+  @Test
+  void brokersThatWereGrantedDuringAPauseStopInTurn() {
+    startCluster(3);
+    cluster.terminate(1, () -> {});
+    cluster.waitUntil("broker 1 stops", () -> !cluster.isRunning(1), 10_000);
+    List<Integer> waitingIds = List.of(4, 7);
+    waitingIds.forEach(brokerId -> cluster.terminate(brokerId, () -> {}));
+    cluster.scheduler.runForMillis(2_000);
+
+    waitingIds.forEach(brokerId -> cluster.getProcess(brokerId).node().pause());
+    cluster.scheduler.runForMillis(10_000);
+    waitingIds.forEach(brokerId -> cluster.getProcess(brokerId).node().resume());
+    cluster.scheduler.runForMillis(BLOCKED_MILLIS);
+
+    assertThat(waitingIds)
+        .allMatch(cluster::isRunning)
+        .noneMatch(brokerId -> cluster.getProcess(brokerId).broker().getAgent().isDraining());
+    cluster.start(1);
+    cluster.waitUntil("broker 4 stops", () -> !cluster.isRunning(4), 60_000);
+    assertKeepsServing(7);
+  }
+
+  @Test
+  void lastBrokerOfARegionWaitsForItsNeighborUntilThatIsDecommissioned() {
+    startCluster(2);
+    long permitId = admin.requestPermit(1);
+    awaitState(permitId, State.GRANTED);
+    assertThat(admin.confirmPermit(permitId).error()).isEqualTo(ControllerError.NONE);
+    cluster.kill(4);
+    cluster.scheduler.runForMillis(BLOCKED_MILLIS);
+
+    assertThat(admin.confirmPermit(permitId).result().message())
+        .contains("no other broker could serve the clients of region a");
+
+    admin.call("POST", "/v1/brokers/4/decommission", null);
+    assertThat(admin.confirmPermit(permitId).error()).isEqualTo(ControllerError.NONE);
   }
 }

@@ -53,7 +53,7 @@ public final class PermitCoordinator {
   private static final long MAX_PAUSE_MILLIS = 1_000;
 
   /**
-   * A drain that has been blocked for this long is undone, so that it stops blocking other regions.
+   * A drain or grant that has been blocked for this long is undone, and no longer blocks others.
    */
   private static final long MAX_BLOCKED_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -211,7 +211,14 @@ public final class PermitCoordinator {
                   requireGrant(permit, overridesWithdrawal);
                   delta.putPermit(decideLastCheck(image, permit, evidence));
                 },
-                callback));
+                result -> {
+                  if (result.error() == ControllerError.BLOCKED
+                      && granted.state() == Permit.State.GRANTED
+                      && leases.isLateStopGated(granted)) {
+                    requeueIfBlockedTooLong(granted);
+                  }
+                  callback.accept(result);
+                }));
   }
 
   private static void requireGrant(Permit permit, boolean overridesWithdrawal) {
@@ -236,6 +243,9 @@ public final class PermitCoordinator {
           pendingPlacements.getNodeGroups(image, permit.nodeId());
       gate.checkEvidence(image, permit, nodeGroups.groups(), evidence, blockers);
       gate.checkDegradedPeers(image, permit, nodeGroups, blockers);
+      if (!SignalledStops.isRegionStop(image, permit)) {
+        gate.checkCapacity(image, permit, blockers);
+      }
     }
     blockersByPermitId.put(permit.permitId(), blockers.toList());
     blockers.throwIfBlocked();
@@ -441,18 +451,13 @@ public final class PermitCoordinator {
     }
     gate.checkAdmission(image, permit, blockers);
     if (blockers.isEmpty()) {
-      drainBlockedSinceNanos.remove(permit.permitId());
       changeState(permit, Permit.State.DRAINING);
     }
   }
 
   private void decideDrainingPermit(Permit permit, Evidence evidence, BlockerList blockers) {
     if (!blockers.isEmpty()) {
-      if (loop.nanoTime()
-              - drainBlockedSinceNanos.computeIfAbsent(permit.permitId(), unused -> loop.nanoTime())
-          > MAX_BLOCKED_DRAIN_NANOS) {
-        changeState(permit, Permit.State.WAITING);
-      }
+      requeueIfBlockedTooLong(permit);
       return;
     }
     drainBlockedSinceNanos.remove(permit.permitId());
@@ -463,6 +468,14 @@ public final class PermitCoordinator {
       changeState(permit, Permit.State.GRANTED);
     } else {
       blockers.addNode(permit.nodeId(), "is handing over its leaders and clients", null);
+    }
+  }
+
+  private void requeueIfBlockedTooLong(Permit permit) {
+    long sinceNanos =
+        drainBlockedSinceNanos.computeIfAbsent(permit.permitId(), _ -> loop.nanoTime());
+    if (loop.nanoTime() - sinceNanos > MAX_BLOCKED_DRAIN_NANOS) {
+      changeState(permit, Permit.State.WAITING);
     }
   }
 
@@ -477,6 +490,7 @@ public final class PermitCoordinator {
             permit.state(),
             state);
         blockersByPermitId.remove(permit.permitId());
+        drainBlockedSinceNanos.remove(permit.permitId());
         delta.putPermit(permit.withState(state));
       }
     });

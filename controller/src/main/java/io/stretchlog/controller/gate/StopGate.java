@@ -53,12 +53,7 @@ final class StopGate {
   /** Checks whether a waiting permit may start to drain, given the other permits. */
   void checkAdmission(MetadataImage image, Permit permit, BlockerList blockers) {
     List<Permit> open = image.getOpenPermits();
-    List<Node> stoppedNodes =
-        open.stream()
-            .filter(other -> other.state().isActive() && other.region().equals(permit.region()))
-            .map(other -> image.getNode(other.nodeId()))
-            .toList();
-    if (!stoppedNodes.isEmpty() && permit.permitId() > lastBatchPermitId) {
+    if (!listStoppedNodes(image, permit).isEmpty() && permit.permitId() > lastBatchPermitId) {
       // Without this, a region that keeps asking would starve the others.
       open.stream()
           .filter(other ->
@@ -70,16 +65,40 @@ final class StopGate {
               blockers.addNode(
                   other.nodeId(), "asked first, with permit " + other.permitId(), null));
     }
+    checkCapacity(image, permit, blockers);
+  }
+
+  /** Returns the region's other nodes whose active permits go before {@code permit}. */
+  private static List<Node> listStoppedNodes(MetadataImage image, Permit permit) {
+    return image.getOpenPermits().stream()
+        .filter(other ->
+            other.state().isActive()
+                && other.region().equals(permit.region())
+                && other.nodeId() != permit.nodeId()
+                && !hasPrecedence(permit, other))
+        .map(other -> image.getNode(other.nodeId()))
+        .toList();
+  }
+
+  /** Checks that the region keeps enough brokers for its clients. */
+  void checkCapacity(MetadataImage image, Permit permit, BlockerList blockers) {
     Node node = image.getNode(permit.nodeId());
     if (!node.isBroker() || node.state() == Node.State.DECOMMISSIONED || reports.isDead(node)) {
       return;
     }
     int limit = getConcurrencyLimit(image, permit.region());
+    List<Node> stoppedNodes = listStoppedNodes(image, permit);
+    // The moves off a failed broker wait for an active permit, which then must not wait for it.
     List<Node> others =
         image.getBrokers(permit.region()).stream()
-            .filter(other -> other.nodeId() != node.nodeId())
+            .filter(other ->
+                other.nodeId() != node.nodeId()
+                    && (!permit.state().isActive()
+                        || other.state() == Node.State.ACTIVE
+                        || reports.canReceiveReplicas(other.nodeId())))
             .toList();
-    if (others.stream().filter(stoppedNodes::contains).count() >= limit) {
+    // Permits that have passed count each other, and the limit can have shrunk since.
+    if (!hasPassedGate(permit) && others.stream().filter(stoppedNodes::contains).count() >= limit) {
       blockers.add(
           "region "
               + permit.region()
@@ -123,9 +142,8 @@ final class StopGate {
   }
 
   /**
-   * Two regions both hold grants only if one was for a dead node that has revived. A permit that
-   * has passed its last check goes first, then one whose scheduler is stopping it as exempt, then
-   * the older.
+   * Grants conflict only if one was for a dead node that has revived. A permit that has passed its
+   * last check goes first, then one whose scheduler is stopping it as exempt, then the older.
    */
   private static boolean hasPrecedence(Permit permit, Permit other) {
     if (!permit.needsLastCheck()
@@ -161,18 +179,12 @@ final class StopGate {
         });
   }
 
-  /**
-   * Blocks while every write would have to wait for a degraded peer. A permit can skip the earlier
-   * states, as a replacement or while its node hangs, so this applies until a last check passes.
-   */
+  /** Blocks while every write would have to wait for a degraded peer. */
   void checkDegradedPeers(
       MetadataImage image,
       Permit permit,
       PlacementIndex.NodeGroups nodeGroups,
       BlockerList blockers) {
-    if (hasPassedGate(permit)) {
-      return;
-    }
     nodeGroups
         .groupsByPeerId()
         .forEach((peerId, groups) -> {
