@@ -67,4 +67,5 @@ class FaultProxy:
                 self.forwarding_event.wait()
                 target.sendall(data)
             self.forwarding_event.wait()
-            target.shutdown(socket.SHUT_RDWR)
+            # A full shutdown would reset a peer that still sends, and drop its unread responses.
+            target.shutdown(socket.SHUT_WR)

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.stretchlog.kafka.network.ConnectionSet;
 import io.stretchlog.metadata.NewTopic;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -79,11 +80,14 @@ class OrderlyCloseTest {
   }
 
   @Test
-  void clientThatNeverClosesLosesItsSocket() {
+  void clientThatNeverClosesLosesItsSocketAfterTheLeaseOfItsPin() {
+    long startNanos = System.nanoTime();
     redirectClient();
     waitUntilConnectionIsReleased();
 
     await().atMost(TestBroker.TIMEOUT).until(this::failsToWrite);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(10));
   }
 
   private boolean failsToWrite() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.stretchlog.health.NodeStatus.Reason;
+import io.stretchlog.kafka.network.ConnectionSet;
 import io.stretchlog.kafka.pinning.BrokerPins;
 import io.stretchlog.kafka.pinning.proto.PinUpdate;
 import io.stretchlog.metadata.NewTopic;
@@ -142,6 +143,24 @@ class ProducerPinTest {
         .isEqualTo(PinUpdate.Mode.DISCONNECTING);
     otherClient.close();
     broker.waitUntil(() -> broker.pins.publishedMode == PinUpdate.Mode.HANDING_OVER);
+  }
+
+  /** The end of the output can be delayed, and the client sends batches until it arrives. */
+  @Test
+  void handoverAndKeyWaitUntilTheFencedProducerHasClosedItsSocket() throws Exception {
+    assertThat(produceBatch()).isEqualTo(Errors.NONE);
+    otherClient.close();
+    broker.runOnLoop(() -> broker.health.setDegraded(Reason.SLOW_DISK, 1));
+    broker.waitUntil(() -> broker.service.getListener().getStats().connectionCount() == 0);
+
+    // This round trip through all loops follows their release of the connections.
+    assertThat(broker.testAnyLoop(ConnectionSet::hasLingeringProducers)).isTrue();
+    assertThat(broker.callOnLoop(() -> broker.pins.publishedMode))
+        .isEqualTo(PinUpdate.Mode.DISCONNECTING);
+    assertThat(broker.callOnLoop(broker.pins.announcedKeys::size)).isOne();
+    producer.close();
+    broker.waitUntil(() -> broker.pins.publishedMode == PinUpdate.Mode.HANDING_OVER);
+    broker.waitUntil(broker.pins.announcedKeys::isEmpty);
   }
 
   @Test

@@ -10,8 +10,14 @@ import org.jspecify.annotations.Nullable;
 public interface Connection {
   /** State that a handler keeps per connection. */
   interface Attachment {
-    /** The connection has closed. */
+    /** The connection starts no further request. Its client may not have noticed that yet. */
     default void onClose() {}
+
+    /**
+     * Follows {@link #onClose} when the socket has closed, so that the client cannot send on it any
+     * more. Only called on the connection's own loop, and not for a relayed connection.
+     */
+    default void onSocketClose() {}
 
     /** Unlike {@link Map#computeIfAbsent}, it lets {@code factory} create other attachments. */
     static <T extends Attachment> T getOrCreate(

@@ -9,8 +9,11 @@ import java.util.concurrent.TimeUnit;
  * The ways to end a client's channel. Each acts in a later task, because the codec may be running.
  */
 final class ChannelClosing {
-  /** How long a client may keep the socket of a connection whose output has ended. */
-  private static final int LINGER_SECONDS = 5;
+  /**
+   * How long a client may keep the socket of a connection whose output has ended. The reset at its
+   * end drops unread responses, so it must not precede the expiry of the pins' lease.
+   */
+  private static final int LINGER_SECONDS = 10;
 
   private ChannelClosing() {}
 

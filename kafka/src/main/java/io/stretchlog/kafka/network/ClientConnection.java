@@ -536,6 +536,7 @@ final class ClientConnection implements Connection {
     waitingFrames.clear();
     activeRequests.clear();
     attachments.values().forEach(Attachment::onClose);
+    channel.closeFuture().addListener(_ -> attachments.values().forEach(Attachment::onSocketClose));
     connections.removeConnection(this);
   }
 

@@ -53,7 +53,7 @@ final class ConnectionPin implements Connection.Attachment {
   }
 
   @Override
-  public void onClose() {
+  public void onSocketClose() {
     isClosed = true;
     withdrawSubstituteKeys();
     if (withdrawal != null) {

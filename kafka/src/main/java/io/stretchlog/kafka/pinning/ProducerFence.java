@@ -92,7 +92,7 @@ public final class ProducerFence {
     }
 
     @Override
-    public void onClose() {
+    public void onSocketClose() {
       members.remove(this);
       closeListeners.forEach(Runnable::run);
     }
