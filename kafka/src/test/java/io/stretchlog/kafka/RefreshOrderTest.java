@@ -9,10 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AutoClose;
@@ -40,8 +40,8 @@ class RefreshOrderTest {
         do {
           results.add(producer.send(new ProducerRecord<>("t", 0, null, "" + results.size())));
           Thread.sleep(2);
-        } while (broker.callOnLoop(
-            () -> broker.partitions.heldAppends.size() < 2 && getFailedBatchCount() == 0));
+        } while (broker.callOnLoop(() -> broker.partitions.heldAppends.size() < 2)
+            && !isThrottled(producer));
         // Later batches join the pipeline while the first ones are unanswered.
         for (int i = 0; i < 10; i++) {
           results.add(producer.send(new ProducerRecord<>("t", 0, null, "" + results.size())));
@@ -51,7 +51,7 @@ class RefreshOrderTest {
           commitHeldAppends();
           broker.health.setDegraded(Reason.UNRESPONSIVE, 2);
         });
-      } while (broker.callOnLoop(this::getFailedBatchCount) == 0);
+      } while (!isThrottled(producer));
       broker.runOnLoop(() -> {
         broker.partitions.holdsAppends = false;
         commitHeldAppends();
@@ -67,16 +67,21 @@ class RefreshOrderTest {
   }
 
   @Test
-  void javaProducerRetriesOneStoredBatchWhileItsSuccessorsAreAcknowledged() throws Exception {
+  void equalBatchesOfAJavaProducerAreEachStoredBeforeItsDisconnection() throws Exception {
     try (RawClient client = broker.connect()) {
       client.identifyAsJavaClient();
       failSecondBroker();
+      var batches = List.of(createBatch(1), createSuccessor(), createBatch(1));
+      broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
+      batches.forEach(batch ->
+          client.sendRequest(RawClient.createProduce("t", 0, batch), RawClient.PRODUCE_VERSION));
+      broker.waitUntil(() -> broker.partitions.heldAppends.size() == batches.size());
+      broker.runOnLoop(this::commitHeldAppends);
 
-      assertThat(client.produceBatch("t", 0, createBatch(1)).errorCode())
-          .isEqualTo(Errors.NETWORK_EXCEPTION.code());
-      assertThat(client.produceBatch("t", 0, createSuccessor()).baseOffset()).isOne();
-      assertThat(client.produceBatch("t", 0, createBatch(1)).baseOffset()).isZero();
-      assertThat(client.produceBatch("t", 0, createBatch(1)).baseOffset()).isEqualTo(2);
+      for (int offset = 0; offset < batches.size(); offset++) {
+        assertThat(client.receiveProduceResult().baseOffset()).isEqualTo(offset);
+      }
+      assertThat(client.isClosedByBroker()).isTrue();
     }
   }
 
@@ -104,8 +109,10 @@ class RefreshOrderTest {
     return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(2, new byte[1]));
   }
 
-  private long getFailedBatchCount() {
-    return broker.service.getStats().produce().failedBatchCount();
+  private static boolean isThrottled(Producer<?, ?> producer) {
+    return producer.metrics().values().stream()
+        .filter(metric -> metric.metricName().name().equals("produce-throttle-time-max"))
+        .anyMatch(metric -> (double) metric.metricValue() > 0);
   }
 
   private void commitHeldAppends() {

@@ -20,6 +20,10 @@ public final class ClientRecords {
   final ExpiringEntries<Boolean> reservations =
       new ExpiringEntries<>(ProducerRebootstrap.STEP_TIMEOUT_MILLIS);
 
+  /** The producers that {@link MetadataRefreshTrigger} has recently disconnected. */
+  final ExpiringEntries<Boolean> disconnections =
+      new ExpiringEntries<>(ProducerRebootstrap.STEP_TIMEOUT_MILLIS);
+
   final ExpiringEntries<PendingProducer> pendingProducers =
       new ExpiringEntries<>(ProducerRebootstrap.STEP_TIMEOUT_MILLIS);
 

@@ -6,10 +6,7 @@ import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.records.BatchHeader;
-import io.stretchlog.storage.api.StoredBatch;
 import io.stretchlog.transport.EventLoop;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -17,12 +14,10 @@ import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.utils.internals.Crc32C;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the clients of this broker refresh their metadata after another broker has failed, by
- * answering one request with an error. The protocol has no other way to ask for that.
+ * answering one request with an error, or by a disconnection. The protocol has no other way.
  */
 public final class MetadataRefreshTrigger {
   /** The client may ask any broker, so all must have noticed the failure. */
@@ -41,20 +36,8 @@ public final class MetadataRefreshTrigger {
    */
   private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** The CRC covers only the records, because LogAppendTime changes the header of each attempt. */
-  private record BatchKey(long groupId, long baseTimestamp, long recordsCrc) {
-    static BatchKey of(long groupId, byte[] batch) {
-      return new BatchKey(
-          groupId,
-          BatchHeader.getBaseTimestamp(batch),
-          Crc32C.compute(batch, StoredBatch.HEADER_BYTES, batch.length - StoredBatch.HEADER_BYTES));
-    }
-  }
-
   private static final class State implements Connection.Attachment {
-    /** At most one for each failure of a broker. */
-    final Map<BatchKey, Long> withheldOffsets = new HashMap<>();
-
+    boolean hasReorderableBatch;
     long failureNanos;
     long silenceNanos;
     int remainingRefusalCount;
@@ -94,24 +77,21 @@ public final class MetadataRefreshTrigger {
 
   /**
    * The alternative to {@link #shouldRefuseBatch} for a client that retries refused batches out of
-   * order. Returns whether a stored batch must be answered with NETWORK_EXCEPTION, which causes a
-   * refresh too, and leaves the outcome open.
+   * order. Returns whether the connection must be closed once its pipeline is empty.
    */
-  public boolean shouldWithholdOffset(
-      Connection connection, long groupId, byte[] batch, long baseOffset) {
-    State state = getState(connection);
-    if (failedBrokers.isFailoverDeferred(connection) || !isRefusalDue(state, HANDOVER_NANOS)) {
+  public boolean shouldDisconnect(KafkaRequest request) {
+    State state = getState(request.getConnection());
+    if (!state.hasReorderableBatch && rebootstrap.wasDisconnected(request)) {
+      // The client has refreshed its metadata before it sent this connection's first batch.
+      state.remainingRefusalCount = 0;
+    }
+    state.hasReorderableBatch = true;
+    if (failedBrokers.isFailoverDeferred(request.getConnection())
+        || !isRefusalDue(state, HANDOVER_NANOS)) {
       return false;
     }
-    countRefusal(state);
-    state.withheldOffsets.put(BatchKey.of(groupId, batch), baseOffset);
+    rebootstrap.recordDisconnection(request);
     return true;
-  }
-
-  /** Returns the withheld offset if {@code batch} is the retry of such a batch, otherwise null. */
-  public @Nullable Long removeWithheldOffset(Connection connection, long groupId, byte[] batch) {
-    Map<BatchKey, Long> offsets = getState(connection).withheldOffsets;
-    return offsets.isEmpty() ? null : offsets.remove(BatchKey.of(groupId, batch));
   }
 
   /**

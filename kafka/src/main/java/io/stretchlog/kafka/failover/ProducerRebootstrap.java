@@ -68,6 +68,7 @@ final class ProducerRebootstrap {
   private final int nodeId;
   private final MisroutedMetadataRecovery recovery;
   private final ExpiringEntries<PendingProducer> pendingProducers;
+  private final ExpiringEntries<Boolean> disconnections;
 
   ProducerRebootstrap(
       EventLoop loop,
@@ -81,6 +82,7 @@ final class ProducerRebootstrap {
     this.nodeId = nodeId;
     this.recovery = new MisroutedMetadataRecovery(loop, records.listings);
     this.pendingProducers = records.pendingProducers;
+    this.disconnections = records.disconnections;
   }
 
   private static State getState(Connection connection) {
@@ -94,10 +96,29 @@ final class ProducerRebootstrap {
 
   /** Returns whether the next Metadata request of {@code connection} starts the steps. */
   boolean isDue(Connection connection) {
+    return BootstrapConnections.hasProduced(connection)
+        && failedBrokers.hasFailedSince(connection.getOpenNanos())
+        && hasUnhandledFailure(connection);
+  }
+
+  /** Lets the client's next connection start the steps instead of that of {@code request}. */
+  void recordDisconnection(KafkaRequest request) {
+    disconnections.addValue(loop, ClientKey.of(request), true);
+  }
+
+  boolean wasDisconnected(KafkaRequest request) {
+    return disconnections.hasValues(ClientKey.of(request));
+  }
+
+  private boolean isDueAfterDisconnection(KafkaRequest request) {
+    return !BootstrapConnections.hasProduced(request.getConnection())
+        && wasDisconnected(request)
+        && hasUnhandledFailure(request.getConnection());
+  }
+
+  private boolean hasUnhandledFailure(Connection connection) {
     State state = getState(connection);
     return state.role == Role.GATEWAY
-        && BootstrapConnections.hasProduced(connection)
-        && failedBrokers.hasFailedSince(connection.getOpenNanos())
         && state.handledFailureNanos != failedBrokers.getLastFailureNanos()
         && (!failedBrokers.listSilentNodeIds().isEmpty()
             || (state.isIdempotent && !failedBrokers.listLossyNodeIds().isEmpty()));
@@ -136,7 +157,8 @@ final class ProducerRebootstrap {
       bootstrapConnections.releaseConnection(connection);
     } else if (failedBrokers.isEmpty() || response.brokers().find(nodeId) == null) {
       return;
-    } else if (isDue(connection) && !failedBrokers.isFailoverDeferred(connection)) {
+    } else if ((isDue(connection) || isDueAfterDisconnection(request))
+        && !failedBrokers.isFailoverDeferred(connection)) {
       state.handledFailureNanos = failedBrokers.getLastFailureNanos();
       bootstrapConnections.reserveConnections(request);
       int temporaryId = MIN_TEMPORARY_ID + loop.getRandom().nextInt(TEMPORARY_ID_COUNT);

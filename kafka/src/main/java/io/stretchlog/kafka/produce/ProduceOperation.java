@@ -170,10 +170,6 @@ final class ProduceOperation {
     ProducedBatch batch =
         new ProducedBatch(
             context, this, groupId, bytes, attempt, route.usesLogAppendTime(), result);
-    Long withheldOffset =
-        isRetriedOutOfOrder
-            ? context.refreshTrigger().removeWithheldOffset(request.getConnection(), groupId, bytes)
-            : null;
     if (isRefused) {
       batch.onComplete(PartitionError.UNKNOWN_PARTITION, PartitionClient.UNKNOWN);
     } else if (context.view().mayHaveDeletedQuorum(groupId)) {
@@ -182,11 +178,7 @@ final class ProduceOperation {
       if (needsRetryOrder) {
         request.getConnection().closeWhenIdle();
       }
-    } else if (withheldOffset != null) {
-      batch.onComplete(PartitionError.NONE, withheldOffset);
     } else {
-      // After its refresh, the client retries at the gateway.
-      batch.setMayWithholdOffset(isRetriedOutOfOrder && isGateway);
       batch.setRedirectsOnFailure(isForwardedFirstBatch);
       BatchHeader.setResumable(bytes, attempt.isResumable());
       if (body.transactionalId() == null) {
@@ -285,17 +277,18 @@ final class ProduceOperation {
     if (lastError == Errors.NONE) {
       context.counters().latencyObserver.accept(context.loop().nanoTime() - startNanos);
     }
-    if (hasReorderableBatch && context.view().shouldRedirect(request)) {
-      if (ClientSoftware.isJavaClient(request.getConnection())) {
+    if (hasReorderableBatch && ClientSoftware.isJavaClient(request.getConnection())) {
+      if (context.view().shouldRedirect(request)
+          || context.refreshTrigger().shouldDisconnect(request)) {
         raiseThrottleTime(ProducerHandover.THROTTLE_MILLIS);
         handover.closeAfterResponse(request, requestIndex);
-      } else if (isRedirected) {
-        // After a refusal, librdkafka would write to the new gateway with batches still in flight
-        // here. After a disconnection, it resends all of them in order.
-        request.getConnection().closeWhenIdle();
-        request.completeWithoutResponse();
-        return;
       }
+    } else if (hasReorderableBatch && isRedirected && context.view().shouldRedirect(request)) {
+      // After a refusal, librdkafka would write to the new gateway with batches still in flight
+      // here. After a disconnection, it resends all of them in order.
+      request.getConnection().closeWhenIdle();
+      request.completeWithoutResponse();
+      return;
     }
     if (hasRenumberedRetry) {
       // KafkaJS retries the whole request if its first error is retriable.

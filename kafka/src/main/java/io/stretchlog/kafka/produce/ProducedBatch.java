@@ -29,7 +29,6 @@ final class ProducedBatch implements AppendCallback {
   private final Attempt attempt;
   private final boolean usesLogAppendTime;
   private final PartitionProduceResponse result;
-  private boolean mayWithholdOffset;
   private boolean redirectsOnFailure;
   private Errors successCode = Errors.NONE;
 
@@ -49,11 +48,6 @@ final class ProducedBatch implements AppendCallback {
     this.attempt = attempt;
     this.usesLogAppendTime = usesLogAppendTime;
     this.result = result;
-  }
-
-  /** Lets a success be answered with an error that makes the client refresh its metadata. */
-  void setMayWithholdOffset(boolean mayWithholdOffset) {
-    this.mayWithholdOffset = mayWithholdOffset;
   }
 
   /** Makes a refusal send the client to the partition's gateway. */
@@ -158,12 +152,6 @@ final class ProducedBatch implements AppendCallback {
       }
       boolean isRedirect = redirectsOnFailure && code == Errors.NOT_ENOUGH_REPLICAS;
       operation.failBatch(result, isRedirect ? Errors.NOT_LEADER_OR_FOLLOWER : code);
-      finishBatch();
-    } else if (mayWithholdOffset
-        && context
-            .refreshTrigger()
-            .shouldWithholdOffset(request.getConnection(), groupId, bytes, baseOffset)) {
-      operation.failBatch(result, Errors.NETWORK_EXCEPTION);
       finishBatch();
     } else {
       acknowledge(baseOffset);
