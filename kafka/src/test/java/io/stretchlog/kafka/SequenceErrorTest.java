@@ -150,6 +150,16 @@ class SequenceErrorTest {
   }
 
   @Test
+  void noRecordOfAnOldRetryGetsAnOffsetInLibrdkafka() {
+    var retry = sendBatch(client, "t", 0);
+    broker.runOnLoop(() -> retry.callback().onComplete(PartitionError.DUPLICATE_SEQUENCE, -1));
+
+    var result = client.receiveProduceResult();
+    assertThat(Errors.forCode(result.errorCode())).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+    assertThat(result.baseOffset() + Integer.MAX_VALUE).isNegative();
+  }
+
+  @Test
   void lateOutcomeInAResumedEpochAcknowledgesNoEarlierBatch() {
     client.sendRequest(
         RawClient.createProduce("t", 0, createBatch(8, "value")).setTimeoutMs(600_000),

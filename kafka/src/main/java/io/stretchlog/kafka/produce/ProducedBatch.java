@@ -21,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition's part of a Produce request: turns the append's outcome into its result. */
 final class ProducedBatch implements AppendCallback {
+  /**
+   * The base offset of a stored batch whose offset is unknown. Only the Java client treats -1 as
+   * such; librdkafka adds each record's index, and would report the offsets of other records.
+   */
+  private static final long UNKNOWN_BASE_OFFSET = -(1L << 40);
+
   private final ProduceContext context;
   private final ProduceOperation operation;
   private final KafkaRequest request;
@@ -152,6 +158,10 @@ final class ProducedBatch implements AppendCallback {
       }
       boolean isRedirect = redirectsOnFailure && code == Errors.NOT_ENOUGH_REPLICAS;
       operation.failBatch(result, isRedirect ? Errors.NOT_LEADER_OR_FOLLOWER : code);
+      if (code == Errors.DUPLICATE_SEQUENCE_NUMBER
+          && !ClientSoftware.isJavaClient(request.getConnection())) {
+        result.setBaseOffset(UNKNOWN_BASE_OFFSET);
+      }
       finishBatch();
     } else {
       acknowledge(baseOffset);
