@@ -3,8 +3,10 @@ package io.stretchlog.bench.check;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
@@ -101,6 +103,8 @@ public final class LogChecker {
   private BitSet checkAcks(String name, PartitionLog log, BitSet supersededCopies, AckDigest acks) {
     BitSet acknowledged = new BitSet();
     AckDigest stored = AckDigest.EMPTY;
+    Set<Long> idsWithoutOffset = new HashSet<>(acks.idsWithoutOffset());
+    int storedWithoutOffsetCount = 0;
     for (int index = 0; index < log.getSize(); index++) {
       long id = log.getId(index);
       if (supersededCopies.get(index)) {
@@ -108,14 +112,18 @@ public final class LogChecker {
       }
       if (hasUnknownOutcome.test(id)) {
         findings.addStoredUnknownId(id);
+      } else if (!idsWithoutOffset.isEmpty() && idsWithoutOffset.remove(id)) {
+        acknowledged.set(index);
+        storedWithoutOffsetCount++;
       } else {
         acknowledged.set(index);
         stored = stored.plus(AckDigest.ofAck(log.getOffset(index), id));
       }
     }
-    String detail = name + " acknowledged=" + acks.count() + " stored=" + stored.count();
-    findings.addViolation(Violation.ACKNOWLEDGED_MISSING, acks.count() - stored.count(), detail);
-    findings.addViolation(Violation.UNEXPECTED_RECORD, stored.count() - acks.count(), detail);
+    long storedCount = stored.count() + storedWithoutOffsetCount;
+    String detail = name + " acknowledged=" + acks.count() + " stored=" + storedCount;
+    findings.addViolation(Violation.ACKNOWLEDGED_MISSING, acks.count() - storedCount, detail);
+    findings.addViolation(Violation.UNEXPECTED_RECORD, storedCount - acks.count(), detail);
     if (stored.digest() != acks.digest()) {
       findings.addViolation(Violation.ACK_DIGEST_MISMATCH, 1, detail);
     }

@@ -185,15 +185,15 @@ final class ProducerTask {
     synchronized (this) {
       if (isSealed) {
         return;
-      } else if (metadata.hasOffset()) {
-        unknownSequences.clear(Payload.getSequence(send.id()));
-        context
-            .acks()
-            .merge(
-                context.topology().getPartitionIndex(metadata.topic(), metadata.partition()),
-                AckDigest.ofAck(metadata.offset(), send.id()),
-                AckDigest::plus);
-      } else {
+      }
+      unknownSequences.clear(Payload.getSequence(send.id()));
+      context
+          .acks()
+          .merge(
+              context.topology().getPartitionIndex(metadata.topic(), metadata.partition()),
+              AckDigest.ofAck(metadata.offset(), send.id()),
+              AckDigest::plus);
+      if (metadata.offset() < 0) {
         metrics.getCounter(Metrics.ACKS_WITHOUT_OFFSET).increment();
       }
     }

@@ -7,7 +7,6 @@ import io.stretchlog.bench.check.IsolationWindow;
 import io.stretchlog.bench.check.LogChecker;
 import io.stretchlog.bench.check.SendProgress;
 import io.stretchlog.bench.check.Violation;
-import io.stretchlog.bench.load.Metrics;
 import io.stretchlog.bench.load.ShardOutput;
 import io.stretchlog.bench.workload.Key;
 import io.stretchlog.bench.workload.Topology;
@@ -110,10 +109,6 @@ public record CheckReport(
     }
     if (findings.getTotal("acknowledged") == 0) {
       reasons.add("no acknowledged message was checked");
-    }
-    if (outputs.stream()
-        .anyMatch(output -> output.counters().containsKey(Metrics.ACKS_WITHOUT_OFFSET))) {
-      reasons.add("some acknowledgements had no offset, so their durability was not checked");
     }
     return reasons;
   }

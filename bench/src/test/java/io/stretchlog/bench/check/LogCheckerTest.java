@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,7 @@ class LogCheckerTest {
 
   private int offsetGapIndex = Integer.MAX_VALUE;
   private int firstConsumedOffset;
+  private LongUnaryOperator offsetReporter = offset -> offset;
 
   @Test
   void acceptsValidHistory() {
@@ -47,6 +49,16 @@ class LogCheckerTest {
   @ValueSource(ints = {0, 40, 99})
   void reportsLostRecord(int index) {
     stored.remove(index);
+    assertThat(findViolations()).contains(Violation.ACKNOWLEDGED_MISSING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, -1001})
+  void requiresARecordThatWasAcknowledgedWithoutAnOffset(long unknownOffset) {
+    offsetReporter = offset -> offset == 99 ? unknownOffset : offset;
+    assertThat(findViolations()).isEmpty();
+
+    stored.removeLast();
     assertThat(findViolations()).contains(Violation.ACKNOWLEDGED_MISSING);
   }
 
@@ -158,7 +170,8 @@ class LogCheckerTest {
   private Set<Violation> findViolations() {
     AckDigest acks =
         IntStream.range(0, acknowledged.size())
-            .mapToObj(offset -> AckDigest.ofAck(offset, acknowledged.get(offset)))
+            .mapToObj(offset ->
+                AckDigest.ofAck(offsetReporter.applyAsLong(offset), acknowledged.get(offset)))
             .reduce(AckDigest.EMPTY, AckDigest::plus);
     PartitionLog log = new PartitionLog();
     for (int index = 0; index < stored.size(); index++) {
