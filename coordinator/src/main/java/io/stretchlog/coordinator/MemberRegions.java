@@ -72,6 +72,8 @@ final class MemberRegions {
   /** The last join of each present classic member, which is stored only when a rebalance ends. */
   private final Map<MemberKey, Supplier<TopicSubscription>> joinedSubscriptions = new HashMap<>();
 
+  private final EvictedMembers evictedMembers = new EvictedMembers();
+
   private int evictedCount;
 
   MemberRegions(
@@ -107,6 +109,10 @@ final class MemberRegions {
     String region = call.getGatewayRegion();
     String clientRegion = call.getRequest().getClientRegion();
     MemberRecord known = findPresentMember(key);
+    MemberKey replaced = known == null ? evictedMembers.findMember(key, clientRegion) : null;
+    if (replaced != null) {
+      recordDeparture(groupId, replaced.memberId());
+    }
     MemberRecord record =
         (known == null ? createRecord(key, MemberState.MEMBER_STATE_PRESENT) : known.toBuilder())
             .setRegion(region)
@@ -129,6 +135,22 @@ final class MemberRegions {
               .setTransactionalId(transactionalId)
               .setTransactionNumber(number)
               .build());
+    }
+  }
+
+  /**
+   * Records a TxnOffsetCommit without a member id, whose producer no eviction could fence. Throws
+   * UNKNOWN_MEMBER_ID if it may belong to a member that was evicted before the first such request.
+   */
+  void admitAnonymousProducer(String groupId, String clientRegion) {
+    for (MemberRecord member : listPresentMembers(groupId)) {
+      if (!member.getHasAnonymousProducer()) {
+        putMember(member.toBuilder().setHasAnonymousProducer(true).build());
+      }
+    }
+    if (evictedMembers.findMember(new MemberKey(groupId, ""), clientRegion) != null) {
+      throw Errors.UNKNOWN_MEMBER_ID.exception(
+          "an evicted member of region " + clientRegion + " has not rejoined");
     }
   }
 
@@ -275,7 +297,9 @@ final class MemberRegions {
   private boolean isEvictionSafe(String groupId) {
     return (!storedMembers.isStreamsGroup(groupId) || commitsOnlyInTransactions(groupId))
         && !storedMembers.isConnectGroup(groupId)
-        && !maySkipRecordsInRebalance(groupId);
+        && listPresentMembers(groupId).stream()
+            .noneMatch(member ->
+                member.getMaySkipRecordsInRebalance() || member.getHasAnonymousProducer());
   }
 
   private boolean commitsOnlyInTransactions(String groupId) {
@@ -314,8 +338,20 @@ final class MemberRegions {
 
   private void evictFencedMembers(String groupId, List<String> memberIds, String reason) {
     LOG.info("Evicting {} members of group {}: {}", memberIds.size(), groupId, reason);
+    List<MemberRecord> departures =
+        memberIds.stream()
+            .map(memberId -> findPresentMember(new MemberKey(groupId, memberId)))
+            .filter(Objects::nonNull)
+            .map(member ->
+                createRecord(MemberKey.of(member), MemberState.MEMBER_STATE_DEPARTED)
+                    .setEvictedRegion(
+                        member.getClientRegion().isEmpty()
+                            ? member.getRegion()
+                            : member.getClientRegion())
+                    .build())
+            .toList();
     evictedCount += removeFromGroup(groupId, memberIds, reason);
-    memberIds.forEach(memberId -> recordDeparture(groupId, memberId));
+    departures.forEach(this::putMember);
   }
 
   /**
@@ -428,6 +464,7 @@ final class MemberRegions {
       members.put(key, record);
     }
     disconnectedMembers.remove(key);
+    evictedMembers.putMember(key, record.getEvictedRegion());
     if (isPresent(record)) {
       regions.addRegion(record.getRegion());
     } else {

@@ -55,6 +55,11 @@ final class TransactionalOffsets {
       call.respondWithStatus(ShardStatus.SHARD_STATUS_CONNECTION_SUPERSEDED);
       return;
     }
+    if (request.memberId().isEmpty()) {
+      runtime
+          .getMemberRegions()
+          .admitAnonymousProducer(request.groupId(), forwarded.getClientRegion());
+    }
     List<OffsetsRecord> records =
         createPendingRecords(
             runtime.getPendingOffsets(),

@@ -231,6 +231,35 @@ class TransactionalOffsetsTest {
     assertThat(producer.copyTo(1).addGroup(GROUP_ID)).isEqualTo(expectedError);
   }
 
+  @Test
+  void groupWhoseProducerNamesNoMemberIsNotEvicted() {
+    List<TestMember> members = startMembers("range");
+    TestProducer producer = TestProducer.start(cluster, Version.V1, 0, ID);
+    producer.sendOffset(GROUP_ID, 10);
+    producer.commit();
+    reloadShard();
+
+    assertThat(measureTakeoverMillis(members)).isGreaterThan(42_000);
+  }
+
+  @Test
+  void firstOffsetWithoutAMemberIsRefusedUntilItsRegionsEvictedMemberHasRejoined() {
+    List<TestMember> members = startMembers("range");
+    TestProducer producer = TestProducer.start(cluster, Version.V1, 2, ID);
+    assertThat(measureTakeoverMillis(members)).isLessThan(4_000);
+    members.getLast().stop();
+    cluster.network.heal();
+    cluster.scheduler.runForMillis(10_000);
+    reloadShard();
+
+    assertThat(producer.addGroup(GROUP_ID)).isEqualTo(Errors.NONE);
+    assertThat(producer.commitOffset(GROUP_ID, 10)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+
+    TestMember rejoined = TestMember.start(cluster, Protocol.CLASSIC, 2, GROUP_ID);
+    cluster.awaitBalance(List.of(members.getFirst(), rejoined), 30_000);
+    assertThat(producer.commitOffset(GROUP_ID, 10)).isEqualTo(Errors.NONE);
+  }
+
   private void reloadShard() {
     cluster.scheduler.runForMillis(200);
     int leaderIndex = cluster.getBroker(0).groups().getLeaderNodeId(cluster.getRaftGroupId(0)) - 1;
