@@ -130,11 +130,7 @@ final class MemberRegions {
   void recordTransaction(MemberKey key, String transactionalId, long number) {
     MemberRecord known = findPresentMember(key);
     if (known != null) {
-      putMember(
-          known.toBuilder()
-              .setTransactionalId(transactionalId)
-              .setTransactionNumber(number)
-              .build());
+      putMember(MemberFencer.addProducer(known, transactionalId, number));
     }
   }
 

@@ -232,6 +232,23 @@ class TransactionalOffsetsTest {
   }
 
   @Test
+  void evictionAbortsTheTransactionOfAnEarlierProducerOfTheMember() {
+    List<TestMember> members = startMembers("range");
+    TestProducer earlier = TestProducer.start(cluster, Version.V2, 2, "earlier");
+    TestProducer later = TestProducer.start(cluster, Version.V2, 2, "later");
+    for (TestProducer producer : List.of(earlier, later)) {
+      producer.sendOffset(members.getLast(), 10);
+      producer.commit();
+    }
+    earlier.beginWithPartitions(0);
+    reloadShard();
+
+    assertThat(measureTakeoverMillis(members)).isLessThan(4_000);
+
+    assertThat(earlier.copyTo(1).endTransaction(true)).isEqualTo(Errors.PRODUCER_FENCED);
+  }
+
+  @Test
   void groupWhoseProducerNamesNoMemberIsNotEvicted() {
     List<TestMember> members = startMembers("range");
     TestProducer producer = TestProducer.start(cluster, Version.V1, 0, ID);
