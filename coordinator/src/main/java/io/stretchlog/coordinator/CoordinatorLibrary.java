@@ -10,11 +10,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.coordinator.group.ConsumerGroupMigrationPolicy;
 import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
@@ -34,6 +37,7 @@ final class CoordinatorLibrary {
   static final int MAX_OFFSET_METADATA_LENGTH = 4096;
   private static final long RETENTION_CHECK_INTERVAL_MS = 60_000;
 
+  private final AbstractConfig properties;
   private final GroupCoordinatorConfig config;
   private final GroupConfigManager groupConfigs;
   private final Time time;
@@ -53,8 +57,9 @@ final class CoordinatorLibrary {
       @Nullable Authorizer authorizer) {
     this.worker = worker;
     int heartbeatIntervalMs = tuning.get(Settings.GROUPS_CONSUMER_HEARTBEAT_INTERVAL_MS);
-    config =
-        GroupCoordinatorConfig.fromProps(
+    properties =
+        new AbstractConfig(
+            GroupCoordinatorConfig.CONFIG_DEF,
             Map.of(
                 GroupCoordinatorConfig.CONSUMER_GROUP_HEARTBEAT_INTERVAL_MS_CONFIG,
                 heartbeatIntervalMs,
@@ -75,7 +80,9 @@ final class CoordinatorLibrary {
                 GroupCoordinatorConfig.GROUP_MAX_SIZE_CONFIG,
                 MAX_GROUP_SIZE,
                 GroupCoordinatorConfig.CONSUMER_GROUP_MAX_SIZE_CONFIG,
-                MAX_GROUP_SIZE));
+                MAX_GROUP_SIZE),
+            /* doLog= */ false);
+    config = new GroupCoordinatorConfig(properties);
     groupConfigs = new GroupConfigManager(config, ShareGroupConfig.fromProps(Map.of()));
     this.clock = clock;
     time = new LoopTime(loop, clock, new AtomicLong());
@@ -87,10 +94,24 @@ final class CoordinatorLibrary {
   /**
    * Returns an empty shard. Its snapshot registry never takes a snapshot: reads see the latest
    * state and wait for it to commit, and a failed write discards the shard.
+   *
+   * @param allowsDowngrade whether a group may now be converted to the classic protocol. That can
+   *     be irreversible, so an evicted member of the consumer protocol could not rejoin.
    */
-  GroupCoordinatorShard createShard(long raftGroupId, ShardTimers timers) {
+  GroupCoordinatorShard createShard(
+      long raftGroupId, ShardTimers timers, BooleanSupplier allowsDowngrade) {
+    GroupCoordinatorConfig shardConfig =
+        new GroupCoordinatorConfig(properties) {
+          @Override
+          public ConsumerGroupMigrationPolicy consumerGroupMigrationPolicy() {
+            return allowsDowngrade.getAsBoolean()
+                ? ConsumerGroupMigrationPolicy.BIDIRECTIONAL
+                : ConsumerGroupMigrationPolicy.UPGRADE;
+          }
+        };
     LogContext logContext = new LogContext("[offsets group " + raftGroupId + "] ");
-    GroupCoordinatorShard.Builder builder = new GroupCoordinatorShard.Builder(config, groupConfigs);
+    GroupCoordinatorShard.Builder builder =
+        new GroupCoordinatorShard.Builder(shardConfig, groupConfigs);
     builder.withAuthorizerPlugin(authorizer);
     return builder
         .withLogContext(logContext)

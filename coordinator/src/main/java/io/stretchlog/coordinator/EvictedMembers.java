@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 final class EvictedMembers {
   private final Map<String, Map<MemberKey, String>> regionsByGroupId = new HashMap<>();
 
+  boolean isEmpty() {
+    return regionsByGroupId.isEmpty();
+  }
+
   /** An empty {@code clientRegion} removes the member. */
   void putMember(MemberKey key, String clientRegion) {
     if (clientRegion.isEmpty()) {

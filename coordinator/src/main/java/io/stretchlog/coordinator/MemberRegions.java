@@ -53,6 +53,7 @@ final class MemberRegions {
   private final ImpairedRegions regions;
   private final RebalanceWatches watches;
   private final StoredMembers storedMembers;
+  private final EvictedMembers evictedMembers;
   private final MemberFencer fencer;
   private final Consumer<CoordinatorResult<?, CoordinatorRecord>> resultWriter;
   private final Map<MemberKey, MemberRecord> members = new LinkedHashMap<>();
@@ -72,8 +73,6 @@ final class MemberRegions {
   /** The last join of each present classic member, which is stored only when a rebalance ends. */
   private final Map<MemberKey, Supplier<TopicSubscription>> joinedSubscriptions = new HashMap<>();
 
-  private final EvictedMembers evictedMembers = new EvictedMembers();
-
   private int evictedCount;
 
   MemberRegions(
@@ -84,7 +83,9 @@ final class MemberRegions {
       ImpairedRegions regions,
       RebalanceWatches watches,
       StoredMembers storedMembers,
+      EvictedMembers evictedMembers,
       MemberFencer fencer) {
+    this.evictedMembers = evictedMembers;
     this.fencer = fencer;
     this.storedMembers = storedMembers;
     this.regions = regions;
@@ -346,6 +347,9 @@ final class MemberRegions {
                             : member.getClientRegion())
                     .build())
             .toList();
+    // Before the removal, which would otherwise convert a mixed group to the classic protocol.
+    departures.forEach(
+        record -> evictedMembers.putMember(MemberKey.of(record), record.getEvictedRegion()));
     evictedCount += removeFromGroup(groupId, memberIds, reason);
     departures.forEach(this::putMember);
   }

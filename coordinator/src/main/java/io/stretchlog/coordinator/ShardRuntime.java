@@ -102,7 +102,8 @@ final class ShardRuntime {
     writer = new ShardWriter(loop, groups, leadership, failureHandler);
     rebalanceWatches = new RebalanceWatches(loop);
     timers = new ShardTimers(loop, library.getWorker(), clock, this::writeTimerResult);
-    shard = library.createShard(leadership.raftGroupId(), timers);
+    EvictedMembers evictedMembers = new EvictedMembers();
+    shard = library.createShard(leadership.raftGroupId(), timers, evictedMembers::isEmpty);
     memberRegions =
         new MemberRegions(
             loop,
@@ -112,6 +113,7 @@ final class ShardRuntime {
             regions,
             rebalanceWatches,
             storedMembers,
+            evictedMembers,
             new MemberFencer(transactions, this::isClosed));
     offsetRenewal = new OffsetRenewal(shard, writer, clock);
     joinSizes = new JoinSizes(leadership.state().getQuotas().members());

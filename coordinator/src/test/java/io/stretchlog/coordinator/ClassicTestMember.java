@@ -31,6 +31,7 @@ final class ClassicTestMember extends TestMember {
   private final int version;
 
   boolean withholdsSync;
+  ByteBuffer assignmentUserData;
   String protocolType = "consumer";
   String protocolName = "range";
 
@@ -117,7 +118,8 @@ final class ClassicTestMember extends TestMember {
                   .setMemberId(members.get(index).memberId())
                   .setAssignment(
                       Utils.toArray(
-                          ConsumerProtocol.serializeAssignment(new Assignment(assigned)))));
+                          ConsumerProtocol.serializeAssignment(
+                              new Assignment(assigned, assignmentUserData)))));
     }
     send(request, getVersion(ApiKeys.SYNC_GROUP), this::handleSyncResponse);
   }

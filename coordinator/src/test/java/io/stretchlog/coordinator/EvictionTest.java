@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.coordinator.TestMember.Protocol;
 import io.stretchlog.health.RegionStatus;
 import io.stretchlog.transport.SimulatedNode;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -92,13 +93,17 @@ class EvictionTest {
     cluster.awaitBalance(List.of(local), 10_000);
   }
 
-  @Test
-  void evictedMemberRejoinsAGroupThatHasBecomeClassic() {
+  /** The long outage outlasts the record of the eviction. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 130_000})
+  void evictedMemberRejoinsAMixedGroupWhoseClassicAssignorHasUserData(int outageMillis) {
     TestMember consumer = cluster.startMembers(Protocol.CONSUMER, GROUP_ID, 2).getFirst();
     TestMember classic = TestMember.start(cluster, Protocol.CLASSIC, 0, GROUP_ID);
+    ((ClassicTestMember) classic).assignmentUserData = ByteBuffer.allocate(4);
     cluster.awaitBalance(List.of(consumer, classic), 15_000);
     cluster.network.isolateRegion("c");
     cluster.awaitBalance(List.of(classic), 10_000);
+    cluster.scheduler.runForMillis(outageMillis);
 
     cluster.network.heal();
 
