@@ -128,7 +128,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     pollTimer = loop.scheduleAligned(POLL_INTERVAL_MILLIS, this::pollPeers);
     metadata.addListener(host::updateTopics);
     var reporter =
-        new SilentBrokerReporter(transport, groups.getHealth(), metadata, gateway, router);
+        new SilentBrokerReporter(loop, transport, groups.getHealth(), metadata, gateway, router);
     groups.getHealth().addListener(() -> loop.execute(reporter::reportSilentBrokers));
   }
 

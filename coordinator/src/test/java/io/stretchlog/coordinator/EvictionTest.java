@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.coordinator.TestMember.Protocol;
 import io.stretchlog.health.RegionStatus;
+import io.stretchlog.transport.PeerInterest;
+import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SimulatedNode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -56,6 +58,25 @@ class EvictionTest {
     cluster.scheduler.runForMillis(10_000);
 
     assertThat(cluster.getStats(0).evictedMemberCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 0", "2500, 0", "4000, 1"})
+  void onlyASilenceOfThreeSecondsEvictsDespiteAFastSession(int pauseMillis, int expectedCount) {
+    watchBrokersFromRegionC();
+    SimulatedNode neighbor = cluster.getBroker(5).node();
+    neighbor
+        .getLoop()
+        .execute(() -> neighbor.getTransport().setInterest(Service.METADATA, 3, PeerInterest.FAST));
+    cluster.startMembers(Protocol.CLASSIC, GROUP_ID, 0, 5);
+    SimulatedNode broker = cluster.getBroker(2).node();
+
+    broker.pause();
+    cluster.scheduler.runForMillis(pauseMillis);
+    broker.resume();
+    cluster.scheduler.runForMillis(3_000);
+
+    assertThat(cluster.getStats(0).evictedMemberCount()).isEqualTo(expectedCount);
   }
 
   @ParameterizedTest
