@@ -260,6 +260,19 @@ class CommittedOffsetsTest {
   }
 
   @Test
+  void offsetWithARetentionTimeKeepsItsTopicIdAcrossALoad() {
+    TestConnection client = cluster.connect(1);
+    client.retentionMillis = 3_600_000;
+    assertThat(client.await(client.sendCommit(GROUP_ID, 42, 2))).isEqualTo(Errors.NONE);
+
+    cluster.powerOff(0);
+    cluster.deleteTopic(GroupCluster.TOPIC);
+    cluster.putTopic(GroupCluster.TOPIC, 1);
+
+    assertThat(client.fetchOffset(GROUP_ID)).isEqualTo(-1);
+  }
+
+  @Test
   void gatewayThatMissedATopicsRecreationNeitherHidesNorReplacesItsOffsets() {
     cluster.freezeMetadata(4);
     cluster.deleteTopic(GroupCluster.TOPIC);

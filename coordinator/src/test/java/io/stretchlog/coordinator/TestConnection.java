@@ -50,6 +50,7 @@ final class TestConnection implements Connection {
   private boolean requiresStableOffsets;
   int partitionIndex;
   String clientId = "test-client";
+  long retentionMillis = -1;
   InetAddress clientAddress = InetAddress.ofLiteral("127.0.0.9");
   String clientRegion;
 
@@ -190,6 +191,7 @@ final class TestConnection implements Connection {
 
   private CompletableFuture<Errors> sendCommit(
       OffsetCommitRequestData request, long offset, @Nullable String metadata, int version) {
+    request.setRetentionTimeMs(retentionMillis);
     request
         .topics()
         .add(
