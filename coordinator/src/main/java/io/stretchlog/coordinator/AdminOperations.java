@@ -1,6 +1,7 @@
 package io.stretchlog.coordinator;
 
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -10,6 +11,7 @@ import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Executes group administration requests on a shard's coordinator. */
 final class AdminOperations {
@@ -41,16 +43,29 @@ final class AdminOperations {
     List<String> groupIds = call.decodeBody(new DeleteGroupsRequestData()).groupsNames();
     var result = runtime.getShard().deleteGroups(call.getContext(), groupIds);
     runtime.write(result);
+    // A group that has only pending offsets is unknown to the library after a load.
+    Set<Short> absenceCodes = Set.of(Errors.NONE.code(), Errors.GROUP_ID_NOT_FOUND.code());
+    runtime
+        .deletePendingOffsets((key, _) -> {
+          var group = result.response().find(key.group());
+          return group != null && absenceCodes.contains(group.errorCode());
+        })
+        .forEach(groupId -> result.response().find(groupId).setErrorCode(Errors.NONE.code()));
     runtime.respondAfterConfirmation(
         call, new DeleteGroupsResponseData().setResults(result.response()));
   }
 
   static void deleteOffsets(ShardRuntime runtime, ShardCall call) {
-    var result =
-        runtime
-            .getShard()
-            .deleteOffsets(call.getContext(), call.decodeBody(new OffsetDeleteRequestData()));
+    OffsetDeleteRequestData request = call.decodeBody(new OffsetDeleteRequestData());
+    var result = runtime.getShard().deleteOffsets(call.getContext(), request);
     runtime.write(result);
+    runtime.deletePendingOffsets((key, _) -> {
+      var topic = result.response().topics().find(key.topic());
+      var partition = topic == null ? null : topic.partitions().find(key.partition());
+      return key.group().equals(request.groupId())
+          && partition != null
+          && partition.errorCode() == Errors.NONE.code();
+    });
     runtime.respondAfterConfirmation(call, result.response());
   }
 }

@@ -12,13 +12,16 @@ import io.stretchlog.replication.api.Groups;
 import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.GroupMaxSizeReachedException;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
@@ -330,7 +333,30 @@ final class ShardRuntime {
     if (!topics.isEmpty()) {
       write(shard.onTopicsDeleted(topics));
       topics.forEach(committedTopics::remove);
+      Set<Uuid> topicIds = topics.stream().map(DeletedTopic::id).collect(Collectors.toSet());
+      deletePendingOffsets((_, value) -> topicIds.contains(value.topicId()));
     }
+  }
+
+  /**
+   * Completes a deletion, for which the library has seen only the committed offsets. Returns the
+   * ids of the groups that had matching offsets.
+   */
+  Set<String> deletePendingOffsets(BiPredicate<OffsetCommitKey, OffsetCommitValue> filter) {
+    Set<String> groupIds = new HashSet<>();
+    for (PendingOffsets.Transaction transaction : pendingOffsets.listTransactions()) {
+      List<OffsetsRecord> tombstones = new ArrayList<>();
+      for (OffsetsRecord offset : pendingOffsets.listOffsets(transaction)) {
+        CoordinatorRecord decoded = RecordCodec.deserialize(offset);
+        OffsetCommitKey key = (OffsetCommitKey) decoded.key();
+        if (filter.test(key, (OffsetCommitValue) decoded.value().message())) {
+          groupIds.add(key.group());
+          tombstones.add(PendingOffsets.createTombstone(transaction, offset.getKey()));
+        }
+      }
+      writeSerialized(tombstones);
+    }
+    return groupIds;
   }
 
   /**

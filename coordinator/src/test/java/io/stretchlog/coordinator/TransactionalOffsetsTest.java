@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.coordinator.TestMember.Protocol;
 import io.stretchlog.coordinator.TestProducer.Version;
 import java.util.List;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -82,6 +87,53 @@ class TransactionalOffsetsTest {
     cluster.scheduler.runForMillis(500);
 
     assertThat(awaitStableOffset()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void markerDoesNotRestoreADeletedGroup(boolean hasCommittedOffset) {
+    if (hasCommittedOffset) {
+      reader.commit(GROUP_ID, 10);
+    }
+    assertDeletionRemovesPendingOffset(() -> {
+      DeleteGroupsResponseData response =
+          reader.call(new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP_ID)), 2);
+      assertThat(response.results().find(GROUP_ID).errorCode()).isZero();
+    });
+  }
+
+  @Test
+  void markerDoesNotRestoreADeletedOffset() {
+    reader.commit(GROUP_ID, 10);
+    var request = new OffsetDeleteRequestData().setGroupId(GROUP_ID);
+    request
+        .topics()
+        .add(
+            new OffsetDeleteRequestTopic()
+                .setName(GroupCluster.TOPIC)
+                .setPartitions(List.of(new OffsetDeleteRequestPartition())));
+    assertDeletionRemovesPendingOffset(() -> reader.call(request, 0));
+  }
+
+  @Test
+  void recreatedTopicHasNoPendingOffset() {
+    assertDeletionRemovesPendingOffset(() -> {
+      cluster.deleteTopic(GroupCluster.TOPIC);
+      cluster.putTopic(GroupCluster.TOPIC, 1);
+    });
+  }
+
+  private void assertDeletionRemovesPendingOffset(Runnable deletion) {
+    TestProducer producer = TestProducer.start(cluster, Version.V2, 2, ID);
+    producer.sendOffset(GROUP_ID, 20);
+    reloadShard();
+
+    deletion.run();
+
+    assertThat(awaitStableOffset()).isEqualTo(-1);
+    producer.commit();
+    cluster.scheduler.runForMillis(500);
+    assertThat(awaitStableOffset()).isEqualTo(-1);
   }
 
   @Test
