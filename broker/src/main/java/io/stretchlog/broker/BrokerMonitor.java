@@ -4,6 +4,8 @@ import io.stretchlog.agent.NodeRuntime;
 import io.stretchlog.coordinator.GroupService;
 import io.stretchlog.kafka.KafkaService;
 import io.stretchlog.kafka.produce.ProduceHandler;
+import io.stretchlog.metadata.MetadataImage;
+import io.stretchlog.metadata.Partition;
 import io.stretchlog.monitoring.LatencyHistogram;
 import io.stretchlog.monitoring.MetricWriter;
 import io.stretchlog.monitoring.MonitoringEndpoints;
@@ -15,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -84,16 +87,15 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
         node.getAgent().getMetadata().getImage().getVersion());
     writeClients(writer, kafka.getStats());
     writeGroups(writer, groups.getStats());
-    groups
-        .measureTransactionAges()
+    PartitionStats partitions = node.getPartitionNode().getStats();
+    measureTransactionAges(partitions)
         .forEach((topic, ageMillis) ->
             writer.addGauge(
                 "oldest_transaction_age_seconds",
-                "Age of the oldest unfinished transaction on a topic that is coordinated here.",
+                "Age of a topic's oldest unfinished transaction that is coordinated or led here.",
                 ageMillis / 1000.0,
                 "topic",
                 topic));
-    PartitionStats partitions = node.getPartitionNode().getStats();
     writePartitions(writer, partitions);
     BucketReport.writeMetrics(writer, partitions.remote());
     writeBackfill(writer, partitions.backfill(), node.getPartitionNode().getServedBytes());
@@ -245,5 +247,20 @@ final class BrokerMonitor implements MonitoringEndpoints.Source {
     }
     counters.put("backfillCompletedBytes", stats.copiedBytes() - backfillBaseBytes);
     counters.put("backfillStalledRangeCount", (long) stats.stalledRangeCount());
+  }
+
+  /** No coordinator knows an orphan, so the partitions' leaders add their open transactions. */
+  private Map<String, Long> measureTransactionAges(PartitionStats partitions) {
+    Map<String, Long> agesByTopic = new TreeMap<>(groups.measureTransactionAges());
+    MetadataImage image = node.getAgent().getMetadata().getImage();
+    partitions
+        .transactionAgesMillis()
+        .forEach((groupId, ageMillis) -> {
+          Partition partition = image.findPartition(groupId);
+          if (partition != null) {
+            agesByTopic.merge(image.getTopic(partition.topicId()).name(), ageMillis, Math::max);
+          }
+        });
+    return agesByTopic;
   }
 }

@@ -83,6 +83,10 @@ final class MaintenanceSweep {
     return evictor;
   }
 
+  TransactionMaintenance getTransactionMaintenance() {
+    return transactionMaintenance;
+  }
+
   private void runTick() {
     loop.scheduleAligned(TICK_MILLIS, this::runTick);
     if (isDiskFull.getAsBoolean() != wasDiskFull) {

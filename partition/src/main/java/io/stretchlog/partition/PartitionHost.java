@@ -187,6 +187,7 @@ public final class PartitionHost implements Partitions {
         reader.getGapReadCount(),
         client.getForwardedReadCount(),
         sweep.getCompactor().getPassCount(),
+        sweep.getTransactionMaintenance().measureAgesMillis(),
         services.backfill().getStats(),
         remoteTier == null ? RemoteStats.NONE : remoteTier.getStats());
   }

@@ -32,6 +32,9 @@ final class TransactionMaintenance {
     long nextCheckNanos;
     boolean isChecking;
 
+    /** Whether the leader has seen it in two sweeps. A cut-off follower's state is stale. */
+    boolean isOnLeader;
+
     Observation(long nowNanos) {
       firstSeenNanos = nowNanos;
       nextCheckNanos = nowNanos;
@@ -53,6 +56,19 @@ final class TransactionMaintenance {
     limiter = new TransactionIndexLimiter(groups, budget);
   }
 
+  /** Returns by group id for how long its oldest open transaction has been seen, if led here. */
+  Map<Long, Long> measureAgesMillis() {
+    Map<Long, Long> agesByGroupId = new HashMap<>();
+    previousObservations.forEach((key, observation) -> {
+      if (observation.isOnLeader) {
+        long ageMillis =
+            TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - observation.firstSeenNanos);
+        agesByGroupId.merge(key.groupId(), ageMillis, Math::max);
+      }
+    });
+    return agesByGroupId;
+  }
+
   void finishSweep() {
     limiter.finishSweep();
     previousObservations = observations;
@@ -71,8 +87,11 @@ final class TransactionMaintenance {
       TransactionKey key = new TransactionKey(groupId, transaction);
       Observation seen = previousObservations.get(key);
       observations.put(key, seen == null ? new Observation(nowNanos) : seen);
-      if (seen != null && isLeader && !seen.isChecking && nowNanos - seen.nextCheckNanos >= 0) {
-        checkTransaction(key, seen);
+      if (seen != null) {
+        seen.isOnLeader = isLeader;
+        if (isLeader && !seen.isChecking && nowNanos - seen.nextCheckNanos >= 0) {
+          checkTransaction(key, seen);
+        }
       }
     }
     limiter.updateLimit(groupId, index, isLeader, confirmedTimeMillis);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +75,26 @@ class OrphanTest {
     assertThat(listingCalls).isEmpty();
     assertThat(fenceCalls).isEmpty();
     assertThat(fixture.getLastStableOffset(2)).isZero();
+  }
+
+  @Test
+  void leaderReportsTheAgeOfATransactionThatNoCoordinatorKnows() {
+    partitions.scheduler.runForMillis(40_000);
+    assertThat(listAgesMillis())
+        .singleElement()
+        .satisfies(age -> assertThat(age).isBetween(35_000L, 41_000L));
+
+    fixture.endTransaction(PRODUCER_ID, false);
+    partitions.scheduler.runForMillis(10_000);
+
+    assertThat(listAgesMillis()).isEmpty();
+  }
+
+  private List<Long> listAgesMillis() {
+    return IntStream.rangeClosed(1, 4)
+        .mapToObj(nodeId -> partitions.getHost(nodeId).getStats().transactionAgesMillis())
+        .flatMap(ages -> ages.values().stream())
+        .toList();
   }
 
   @Test
