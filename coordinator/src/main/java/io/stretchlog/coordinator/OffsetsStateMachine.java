@@ -8,6 +8,8 @@ import io.stretchlog.coordinator.proto.MemberState;
 import io.stretchlog.coordinator.proto.OffsetsCommand;
 import io.stretchlog.coordinator.proto.OffsetsRecord;
 import io.stretchlog.coordinator.proto.OffsetsSnapshot;
+import io.stretchlog.coordinator.proto.TransactionCommand;
+import io.stretchlog.coordinator.transaction.TransactionClient;
 import io.stretchlog.coordinator.transaction.TransactionTable;
 import io.stretchlog.replication.api.StateMachine;
 import java.io.IOException;
@@ -153,6 +155,12 @@ final class OffsetsStateMachine implements StateMachine {
   @Override
   public void checkSnapshot(byte[] snapshot) throws IOException {
     OffsetsSnapshot.parseFrom(snapshot);
+  }
+
+  @Override
+  public byte[] createRecoveryCommand(long randomBits) {
+    return TransactionClient.encodeCommand(
+        TransactionCommand.newBuilder().setRecoverySeed(randomBits).build());
   }
 
   @Override

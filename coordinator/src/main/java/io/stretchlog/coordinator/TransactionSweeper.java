@@ -53,7 +53,9 @@ final class TransactionSweeper {
     Set<TransactionKey> previousKeys = pendingKeys;
     pendingKeys = new HashSet<>();
     for (TransactionalIdRecord record : table.listActiveRecords()) {
-      if (record.hasOpen()) {
+      if (client.hasRecoveredParticipant(record.getOpen())) {
+        abortTransaction(record, "a single-copy recovery of one of its partitions");
+      } else if (record.hasOpen()) {
         checkAge(record);
       }
       for (Decision decision : record.getPendingDecisionsList()) {
@@ -87,18 +89,21 @@ final class TransactionSweeper {
   /** Uses no wall clock, whose error would abort a transaction early. */
   private void checkAge(TransactionalIdRecord record) {
     long ageMillis = table.measureLocalAgeMillis(record.getTransactionalId());
-    TransactionCommand.Builder command =
-        TransactionClient.createCommand(record.getTransactionalId());
     if (ageMillis > record.getTimeoutMillis()) {
-      if (proposeOnce(command.setTimedOutNumber(record.getNumber()))) {
-        LOG.info(
-            "Aborting the transaction of producer {} after its timeout of {} ms",
-            record.getProducerId(),
-            record.getTimeoutMillis());
-      }
+      abortTransaction(record, "its timeout of " + record.getTimeoutMillis() + " ms");
     } else if (ageMillis - record.getOpen().getMinAgeMillis() >= AGE_RECORD_INTERVAL_MILLIS) {
+      TransactionCommand.Builder command =
+          TransactionClient.createCommand(record.getTransactionalId());
       command.getRecordAgeBuilder().setNumber(record.getNumber()).setMinAgeMillis(ageMillis);
       proposeOnce(command);
+    }
+  }
+
+  private void abortTransaction(TransactionalIdRecord record, String cause) {
+    if (proposeOnce(
+        TransactionClient.createCommand(record.getTransactionalId())
+            .setTimedOutNumber(record.getNumber()))) {
+      LOG.info("Aborting the transaction of producer {} after {}", record.getProducerId(), cause);
     }
   }
 

@@ -215,6 +215,15 @@ final class GroupCluster {
     return recorder;
   }
 
+  /** Changes only the metadata, as a single-copy recovery of a partition of the topic does. */
+  void recordRecovery(int partitionIndex) {
+    Partition partition = image.getPartition(image.findTopic(TOPIC).getGroupId(partitionIndex));
+    applyDelta(
+        new MetadataDelta.Builder(image)
+            .putPartition(partition.withRecovery(replicas.getFirst(), replicas))
+            .build());
+  }
+
   void setFeatureLevel(int featureLevel) {
     applyDelta(new MetadataDelta.Builder(image).setFeatureLevel(featureLevel).build());
   }

@@ -88,6 +88,22 @@ class TransactionsTest {
   }
 
   @Test
+  void recoveryOfAPartitionAbortsOnlyTheTransactionsThatHaveListedItBefore() {
+    TestProducer affected = TestProducer.start(cluster, Version.V2, 1, ID);
+    TestProducer unaffected = TestProducer.start(cluster, Version.V2, 1, "unaffected");
+    affected.beginWithPartitions(0);
+    unaffected.beginWithPartitions(1);
+
+    cluster.recordRecovery(0);
+    affected.beginWithPartitions(0);
+    unaffected.beginWithPartitions(0);
+    cluster.scheduler.runForMillis(1_000);
+
+    assertThat(affected.endTransaction(true)).isEqualTo(Errors.PRODUCER_FENCED);
+    assertThat(unaffected.endTransaction(true)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void newInstanceAbortsTheOpenTransactionAndFencesItsProducer() {
     TestProducer old = TestProducer.start(cluster, Version.V2, 1, ID);
     old.beginWithPartitions(0);

@@ -131,8 +131,10 @@ final class ParticipantHost implements PartitionTransactions {
     return result -> {
       if (result.status() != CoordinatorResult.Status.OK) {
         callback.accept(OrphanOutcome.UNAVAILABLE);
-      } else if (result.listing() != CoordinatorResult.Listing.UNLISTED) {
+      } else if (result.listing() == CoordinatorResult.Listing.OPEN) {
         callback.accept(OrphanOutcome.LISTED);
+      } else if (result.listing() == CoordinatorResult.Listing.PENDING) {
+        callback.accept(OrphanOutcome.DECIDED);
       } else {
         nextStep.run();
       }

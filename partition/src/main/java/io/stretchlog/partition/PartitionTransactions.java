@@ -18,6 +18,8 @@ public interface PartitionTransactions {
     ENDED,
     /** The coordinator lists the partition, and will send a marker. */
     LISTED,
+    /** As LISTED, in a decided transaction. After a recovery, its marker may be an obsolete one. */
+    DECIDED,
     /** Retriable. */
     UNAVAILABLE
   }

@@ -66,7 +66,8 @@ final class MembershipChange {
     return null;
   }
 
-  static @Nullable String force(ReplicaState replica, List<ReplicaId> voters) {
+  static @Nullable String force(
+      ReplicaState replica, List<ReplicaId> voters, byte @Nullable [] command) {
     String violation = Configuration.findPlacementViolation(voters, List.of());
     if (violation != null) {
       return violation;
@@ -84,13 +85,21 @@ final class MembershipChange {
     replica.setStopped(false);
     long term = replica.getTerm() + FORCED_TERM_INCREMENT;
     replica.startOwnTerm(term);
-    byte[] payload = StateCodec.encodeConfiguration(Configuration.ofVoters(voters));
-    replica.writer.append(
-        List.of(
-            new Entry(
-                replica.log.getLastIndex() + 1, term, Entry.Type.CONFIGURATION, null, payload)));
+    // The command comes first, so that no durable prefix has the configuration without it.
+    if (command != null) {
+      appendEntry(replica, Entry.Type.COMMAND, command);
+    }
+    appendEntry(
+        replica,
+        Entry.Type.CONFIGURATION,
+        StateCodec.encodeConfiguration(Configuration.ofVoters(voters)));
     replica.election.startPreVote();
     return null;
+  }
+
+  private static void appendEntry(ReplicaState replica, Entry.Type type, byte[] payload) {
+    replica.writer.append(
+        List.of(new Entry(replica.log.getLastIndex() + 1, replica.getTerm(), type, null, payload)));
   }
 
   private static boolean hasSameElements(List<ReplicaId> first, List<ReplicaId> second) {

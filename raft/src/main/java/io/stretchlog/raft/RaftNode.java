@@ -173,10 +173,11 @@ public final class RaftNode {
    * {@code voters} are this replica and new, empty replicas; the commit rule is unchanged. The
    * former members must never run again.
    *
+   * @param command applied between the surviving entries and all later ones, unless it is null
    * @return null on success, otherwise the reason for the refusal
    */
-  public @Nullable String forceConfiguration(List<ReplicaId> voters) {
-    return MembershipChange.force(replica, voters);
+  public @Nullable String forceConfiguration(List<ReplicaId> voters, byte @Nullable [] command) {
+    return MembershipChange.force(replica, voters, command);
   }
 
   /** Drops the entries up to {@code index}, at most the applied ones, from memory. */

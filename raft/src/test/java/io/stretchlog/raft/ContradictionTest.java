@@ -47,7 +47,7 @@ class ContradictionTest {
   @Test
   void forcedConfigurationResumesAStoppedReplica() {
     deliver(2, createAppend(2, 3, 2));
-    group.getReplica(2).call(node -> node.forceConfiguration(group.listIds(2, 3, 4)));
+    group.getReplica(2).call(node -> node.forceConfiguration(group.listIds(2, 3, 4), null));
     group.advanceTime(10_000);
     assertThat(group.getNode(2).isLeaderReady()).isTrue();
   }

@@ -194,14 +194,16 @@ class MembershipTest {
   void forcedConfigurationStillNeedsTwoRegions() {
     long index = group.propose(0);
     group.settle();
-    assertThat(group.getNode(2).forceConfiguration(group.listIds(3, 4, 2))).contains("has leader");
+    assertThat(group.getNode(2).forceConfiguration(group.listIds(3, 4, 2), null))
+        .contains("has leader");
     for (int nodeId : new int[] {0, 1, 3, 4}) {
       group.isolate(nodeId);
     }
-    assertThat(group.getNode(2).forceConfiguration(group.listIds(2))).contains("fewer than 3");
+    assertThat(group.getNode(2).forceConfiguration(group.listIds(2), null))
+        .contains("fewer than 3");
     group
         .getReplica(2)
-        .call(node -> assertThat(node.forceConfiguration(group.listIds(3, 4, 2))).isNull());
+        .call(node -> assertThat(node.forceConfiguration(group.listIds(3, 4, 2), null)).isNull());
     group.advanceTime(10_000);
     assertThat(group.findLeader()).isNull();
 

@@ -40,8 +40,10 @@ public final class SingleCopyRecovery {
           + " tombstone revives its key. Where brokers are abandoned, acknowledged messages and"
           + " committed group offsets after the end of the surviving copy are lost too, and their"
           + " offsets are reused, so consumers that read them must be reset. A committed"
-          + " transaction can lose a part of its records. The abandoned copies are deleted when"
-          + " their brokers return.";
+          + " transaction can lose a part of its records: those in the listed partitions, or any"
+          + " if a listed offsets shard has lost its decision. Open transactions of the listed"
+          + " partitions and shards are aborted, and their producers must be restarted. The"
+          + " abandoned copies are deleted when their brokers return.";
 
   private static final int PLAN_ID_LENGTH = 12;
 

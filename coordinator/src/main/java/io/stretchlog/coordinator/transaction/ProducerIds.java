@@ -24,4 +24,9 @@ public final class ProducerIds {
     bits = (bits ^ (bits >>> 32)) * 0xD6E8FEB86659FD93L;
     return createId(bits ^ (bits >>> 32), getShardIndex(producerId));
   }
+
+  /** Returns another id of the same shard, which is random if {@code seed} is. */
+  static long getReplacementId(long producerId, long seed) {
+    return createId(producerId ^ seed, getShardIndex(producerId));
+  }
 }

@@ -1,8 +1,11 @@
 package io.stretchlog.coordinator.transaction;
 
 import io.stretchlog.coordinator.proto.OffsetsCommand;
+import io.stretchlog.coordinator.proto.OpenTransaction;
+import io.stretchlog.coordinator.proto.RecoveryGenerations;
 import io.stretchlog.coordinator.proto.TransactionCommand;
 import io.stretchlog.metadata.MetadataImage;
+import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.partition.transaction.CoordinatorClient;
 import io.stretchlog.partition.transaction.CoordinatorResult;
@@ -136,9 +139,37 @@ public final class TransactionClient implements CoordinatorClient {
     proposer.propose(shard, buildCommand(command), adaptCallback(callback));
   }
 
-  /** Adds this broker's time and region. */
+  /** Adds this broker's time and region, and what it knows of the participants' recoveries. */
   public TransactionCommand buildCommand(TransactionCommand.Builder command) {
+    if (command.hasRegister() && imageSupplier.get().getFeatureLevel() >= FeatureLevel.LEVEL_3) {
+      TransactionCommand.Register.Builder register = command.getRegisterBuilder();
+      register.setRecoveryGenerations(findRecoveryGenerations(register.getParticipantsList()));
+    }
     return command.setTimeMillis(clusterClock.getAsLong()).setRegion(region).build();
+  }
+
+  /** Returns whether a single-copy recovery may have lost writes of {@code open}. */
+  public boolean hasRecoveredParticipant(OpenTransaction open) {
+    RecoveryGenerations registered = open.getRecoveryGenerations();
+    return open.hasRecoveryGenerations()
+        && findRecoveryGenerations(open.getParticipantsList())
+            .getByParticipantMap()
+            .entrySet()
+            .stream()
+            .anyMatch(
+                each -> each.getValue() > registered.getByParticipantOrDefault(each.getKey(), 0));
+  }
+
+  private RecoveryGenerations findRecoveryGenerations(List<Long> participants) {
+    MetadataImage image = imageSupplier.get();
+    RecoveryGenerations.Builder generations = RecoveryGenerations.newBuilder();
+    for (long participant : participants) {
+      Partition recovered = image.findRecoveredPartition(participant);
+      if (recovered != null) {
+        generations.putByParticipant(participant, recovered.recoveryGeneration());
+      }
+    }
+    return generations.build();
   }
 
   public static byte[] encodeCommand(TransactionCommand command) {

@@ -86,6 +86,13 @@ public final class TransactionTable {
 
   /** Returns the result in the encoding that {@link TransactionClient} reads. */
   public long applyCommand(TransactionCommand command) {
+    if (command.hasRecoverySeed()) {
+      // Each record keeps its time, and so its position in the order of expiry.
+      for (TransactionalIdRecord each : List.copyOf(records.values())) {
+        applyToRecord(each, command.toBuilder().setTimeMillis(each.getUpdateMillis()).build());
+      }
+      return ResultCodec.encodeResult(createResult(Status.OK));
+    }
     TransactionalIdRecord record =
         command.hasTransactionalId()
             ? records.get(command.getTransactionalId())

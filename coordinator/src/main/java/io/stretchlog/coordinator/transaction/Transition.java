@@ -1,6 +1,7 @@
 package io.stretchlog.coordinator.transaction;
 
 import io.stretchlog.coordinator.proto.Decision;
+import io.stretchlog.coordinator.proto.OpenTransaction;
 import io.stretchlog.coordinator.proto.Outcome;
 import io.stretchlog.coordinator.proto.PreviousEpoch;
 import io.stretchlog.coordinator.proto.TransactionCommand;
@@ -9,8 +10,9 @@ import io.stretchlog.partition.transaction.CoordinatorResult;
 import io.stretchlog.partition.transaction.CoordinatorResult.Listing;
 import io.stretchlog.partition.transaction.CoordinatorResult.Status;
 import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The effect of one command on an existing transactional id. See model/transactions.pml. */
@@ -32,7 +34,7 @@ final class Transition {
     Status status =
         switch (command.getOperationCase()) {
           case INIT -> initProducer(command.getInit());
-          case REGISTER -> registerParticipants(command.getRegister().getParticipantsList());
+          case REGISTER -> registerParticipants(command.getRegister());
           case VERIFIED_PARTICIPANT -> verifyParticipant(command.getVerifiedParticipant());
           case END -> endTransaction(command.getEnd());
           case COMPLETED_NUMBER -> removeDecision(command.getCompletedNumber());
@@ -41,6 +43,7 @@ final class Transition {
           case ORPHANED_PARTICIPANT -> fenceOrphan(command.getOrphanedParticipant());
           case FENCE_MEMBER -> fenceMember(command.getFenceMember());
           case RECORD_AGE -> recordAge(command.getRecordAge());
+          case RECOVERY_SEED -> replaceProducerId(command.getRecoverySeed());
           case EXPIRED_UPDATE_MILLIS, OPERATION_NOT_SET -> Status.INVALID_STATE;
         };
     return new CoordinatorResult(status, listing, state.getNumber(), (short) state.getEpoch());
@@ -67,7 +70,7 @@ final class Transition {
     return Status.OK;
   }
 
-  private Status registerParticipants(List<Long> added) {
+  private Status registerParticipants(TransactionCommand.Register register) {
     if (!isCurrentEpoch()) {
       return getEpochError();
     }
@@ -77,7 +80,7 @@ final class Transition {
       return Status.CONCURRENT;
     }
     Set<Long> participants = new LinkedHashSet<>(state.getOpen().getParticipantsList());
-    participants.addAll(added);
+    participants.addAll(register.getParticipantsList());
     if (participants.size() > MAX_PARTICIPANT_COUNT) {
       return Status.TOO_MANY_PARTICIPANTS;
     }
@@ -85,9 +88,23 @@ final class Transition {
       state.setNumber(state.getNumber() + 1).setUpdateMillis(command.getTimeMillis());
       state.getOpenBuilder().setStartMillis(command.getTimeMillis());
     }
+    recordRecoveryGenerations(register);
     state.getOpenBuilder().clearParticipants().addAllParticipants(participants);
     listing = Listing.OPEN;
     return Status.OK;
+  }
+
+  /** Must precede the addition of the participants of {@code register}. */
+  private void recordRecoveryGenerations(TransactionCommand.Register register) {
+    OpenTransaction.Builder open = state.getOpenBuilder();
+    if (!register.hasRecoveryGenerations()) {
+      open.clearRecoveryGenerations();
+    } else if (open.hasRecoveryGenerations() || open.getParticipantsCount() == 0) {
+      Map<Long, Integer> added =
+          new TreeMap<>(register.getRecoveryGenerations().getByParticipantMap());
+      open.getParticipantsList().forEach(added::remove);
+      open.getRecoveryGenerationsBuilder().putAllByParticipant(added);
+    }
   }
 
   private Status verifyParticipant(long participant) {
@@ -160,6 +177,21 @@ final class Transition {
     if (isSameInstance && fence.getIsPermanent()) {
       state.clearPrevious();
     }
+    return Status.OK;
+  }
+
+  /**
+   * The lost entries may have ended the open transaction, fenced any producer, and told the
+   * participants of any epoch and number. So nothing of the producer id continues.
+   */
+  private Status replaceProducerId(long seed) {
+    closeTransaction(Outcome.OUTCOME_ABORTED, state.getEpoch() + 1);
+    state
+        .setProducerId(ProducerIds.getReplacementId(state.getProducerId(), seed))
+        .setEpoch(0)
+        .setIsRecovered(true)
+        .clearPrevious()
+        .clearEpochOutcome();
     return Status.OK;
   }
 
@@ -237,7 +269,8 @@ final class Transition {
 
   private Status getEpochError() {
     long producerId = command.getProducerId();
-    return producerId == state.getProducerId()
+    return state.getIsRecovered()
+            || producerId == state.getProducerId()
             || ProducerIds.getSuccessorId(producerId) == state.getProducerId()
         ? Status.FENCED
         : Status.UNKNOWN_PRODUCER;

@@ -1,6 +1,7 @@
 package io.stretchlog.coordinator.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.stretchlog.coordinator.proto.Decision;
 import io.stretchlog.coordinator.proto.TransactionCommand;
@@ -142,6 +143,24 @@ class TransactionTableTest {
     assertThat(register(4, 10_000).status()).isEqualTo(Status.TOO_MANY_PARTICIPANTS);
     assertThat(register(4, 9_999).status()).isEqualTo(Status.OK);
     assertThat(end(4, true).status()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void recoveryAbortsTheOpenTransactionAndReplacesTheProducerId() {
+    register(0, PARTITION);
+
+    apply(TransactionCommand.newBuilder().setRecoverySeed(0x5eed_0000L));
+
+    assertThat(decisions)
+        .extracting(Decision::getProducerId, Decision::getIsCommit)
+        .containsExactly(tuple(PRODUCER_ID, false));
+    long newId = table.findRecord(ID).getProducerId();
+    assertThat(newId).isNotIn(PRODUCER_ID, ProducerIds.getSuccessorId(PRODUCER_ID));
+    assertThat(ProducerIds.getShardIndex(newId)).isEqualTo(7);
+    assertThat(List.of(end(0, true), register(3, PARTITION), init(0, true)))
+        .extracting(CoordinatorResult::status)
+        .containsOnly(Status.FENCED);
+    assertThat(init(0, false).status()).isEqualTo(Status.OK);
   }
 
   @Test

@@ -67,7 +67,7 @@ record MarkerHandler(ClusterView view, PartitionClient partitions) implements Re
           Errors error =
               switch (outcome) {
                 case ENDED -> Errors.NONE;
-                case LISTED -> Errors.INVALID_TXN_STATE;
+                case LISTED, DECIDED -> Errors.INVALID_TXN_STATE;
                 case UNAVAILABLE -> Errors.NOT_LEADER_OR_FOLLOWER;
               };
           result.setErrorCode(error.code());

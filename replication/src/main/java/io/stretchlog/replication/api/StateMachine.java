@@ -3,6 +3,7 @@ package io.stretchlog.replication.api;
 import io.stretchlog.storage.api.OffsetRange;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic state of one Raft group. Every method runs on the node's event loop.
@@ -71,6 +72,14 @@ public interface StateMachine {
    */
   default boolean consumesDiskSpace(byte[] command) {
     return false;
+  }
+
+  /**
+   * Returns the command that follows the surviving entries of a single-copy recovery, which may
+   * have lost their successors, or null for none. It is used from feature level 3.
+   */
+  default byte @Nullable [] createRecoveryCommand(long randomBits) {
+    return null;
   }
 
   /** {@link Groups#isDetached} has become true, so no command may follow for a long time. */

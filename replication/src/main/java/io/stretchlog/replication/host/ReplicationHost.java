@@ -20,6 +20,7 @@ import io.stretchlog.replication.link.PeerMessage;
 import io.stretchlog.storage.LoopStorage;
 import io.stretchlog.storage.api.GroupState;
 import io.stretchlog.storage.api.OffsetRange;
+import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.SessionKeeper;
 import java.io.IOException;
@@ -303,7 +304,11 @@ public final class ReplicationHost implements Groups {
     if (replica == null) {
       return "group " + groupId + " is not open";
     }
-    String refusal = replica.modifyRaft().forceConfiguration(voters);
+    byte[] command =
+        context.sessions().getFeatureLevel() >= FeatureLevel.LEVEL_3
+            ? replica.getStateMachine().createRecoveryCommand(context.loop().getRandom().nextLong())
+            : null;
+    String refusal = replica.modifyRaft().forceConfiguration(voters, command);
     if (refusal == null) {
       // The operator has accepted the loss of whatever the other voters hold.
       copiedGroupIds.remove(groupId);
