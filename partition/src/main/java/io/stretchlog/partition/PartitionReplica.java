@@ -170,6 +170,11 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   }
 
   @Override
+  public byte[] createRecoveryCommand(long randomBits) {
+    return ControlCommand.newBuilder().setRecordRecovery(true).build().toByteArray();
+  }
+
+  @Override
   public byte[] takeSnapshot() {
     LocalProgress.Builder progress =
         LocalProgress.newBuilder().setDiskId(self.diskId()).setGeneration(self.generation());

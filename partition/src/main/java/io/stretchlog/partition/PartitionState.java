@@ -195,6 +195,11 @@ final class PartitionState {
           return ApplyResult.encodeError(PartitionError.MARKER_PENDING);
         }
       }
+      case RECORD_RECOVERY -> {
+        if (transactions != null) {
+          transactions.recordRecovery(endOffset);
+        }
+      }
       case SEAL_RECORDS -> sealRecords(command.getSealRecords());
       case RAISE_FEATURE_LEVEL -> raiseFeatureLevel(command.getRaiseFeatureLevel());
       case NO_OP -> {

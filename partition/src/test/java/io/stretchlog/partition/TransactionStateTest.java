@@ -108,6 +108,24 @@ class TransactionStateTest {
   }
 
   @Test
+  void commitAfterARecoveryExposesOnlyATransactionThatIsProvablyItsOwn() {
+    appendBatch(1, 0, 0, "abort marker lost");
+    appendBatch(2, 0, 0, "next number");
+    appendBatch(3, 5, 0, "own epoch");
+
+    applyCommand(ControlCommand.newBuilder().setRecordRecovery(true).build().toByteArray());
+
+    assertThat(appendBatch(1, 0, 1, "of a later transaction"))
+        .isEqualTo(PartitionError.INVALID_PRODUCER_EPOCH);
+    applyMarker(1, 0, 0, 2, true);
+    applyMarker(2, 0, 0, 1, true);
+    applyMarker(3, 5, 6, 9, true);
+    appendBatch(2, 0, 1, "new");
+    applyMarker(2, 0, 0, 7, true);
+    assertThat(readCommittedValues()).containsExactly("next number", "own epoch", "new");
+  }
+
+  @Test
   void duplicateMarkerDoesNotEndTheNextTransaction() {
     appendBatch(PRODUCER_ID, 0, 0, "committed");
     applyMarker(PRODUCER_ID, 0, 0, 1, true);

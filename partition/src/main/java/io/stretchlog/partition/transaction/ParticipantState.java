@@ -68,6 +68,14 @@ public record ParticipantState(
   }
 
   /**
+   * Returns whether the accepted commit {@code marker} is that of the open transaction, even if
+   * markers have been lost: no number lies between, or the transaction had its own epoch.
+   */
+  boolean isProvablyEndedBy(TransactionMarker marker) {
+    return marker.number() == lastMarkerNumber + 1 || marker.nextEpoch() > marker.epoch();
+  }
+
+  /**
    * Returns the state after an accepted marker. It changes without an open transaction too, because
    * that transaction's first write may still arrive.
    */

@@ -52,12 +52,16 @@ public final class TransactionIndex {
   /** A broker's limit on {@link #getEntryCount}, while its heap is short. */
   private @Nullable EntryLimit entryLimit;
 
+  /** See {@link #recordRecovery}. */
+  private long recoveryOffset;
+
   public TransactionIndex(TransactionSection section) {
     section.getProducersList().stream()
         .sorted(Comparator.comparingLong(TransactionalProducer::getFirstOffset))
         .forEach(this::parseProducer);
     updateView(AbortedRanges.decodeRanges(section.getAbortedRangesList()));
     entryLimit = section.hasEntryLimit() ? section.getEntryLimit() : null;
+    recoveryOffset = section.getRecoveryOffset();
   }
 
   private void parseProducer(TransactionalProducer producer) {
@@ -90,6 +94,7 @@ public final class TransactionIndex {
       section.setEntryLimit(entryLimit);
     }
     return section
+        .setRecoveryOffset(recoveryOffset)
         .addAllProducers(listProducers())
         .addAllAbortedRanges(view.abortedRanges().encodeRanges(0, Long.MAX_VALUE))
         .build();
@@ -158,7 +163,12 @@ public final class TransactionIndex {
       case OBSOLETE -> BatchRefusal.INVALID_PRODUCER_EPOCH;
       case MARKER_PENDING -> BatchRefusal.MARKER_PENDING;
       case STAMP_REQUIRED -> BatchRefusal.STAMP_REQUIRED;
-      case ACCEPT -> state.isOpen() ? null : findExceededLimit(entry);
+      case ACCEPT -> {
+        if (!state.isOpen()) {
+          yield findExceededLimit(entry);
+        }
+        yield mayLackMarker(state) ? BatchRefusal.INVALID_PRODUCER_EPOCH : null;
+      }
     };
   }
 
@@ -184,9 +194,11 @@ public final class TransactionIndex {
         ParticipantState state = getEntry(marker.producerId()).state();
         Verdict verdict = state.checkMarker(marker);
         if (verdict == Verdict.ACCEPT) {
+          boolean isCommit =
+              marker.isCommit() && (!mayLackMarker(state) || state.isProvablyEndedBy(marker));
           endTransaction(
               marker.producerId(),
-              new Entry(state.applyMarker(marker), marker.timeMillis(), !marker.isCommit()),
+              new Entry(state.applyMarker(marker), marker.timeMillis(), !isCommit),
               endOffset,
               controlBatchWriter);
         }
@@ -218,6 +230,19 @@ public final class TransactionIndex {
       case COMMAND_NOT_SET -> throw new IllegalStateException("unknown command: " + command);
     }
     return true;
+  }
+
+  /**
+   * Records that a single-copy recovery may have lost the markers of the transactions that are open
+   * at {@code endOffset}. Their producers may have continued, so they accept no further batch, and
+   * a commit marker that may belong to a later transaction aborts them.
+   */
+  public void recordRecovery(long endOffset) {
+    recoveryOffset = endOffset;
+  }
+
+  private boolean mayLackMarker(ParticipantState state) {
+    return state.isOpen() && state.firstOffset() < recoveryOffset;
   }
 
   private void endTransaction(

@@ -31,6 +31,10 @@ public final class SeedRunner {
       runScenario(DegradationScenario::new, Arrays.copyOfRange(arguments, 1, arguments.length));
     } else if (arguments.length > 0 && arguments[0].equals("--transactions")) {
       runScenario(TransactionScenario::new, Arrays.copyOfRange(arguments, 1, arguments.length));
+    } else if (arguments.length > 0 && arguments[0].equals("--recoveries")) {
+      runScenario(
+          TransactionScenario::createWithRecovery,
+          Arrays.copyOfRange(arguments, 1, arguments.length));
     } else {
       runScenario(Simulation::new, arguments);
     }
@@ -41,7 +45,7 @@ public final class SeedRunner {
         || arguments.length > 3
         || !Arrays.stream(arguments).allMatch(argument -> argument.matches("[0-9]{1,9}"))) {
       System.err.println(
-          "usage: simulator/run-seeds [--degraded | --transactions] FIRST_SEED"
+          "usage: simulator/run-seeds [--degraded | --transactions | --recoveries] FIRST_SEED"
               + " [SEED_COUNT [THREAD_COUNT]]");
       System.exit(2);
     }

@@ -20,7 +20,7 @@ import java.util.stream.LongStream;
 final class SingleCopyPhase {
   private final CheckedCluster checked;
   private final FaultCluster cluster;
-  private final String survivorRegion;
+  final String survivorRegion;
   private final List<ClusterNode> survivors;
 
   SingleCopyPhase(CheckedCluster checked) {
@@ -79,7 +79,8 @@ final class SingleCopyPhase {
             .toList());
   }
 
-  private void recoverPartitions() {
+  /** Recovers from the copies in the survivor region, and waits until the cluster is in sync. */
+  void recoverPartitions() {
     // For all that the controller knows, the processes on the former disks still hold their leases.
     cluster.scheduler.runForMillis(LeaseKind.WRITE.getDurationMillis());
     cluster.waitUntilResolved(

@@ -54,6 +54,28 @@ final class TransactionChecker {
 
   private final Map<String, Set<Long>> deliveredInputsByJob = new HashMap<>();
 
+  /** The index of the first transaction after a single-copy recovery, or null without one. */
+  private Integer recoveryIndex;
+
+  /** A recovery can lose offsets and parts of the earlier transactions, but exposes no abort. */
+  void recordRecovery() {
+    recoveryIndex = transactions.size();
+  }
+
+  /** As {@link #checkFinalState}, for the transactions since {@link #recordRecovery}. */
+  void checkTransactionsSinceRecovery() {
+    transactions.subList(recoveryIndex, transactions.size()).forEach(this::checkAcknowledgement);
+  }
+
+  /** Returns whether all records of {@code transaction} have been delivered. */
+  private boolean checkAcknowledgement(Transaction transaction) {
+    Set<Long> delivered = transaction.deliveredInputs;
+    boolean isComplete = delivered.size() == transaction.endInput - transaction.firstInput;
+    Invariant.COMMITTED_RECORD_LOST.check(
+        isComplete || !transaction.isCommitAcknowledged, "%s has only %s", transaction, delivered);
+    return isComplete;
+  }
+
   Transaction beginTransaction(String job, long firstInput, long endInput) {
     transactions.add(new Transaction(transactions.size(), job, firstInput, endInput));
     return transactions.getLast();
@@ -88,7 +110,8 @@ final class TransactionChecker {
     long input = Long.parseLong(fields[1]);
     transaction.deliveredInputs.add(input);
     Invariant.INPUT_NOT_PROCESSED_ONCE.check(
-        getDeliveredInputs(transaction.job).add(input),
+        (recoveryIndex != null && transaction.index < recoveryIndex)
+            || getDeliveredInputs(transaction.job).add(input),
         "input %d has a second output, from %s",
         input,
         transaction);
@@ -101,12 +124,7 @@ final class TransactionChecker {
         continue;
       }
       Set<Long> delivered = transaction.deliveredInputs;
-      boolean isComplete = delivered.size() == transaction.endInput - transaction.firstInput;
-      Invariant.COMMITTED_RECORD_LOST.check(
-          isComplete || !transaction.isCommitAcknowledged,
-          "%s has only %s",
-          transaction,
-          delivered);
+      boolean isComplete = checkAcknowledgement(transaction);
       Invariant.TORN_TRANSACTION.check(
           delivered.isEmpty() || (isComplete && transaction.endInput <= committedOffset),
           "%s has %s, and the committed offset is %d",

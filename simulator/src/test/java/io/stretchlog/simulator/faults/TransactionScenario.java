@@ -3,6 +3,7 @@ package io.stretchlog.simulator.faults;
 import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
 
 import io.stretchlog.metadata.NewTopic;
+import io.stretchlog.metadata.Topic;
 import io.stretchlog.simulator.clients.SimulatedClient;
 import io.stretchlog.simulator.clients.SimulatedClient.Library;
 import io.stretchlog.simulator.faults.TransactionalCopier.Job;
@@ -22,6 +23,7 @@ final class TransactionScenario implements Scenario {
   private static final long FAULT_PERIOD_MILLIS = 16_000;
   private static final long MAX_STALL_MILLIS =
       TransactionalCopier.TRANSACTION_TIMEOUT_MILLIS + 15_000;
+  private static final int RECOVERY_JOB_COUNT = 12;
   private static final List<String> TOPICS = List.of("first", "second", "compacted");
 
   /** Every key is distinct, so compaction removes only aborted batches and markers. */
@@ -45,12 +47,20 @@ final class TransactionScenario implements Scenario {
   private final List<CommittedConsumer> consumers = new ArrayList<>();
   private CheckedCluster checked;
   private boolean replacesInstances = true;
+  private boolean hasRecovery;
 
   TransactionScenario(long seed, boolean isTracePrinted) {
     cluster =
         new FaultCluster(
             seed, ClusterOptions.createRandom(new SplittableRandom(~seed)), isTracePrinted);
     random = cluster.random;
+  }
+
+  /** Has a single-copy recovery of a coordinator, a partition or both instead of the faults. */
+  static TransactionScenario createWithRecovery(long seed, boolean isTracePrinted) {
+    TransactionScenario scenario = new TransactionScenario(seed, isTracePrinted);
+    scenario.hasRecovery = true;
+    return scenario;
   }
 
   @Override
@@ -69,6 +79,10 @@ final class TransactionScenario implements Scenario {
           createTopic(
               topic, topic.equals("compacted") ? COMPACTED_CONFIG : Map.of("retention.ms", "-1")));
     }
+    if (hasRecovery) {
+      checkRecovery();
+      return;
+    }
     startClients();
     new FaultSchedule(checked).runForMillis(FAULT_PERIOD_MILLIS);
     replacesInstances = false;
@@ -85,18 +99,56 @@ final class TransactionScenario implements Scenario {
 
   private void startClients() {
     for (String region : REGIONS) {
-      Job job = new Job("job-" + region);
-      jobs.add(job);
-      for (String instanceRegion : List.of(region, cluster.chooseRandom(REGIONS))) {
-        TransactionalLibrary library = cluster.chooseRandom(List.of(TransactionalLibrary.values()));
-        SimulatedClient client =
-            library.createClient(cluster, instanceRegion, chooseTimeoutMillis());
-        instances.add(new TransactionalCopier(cluster, client, library, checker, job, TOPICS));
-      }
-      instances.getLast().activate();
+      startJob("job-" + region, List.of(region, cluster.chooseRandom(REGIONS)));
       startConsumer(region);
     }
     replaceInstance();
+  }
+
+  private void startJob(String name, List<String> instanceRegions) {
+    Job job = new Job(name);
+    jobs.add(job);
+    for (String region : instanceRegions) {
+      TransactionalLibrary library = cluster.chooseRandom(List.of(TransactionalLibrary.values()));
+      SimulatedClient client = library.createClient(cluster, region, chooseTimeoutMillis());
+      instances.add(new TransactionalCopier(cluster, client, library, checker, job, TOPICS));
+    }
+    instances.getLast().activate();
+  }
+
+  /** One group loses two replicas while its third lags, as do the others on those brokers. */
+  private void checkRecovery() {
+    checked.supervisors.forEach(supervisor -> supervisor.setSuspended(true));
+    SingleCopyPhase recovery = new SingleCopyPhase(checked);
+    List<String> lostRegions =
+        REGIONS.stream().filter(region -> !region.equals(recovery.survivorRegion)).toList();
+    for (int index = 0; index < RECOVERY_JOB_COUNT; index++) {
+      startJob("job-" + index, List.of(cluster.chooseRandom(lostRegions)));
+    }
+    cluster.scheduler.runForMillis(random.nextInt(1_000, 2_500));
+    long groupId =
+        cluster
+            .getImage()
+            .findTopic(random.nextInt(3) == 0 ? Topic.CONSUMER_OFFSETS : TOPICS.getFirst())
+            .groupIds()
+            .getFirst();
+    ClusterNode survivor = cluster.getReplicaNode(groupId, recovery.survivorRegion);
+    checked.faults.injectFault(FaultInjector.Kind.KILL, survivor, Integer.MAX_VALUE);
+    cluster.scheduler.runForMillis(random.nextInt(3_000));
+    cluster.removeListeners();
+    for (String region : lostRegions) {
+      ClusterNode node = cluster.getReplicaNode(groupId, region);
+      checked.faults.injectFault(FaultInjector.Kind.WIPE_DISK, node, Integer.MAX_VALUE);
+    }
+    cluster.scheduler.runForMillis(random.nextInt(1_000));
+    instances.forEach(TransactionalCopier::crash);
+    checked.faults.endAllFaults();
+    recovery.recoverPartitions();
+    checker.recordRecovery();
+    resumeAndFinishJobs();
+    REGIONS.forEach(this::startConsumer);
+    waitForConsumers(consumers);
+    checker.checkTransactionsSinceRecovery();
   }
 
   private void startConsumer(String region) {

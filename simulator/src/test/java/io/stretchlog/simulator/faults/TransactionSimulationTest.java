@@ -29,4 +29,14 @@ final class TransactionSimulationTest {
             "PRODUCE-NETWORK_EXCEPTION",
             "PRODUCE-INVALID_PRODUCER_EPOCH");
   }
+
+  /** Reproduce a failure with {@code simulator/run-seeds --recoveries SEED}. */
+  @Test
+  void singleCopyRecoveryExposesNoAbortAndLosesNoLaterCommit() {
+    SeedRunner.Summary summary =
+        SeedRunner.runTestSeeds(
+            TransactionScenario::createWithRecovery, LongStream.rangeClosed(1, 18));
+
+    assertThat(summary.failures()).isEmpty();
+  }
 }
