@@ -74,7 +74,7 @@ class RequestCostTest {
     Arrays.setAll(
         elements,
         index ->
-            switch (path.size()) {
+            switch (elementType instanceof Schema ? path.size() : 1) {
               case 1 -> keys.apply(index);
               case 2 ->
                   createStruct((Schema) elementType, List.of(), keys)
@@ -143,7 +143,10 @@ class RequestCostTest {
     "INCREMENTAL_ALTER_CONFIGS, 1, resources resource_name",
     "INCREMENTAL_ALTER_CONFIGS, 1, resources configs name",
     "ELECT_LEADERS, 2, topic_partitions topic",
-    "DESCRIBE_LOG_DIRS, 4, topics topic"
+    "DESCRIBE_LOG_DIRS, 4, topics topic",
+    "DESCRIBE_PRODUCERS, 0, topics name",
+    "ADD_PARTITIONS_TO_TXN, 3, v3_and_below_topics name",
+    "ADD_PARTITIONS_TO_TXN, 3, v3_and_below_topics partitions index"
   })
   void collidingKeysCloseOnlyTheirConnection(ApiKeys api, int version, String path)
       throws Exception {
@@ -154,6 +157,13 @@ class RequestCostTest {
             : RequestCostTest::createCollidingName;
     try (var broker = new TestBroker();
         var client = broker.connect()) {
+      if (api == ApiKeys.ADD_PARTITIONS_TO_TXN) {
+        broker.runOnLoop(() ->
+            broker
+                .service
+                .getRegistry()
+                .register(api, request -> request.respondWithError(Errors.NOT_COORDINATOR)));
+      }
       Schema schema = api.messageType.requestSchemas()[version];
       sendStruct(client, api, version, createStruct(schema, List.of(path.split(" ")), keys));
       assertThat(client.isClosedByBroker()).isTrue();

@@ -26,32 +26,6 @@ final class KeyCollisionGuard {
   /** A table of at most this many keys is fast whatever their hash codes. */
   private static final int SMALL_KEY_COUNT = 16;
 
-  private static final List<String> NAME = List.of("name");
-  private static final List<String> INDEX = List.of("partition_index");
-  private static final List<String> RESOURCE = List.of("resource_type", "resource_name");
-
-  /**
-   * The key fields of each array that becomes a hash table in the request, or in a response that
-   * follows the request's order. A string is its own key.
-   */
-  private static final Map<ApiKeys, Map<String, List<String>>> KEY_FIELDS_BY_ARRAY =
-      Map.ofEntries(
-          Map.entry(ApiKeys.PRODUCE, Map.of("topic_data", List.of("name", "topic_id"))),
-          Map.entry(
-              ApiKeys.CREATE_TOPICS, Map.of("topics", NAME, "assignments", INDEX, "configs", NAME)),
-          Map.entry(ApiKeys.CREATE_PARTITIONS, Map.of("topics", NAME)),
-          Map.entry(ApiKeys.DELETE_RECORDS, Map.of("topics", NAME, "partitions", INDEX)),
-          Map.entry(ApiKeys.ALTER_CONFIGS, Map.of("resources", RESOURCE, "configs", NAME)),
-          Map.entry(
-              ApiKeys.INCREMENTAL_ALTER_CONFIGS,
-              Map.of("resources", RESOURCE, "configs", List.of("name", "config_operation"))),
-          Map.entry(ApiKeys.ELECT_LEADERS, Map.of("topic_partitions", List.of("topic"))),
-          Map.entry(ApiKeys.DESCRIBE_LOG_DIRS, Map.of("topics", List.of("topic"))),
-          Map.entry(ApiKeys.JOIN_GROUP, Map.of("protocols", NAME)),
-          Map.entry(ApiKeys.DELETE_GROUPS, Map.of("groups_names", List.of())),
-          Map.entry(ApiKeys.OFFSET_DELETE, Map.of("topics", NAME, "partitions", INDEX)),
-          Map.entry(ApiKeys.LIST_OFFSETS, Map.of()));
-
   private final ApiKeys api;
   private final Map<String, List<String>> keyFieldsByArray;
   private final ByteBuffer bytes;
@@ -77,8 +51,8 @@ final class KeyCollisionGuard {
    * @throws RuntimeException if it is malformed or too costly
    */
   static void checkRequest(ApiKeys api, short version, ByteBuffer bytes) {
-    Map<String, List<String>> keyFieldsByArray = KEY_FIELDS_BY_ARRAY.get(api);
-    if (keyFieldsByArray != null) {
+    Map<String, List<String>> keyFieldsByArray = KeyedArrays.getKeyFieldsByArray(api);
+    if (!keyFieldsByArray.isEmpty() || api == ApiKeys.LIST_OFFSETS) {
       new KeyCollisionGuard(api, keyFieldsByArray, bytes.duplicate())
           .readValue("", api.messageType.requestSchemas()[version]);
     }
@@ -124,7 +98,11 @@ final class KeyCollisionGuard {
                 : bytes.getInt());
     countElements(count);
     List<String> keyFields = keyFieldsByArray.get(fieldName);
-    if (keyFields != null && count <= SMALL_KEY_COUNT && keyFieldsByArray.size() == 1) {
+    boolean isFirstArray = elementCount == count;
+    if (keyFields != null
+        && count <= SMALL_KEY_COUNT
+        && keyFieldsByArray.size() == 1
+        && isFirstArray) {
       isFinished = true;
       return;
     }
