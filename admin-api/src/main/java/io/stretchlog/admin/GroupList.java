@@ -8,9 +8,11 @@ import java.util.List;
  * @param timeMillis when the figures were collected
  * @param unavailableShardCount the offsets shards whose coordinator did not answer; their groups
  *     are missing
+ * @param omittedGroupCount the groups that are missing because of the listing's size limits
  * @param groups ordered by lag in time, the largest first
  */
-public record GroupList(long timeMillis, int unavailableShardCount, List<Summary> groups) {
+public record GroupList(
+    long timeMillis, int unavailableShardCount, int omittedGroupCount, List<Summary> groups) {
   public static final String PATH = "/v1/groups";
 
   /**

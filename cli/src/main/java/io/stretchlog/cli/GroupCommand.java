@@ -52,6 +52,13 @@ final class GroupCommand {
                 + listing.unavailableShardCount()
                 + " offsets shards did not answer");
       }
+      if (listing.omittedGroupCount() > 0) {
+        throw new CommandException(
+            "the list is incomplete: "
+                + listing.omittedGroupCount()
+                + " groups exceed its size limit; use `group describe` or"
+                + " kafka-consumer-groups.sh");
+      }
     }
   }
 

@@ -33,9 +33,16 @@ public final class LagSurvey {
   private static final long GROUP_TIMEOUT_MILLIS = 1_000;
   private static final int REUSE_TO_DURATION_RATIO = 10;
 
+  /** Every scrape and status page gets a copy of the listing. */
+  private static final int MAX_LISTING_JSON_BYTES = 8 << 20;
+
+  private static final int SUMMARY_JSON_BYTES = 130;
+  private static final int ESCAPED_CHARACTER_BYTES = 6;
+
   private record Findings(
       MetadataImage image,
       int unavailableShardCount,
+      int omittedGroupCount,
       Collection<Inspection.Group> groups,
       Map<Long, Inspection.Log> logs) {}
 
@@ -116,12 +123,15 @@ public final class LagSurvey {
                   .forEach(group -> groups.put(group.getName(), group));
             }
           }
+          int omittedCount =
+              answers.stream().mapToInt(answer -> answer.response().getOmittedGroupCount()).sum();
           brokers.queryLogs(
               image,
               collectOffsets(groups.values()),
               logs ->
                   callback.accept(
-                      new Findings(image, unavailableShardIds.size(), groups.values(), logs)));
+                      new Findings(
+                          image, unavailableShardIds.size(), omittedCount, groups.values(), logs)));
         });
   }
 
@@ -143,16 +153,43 @@ public final class LagSurvey {
   }
 
   private GroupList summarizeGroups(Findings findings) {
-    return new GroupList(
-        loop.currentTimeMillis(),
-        findings.unavailableShardCount(),
+    List<Summary> summaries =
         findings.groups().stream()
             .map(group -> computeLag(group, findings).summary())
             .sorted(
                 Comparator.comparingLong(Summary::lagMillis)
                     .thenComparingLong(Summary::lagRecords)
                     .reversed())
-            .toList());
+            .toList();
+    List<Summary> listed = limitListing(summaries);
+    return new GroupList(
+        loop.currentTimeMillis(),
+        findings.unavailableShardCount(),
+        findings.omittedGroupCount() + summaries.size() - listed.size(),
+        listed);
+  }
+
+  /** Returns the first summaries, up to {@link #MAX_LISTING_JSON_BYTES}. */
+  static List<Summary> limitListing(List<Summary> summaries) {
+    List<Summary> listed = new ArrayList<>();
+    long jsonBytes = 0;
+    for (Summary summary : summaries) {
+      if (jsonBytes >= MAX_LISTING_JSON_BYTES) {
+        break;
+      }
+      listed.add(summary);
+      jsonBytes +=
+          SUMMARY_JSON_BYTES
+              + summary
+                  .name()
+                  .chars()
+                  .map(code -> code < ' ' || code > '~' ? ESCAPED_CHARACTER_BYTES : 1)
+                  .sum()
+              + summary.topics().stream()
+                  .mapToLong(topic -> topic.length() + "\"\",".length())
+                  .sum();
+    }
+    return listed;
   }
 
   private static GroupInfo computeLag(Inspection.Group group, Findings findings) {

@@ -29,7 +29,7 @@ export function createGroups(listing) {
   if (!listing) {
     return createUnavailableNote();
   }
-  const { groups, unavailableShardCount } = listing;
+  const { groups, unavailableShardCount, omittedGroupCount = 0 } = listing;
   return [
     unavailableShardCount > 0 && createNote(`The groups of ${formatQuantity(unavailableShardCount, "shard")} are missing.`),
     groups.length === 0 ? createNote("No group was found.") : createTable(groups.slice(0, MAX_ROW_COUNT), [
@@ -39,7 +39,7 @@ export function createGroups(listing) {
       ["Records", (group) => markLowerBound(group, formatCount(group.lagRecords)), "number"],
       ["Time", (group) => markLowerBound(group, formatSeconds(group.lagMillis / 1000)), "number"],
     ]),
-    groups.length > MAX_ROW_COUNT && createNote(`and ${formatCount(groups.length - MAX_ROW_COUNT)} more`),
+    groups.length > MAX_ROW_COUNT && createNote(`and ${formatCount(groups.length + omittedGroupCount - MAX_ROW_COUNT)} more`),
   ].filter(Boolean);
 }
 
