@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -26,9 +25,6 @@ import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.security.scram.internals.ScramFormatter;
-import org.apache.kafka.common.security.scram.internals.ScramMechanism;
-import org.apache.kafka.common.security.scram.internals.ScramMessages;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -157,7 +153,7 @@ class LeaseBarrierTest {
     connectTo(
         new TestBroker(config ->
             config.withClientSecurity(new ClientSecurityConfig(null, true, user, List.of()))));
-    authenticateClient();
+    client.loginWithScram("root", PASSWORD);
   }
 
   @Test
@@ -186,20 +182,6 @@ class LeaseBarrierTest {
 
   private void setHoldsLease(boolean isHeld) {
     broker.runOnLoop(() -> broker.controller.setHoldsLease(isHeld));
-  }
-
-  private void authenticateClient() throws IOException, GeneralSecurityException {
-    client.exchange(HANDSHAKE, 0);
-    var first = new ScramMessages.ClientFirstMessage("root", "nonce", Map.of());
-    client.sendFrame(first.toBytes());
-    var challenge = new ScramMessages.ServerFirstMessage(client.receiveFrame());
-    var formatter = new ScramFormatter(ScramMechanism.SCRAM_SHA_256);
-    var answer =
-        new ScramMessages.ClientFinalMessage(ScramFormatter.toBytes("n,,"), challenge.nonce());
-    byte[] salted = formatter.saltedPassword(PASSWORD, challenge.salt(), challenge.iterations());
-    answer.proof(formatter.clientProof(salted, first, challenge, answer));
-    client.sendFrame(answer.toBytes());
-    client.receiveFrame();
   }
 
   private MetadataResponseData requestMetadata() {

@@ -1,5 +1,7 @@
 package io.stretchlog.kafka;
 
+import static io.stretchlog.kafka.RawClient.createProduce;
+
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -8,8 +10,10 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import javax.net.SocketFactory;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -18,6 +22,7 @@ import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -25,6 +30,9 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.security.scram.internals.ScramFormatter;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.apache.kafka.common.security.scram.internals.ScramMessages;
 import org.apache.kafka.common.utils.Utils;
 
 /** A blocking Kafka connection that sends exactly what a test builds. */
@@ -155,6 +163,21 @@ final class RawClient implements AutoCloseable {
     exchange(
         new ApiVersionsRequestData().setClientSoftwareName(name).setClientSoftwareVersion(version),
         3);
+  }
+
+  void loginWithScram(String userName, String password)
+      throws IOException, GeneralSecurityException {
+    exchange(new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-256"), 0);
+    var first = new ScramMessages.ClientFirstMessage(userName, "nonce", Map.of());
+    sendFrame(first.toBytes());
+    var challenge = new ScramMessages.ServerFirstMessage(receiveFrame());
+    var formatter = new ScramFormatter(ScramMechanism.SCRAM_SHA_256);
+    var answer =
+        new ScramMessages.ClientFinalMessage(ScramFormatter.toBytes("n,,"), challenge.nonce());
+    byte[] salted = formatter.saltedPassword(password, challenge.salt(), challenge.iterations());
+    answer.proof(formatter.clientProof(salted, first, challenge, answer));
+    sendFrame(answer.toBytes());
+    receiveFrame();
   }
 
   void sendBatch(String topic, int partitionIndex, MemoryRecords records) {

@@ -50,7 +50,14 @@ final class ClientRequest implements KafkaRequest {
 
   @Override
   public void continueWith(RequestHandler handler) {
-    connection.runHandler(this, handler);
+    if (connection.getAuthentication().isRevoked()) {
+      // No later response may take the position of the omitted one.
+      runWhenSent(connection::closeAfterClient);
+      connection.closeWhenIdle();
+      completeWithoutResponse();
+    } else {
+      connection.runHandler(this, handler);
+    }
   }
 
   void runHandler(RequestHandler handler) {

@@ -36,6 +36,10 @@ final class RelayedRequest implements KafkaRequest {
 
   @Override
   public void continueWith(RequestHandler handler) {
+    if (connection.getOrigin().getAuthentication().isRevoked()) {
+      dropAndClose();
+      return;
+    }
     try {
       runHandler(handler);
     } catch (RuntimeException e) {
@@ -68,6 +72,7 @@ final class RelayedRequest implements KafkaRequest {
 
   /** Closes the connection after the earlier responses, without answering this request. */
   void dropAndClose() {
+    connection.closeWhenIdle();
     complete(() -> {
       origin.runWhenSent(connection.getOrigin()::closeAfterClient);
       origin.completeWithoutResponse();

@@ -45,7 +45,6 @@ public final class RequestRelay implements RequestHandler {
   private void startRequest(RelayedRequest request, RelayedConnection connection) {
     if (connection.isClosing() || mayHaveBeenRepeated.test(request)) {
       // On one loop it would not have started. No later response may take its position.
-      connection.closeWhenIdle();
       request.dropAndClose();
     } else {
       request.continueWith(this::runCoreHandler);

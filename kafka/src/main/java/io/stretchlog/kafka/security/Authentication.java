@@ -23,7 +23,7 @@ public final class Authentication {
   private final Executor loop;
   private KafkaPrincipal principal = KafkaPrincipal.ANONYMOUS;
   private Executor exchangeExecutor = Runnable::run;
-  private @Nullable SaslExchange exchange;
+  private volatile @Nullable SaslExchange exchange;
   private boolean expectsToken;
   private boolean isEvaluating;
   private boolean isFinal;
@@ -152,9 +152,13 @@ public final class Authentication {
     return expiryMillis != SaslExchange.NO_EXPIRY;
   }
 
-  /** Returns whether the credential that this connection has named is no longer valid. */
+  /**
+   * Returns whether the credential that this connection has named is no longer valid. May be called
+   * on any thread.
+   */
   public boolean isRevoked() {
-    return exchange != null && exchange.isCredentialRevoked();
+    SaslExchange current = exchange;
+    return current != null && current.isCredentialRevoked();
   }
 
   public KafkaPrincipal getPrincipal() {

@@ -27,7 +27,7 @@ final class ScramExchange implements SaslExchange {
   private final ScramMechanism mechanism;
   private final ScramFormatter formatter;
   private final CredentialStore credentials;
-  private @Nullable Challenge challenge;
+  private volatile @Nullable Challenge challenge;
   private @Nullable String authenticatedUserName;
 
   ScramExchange(ScramMechanism mechanism, CredentialStore credentials) {
