@@ -61,6 +61,7 @@ import org.apache.kafka.common.security.scram.internals.ScramMessages.ServerFirs
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** TLS, authentication, ACLs and quotas, through stock clients. */
@@ -139,7 +140,12 @@ class SecurityTest {
   }
 
   private static void setPassword(Admin admin, String userName, String password) throws Exception {
-    var info = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4096);
+    setPassword(admin, userName, ScramMechanism.SCRAM_SHA_512, password);
+  }
+
+  private static void setPassword(
+      Admin admin, String userName, ScramMechanism mechanism, String password) throws Exception {
+    var info = new ScramCredentialInfo(mechanism, 4096);
     admin
         .alterUserScramCredentials(
             List.of(new UserScramCredentialUpsertion(userName, info, password)))
@@ -301,6 +307,26 @@ class SecurityTest {
       SaslHandshakeResponseData response =
           client.exchange(new SaslHandshakeRequestData().setMechanism("PLAIN"), 1);
       assertThat(response.errorCode()).isEqualTo(Errors.UNSUPPORTED_SASL_MECHANISM.code());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SCRAM_SHA_256", "SCRAM_SHA_512"})
+  void changeOfEitherMechanismEndsThePlainLogin(ScramMechanism changed) throws Exception {
+    Map<String, Object> alice = configureScram("alice", "old");
+    alice.put("sasl.mechanism", "PLAIN");
+    try (var broker = startBroker(true, true);
+        Admin root = broker.createAdmin(configureScram("root", "root-secret"))) {
+      setPassword(root, "alice", ScramMechanism.SCRAM_SHA_256, "old");
+      setPassword(root, "alice", ScramMechanism.SCRAM_SHA_512, "old");
+      try (Admin session = broker.createAdmin(alice)) {
+        session.listTopics().names().get();
+        setPassword(root, "alice", changed, "new");
+
+        assertThatThrownBy(() -> session.listTopics().names().get())
+            .hasCauseInstanceOf(SaslAuthenticationException.class)
+            .hasMessageContaining("different passwords");
+      }
     }
   }
 

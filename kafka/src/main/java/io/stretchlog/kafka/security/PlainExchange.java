@@ -2,8 +2,12 @@ package io.stretchlog.kafka.security;
 
 import java.security.InvalidKeyException;
 import java.security.MessageDigest;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.stream.Stream;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.callback.NameCallback;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.security.plain.PlainAuthenticateCallback;
 import org.apache.kafka.common.security.plain.internals.PlainSaslServer;
 import org.apache.kafka.common.security.scram.ScramCredential;
@@ -12,15 +16,16 @@ import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One SASL/PLAIN exchange. The password is checked against the user's SCRAM credentials, which
- * takes milliseconds.
+ * One SASL/PLAIN exchange. The password is checked against all of the user's SCRAM credentials,
+ * which takes milliseconds.
  */
 final class PlainExchange implements SaslExchange {
-  private record Match(String userName, ScramMechanism mechanism, ScramCredential credential) {}
+  private record Match(String userName, Map<ScramMechanism, ScramCredential> credentials) {}
 
   private final CredentialStore credentials;
   private final PlainSaslServer server = new PlainSaslServer(this::handleCallbacks);
   private volatile @Nullable Match match;
+  private boolean isPartialMatch;
 
   PlainExchange(CredentialStore credentials) {
     this.credentials = credentials;
@@ -28,7 +33,16 @@ final class PlainExchange implements SaslExchange {
 
   @Override
   public byte[] evaluateToken(byte[] token) {
-    return server.evaluateResponse(token);
+    try {
+      return server.evaluateResponse(token);
+    } catch (SaslAuthenticationException e) {
+      throw isPartialMatch
+          ? new SaslAuthenticationException(
+              "Authentication failed: the user's SCRAM-SHA-256 and SCRAM-SHA-512 credentials have"
+                  + " different passwords",
+              e)
+          : e;
+    }
   }
 
   @Override
@@ -40,20 +54,36 @@ final class PlainExchange implements SaslExchange {
   public boolean isCredentialRevoked() {
     Match matched = match;
     return matched != null
-        && credentials.isRevoked(matched.userName(), matched.mechanism(), matched.credential());
+        && Stream.of(ScramMechanism.values()).anyMatch(mechanism -> hasChanged(matched, mechanism));
+  }
+
+  private boolean hasChanged(Match matched, ScramMechanism mechanism) {
+    ScramCredential used = matched.credentials().get(mechanism);
+    return used == null
+        ? credentials.findCredential(matched.userName(), mechanism) != null
+        : credentials.isRevoked(matched.userName(), mechanism, used);
   }
 
   private void handleCallbacks(Callback[] callbacks) {
     String userName = ((NameCallback) callbacks[0]).getDefaultName();
     PlainAuthenticateCallback result = (PlainAuthenticateCallback) callbacks[1];
+    Map<ScramMechanism, ScramCredential> matching = new EnumMap<>(ScramMechanism.class);
+    boolean hasMismatch = false;
     for (ScramMechanism mechanism : ScramMechanism.values()) {
       ScramCredential credential = credentials.findCredential(userName, mechanism);
-      if (credential != null
-          && matchesPassword(mechanism, credential, new String(result.password()))) {
-        match = new Match(userName, mechanism, credential);
-        result.authenticated(true);
-        return;
+      if (credential == null) {
+        continue;
       }
+      if (matchesPassword(mechanism, credential, new String(result.password()))) {
+        matching.put(mechanism, credential);
+      } else {
+        hasMismatch = true;
+      }
+    }
+    isPartialMatch = hasMismatch && !matching.isEmpty();
+    if (!hasMismatch && !matching.isEmpty()) {
+      match = new Match(userName, matching);
+      result.authenticated(true);
     }
   }
 
