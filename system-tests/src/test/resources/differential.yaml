@@ -44,6 +44,7 @@ Add a partition to an unknown topic: [CREATE_PARTITIONS, 3, {timeoutMs: 60000, t
 Metadata v1: [METADATA, 1, {topics: [{name: ~t}]}]
 Metadata: [METADATA, 12, {allowAutoTopicCreation: false, topics: [{name: ~t}]}]
 Metadata of an unknown topic: [METADATA, 12, {allowAutoTopicCreation: false, topics: [{name: ~x}]}]
+Authorized operations of an unknown topic: [METADATA, 8, {allowAutoTopicCreation: false, includeTopicAuthorizedOperations: true, topics: [{name: ~x}]}, {only: topicAuthorizedOperations}]
 Metadata of an illegal name: [METADATA, 12, {allowAutoTopicCreation: false, topics: [{name: 'a b'}]}]
 Metadata that allows topic creation: [METADATA, 12, {allowAutoTopicCreation: true, topics: [{name: ~auto}]}]
 Metadata by id: [METADATA, 12, {topics: [{name: null, topicId: $topicId}]}]

@@ -112,6 +112,9 @@ public final class MetadataHandlers {
         }
       }
     }
+    if (body.data().includeTopicAuthorizedOperations()) {
+      topics.forEach(topic -> addAuthorizedOperations(request, topic));
+    }
     KeyedResults.fillTable(
         response.topics(), topics, MetadataResponseTopic::name, MetadataResponseTopic::setName);
     if (body.data().includeClusterAuthorizedOperations()) {
@@ -167,16 +170,20 @@ public final class MetadataHandlers {
   }
 
   private MetadataResponseTopic describeTopic(KafkaRequest request, TopicRoute route) {
-    MetadataResponseTopic topic =
-        new MetadataResponseTopic()
-            .setName(route.getName())
-            .setTopicId(route.getTopicId())
-            .setPartitions(descriptions.describePartitions(request, route));
-    if (((MetadataRequest) request.getBody()).data().includeTopicAuthorizedOperations()) {
+    return new MetadataResponseTopic()
+        .setName(route.getName())
+        .setTopicId(route.getTopicId())
+        .setPartitions(descriptions.describePartitions(request, route));
+  }
+
+  /** Outdated ACLs allow nothing. Some libraries cannot decode the field's default. */
+  private void addAuthorizedOperations(KafkaRequest request, MetadataResponseTopic topic) {
+    if (topic.name() != null && topic.errorCode() != Errors.TOPIC_AUTHORIZATION_FAILED.code()) {
       topic.setTopicAuthorizedOperations(
-          AuthorizedOperations.encodeForTopic(request, route.getName()));
+          leaseBarrier.mayHaveOutdatedAcls()
+              ? 0
+              : AuthorizedOperations.encodeForTopic(request, topic.name()));
     }
-    return topic;
   }
 
   private Errors checkTopic(KafkaRequest request, String name, @Nullable TopicRoute route) {
