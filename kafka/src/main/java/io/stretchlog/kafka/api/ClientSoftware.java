@@ -33,6 +33,7 @@ public final class ClientSoftware implements Connection.Attachment {
 
   private Library library = Library.OTHER;
   private String name = "";
+  private String version = "";
   private int majorVersion;
   private int minorVersion;
   private int firstCorrelationId = -1;
@@ -60,6 +61,7 @@ public final class ClientSoftware implements Connection.Attachment {
   public void setIdentity(String name, String version) {
     // A name can be as long as a request, so only a prefix is retained.
     this.name = name.substring(0, Math.min(name.length(), MAX_NAME_LENGTH));
+    this.version = version.substring(0, Math.min(version.length(), MAX_NAME_LENGTH));
     if (name.equals("apache-kafka-java")) {
       library = Library.JAVA;
     } else if (name.equals("librdkafka") || name.startsWith("confluent-kafka-")) {
@@ -127,6 +129,11 @@ public final class ClientSoftware implements Connection.Attachment {
   /** Platformatic's client sends ApiVersions only on its bootstrap connection. */
   public boolean mayBePlatformatic() {
     return name.isEmpty() || name.equals(PLATFORMATIC_NAME);
+  }
+
+  /** Returns whether {@code describe_topics} crashes at a replica that is not a listed broker. */
+  public boolean needsReplicaAddresses() {
+    return name.equals("confluent-kafka-python") && version.startsWith("2.3.");
   }
 
   public Library getLibrary() {

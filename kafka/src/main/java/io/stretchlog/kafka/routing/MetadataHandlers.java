@@ -2,6 +2,7 @@ package io.stretchlog.kafka.routing;
 
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.ApiRegistry.Ordering;
+import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.KeyedResults;
 import io.stretchlog.kafka.security.AuthorizedOperations;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.EndpointType;
 import org.apache.kafka.common.Node;
@@ -121,7 +123,27 @@ public final class MetadataHandlers {
       response.setClusterAuthorizedOperations(AuthorizedOperations.encodeForCluster(request));
     }
     rewriter.accept(request, response);
+    if (!body.isAllTopics()
+        && !body.allowAutoTopicCreation()
+        && ClientSoftware.of(request.getConnection()).needsReplicaAddresses()) {
+      response.topics().forEach(topic -> removeUnlistedReplicas(topic, response));
+    }
     request.respond(response);
+  }
+
+  private static void removeUnlistedReplicas(
+      MetadataResponseTopic topic, MetadataResponseData response) {
+    UnaryOperator<List<Integer>> filter =
+        ids -> ids.stream().filter(id -> response.brokers().find(id) != null).toList();
+    topic.setPartitions(
+        topic.partitions().stream()
+            .map(partition ->
+                partition
+                    .duplicate()
+                    .setReplicaNodes(filter.apply(partition.replicaNodes()))
+                    .setIsrNodes(filter.apply(partition.isrNodes()))
+                    .setOfflineReplicas(filter.apply(partition.offlineReplicas())))
+            .toList());
   }
 
   private List<Node> listMetadataBrokers(KafkaRequest request) {
