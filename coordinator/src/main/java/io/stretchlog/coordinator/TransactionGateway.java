@@ -91,7 +91,11 @@ record TransactionGateway(EventLoop loop, GroupGateway groups, TransactionClient
     if (api == ApiKeys.TXN_OFFSET_COMMIT) {
       return switch (error) {
         case PRODUCER_FENCED -> Errors.INVALID_PRODUCER_EPOCH;
-        case CONCURRENT_TRANSACTIONS -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
+        // KafkaJS, which has no later version, retries no other code.
+        case CONCURRENT_TRANSACTIONS, COORDINATOR_LOAD_IN_PROGRESS ->
+            client.getVersion() <= 1
+                ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+                : Errors.COORDINATOR_LOAD_IN_PROGRESS;
         default -> error;
       };
     }

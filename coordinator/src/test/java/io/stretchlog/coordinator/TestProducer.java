@@ -35,6 +35,9 @@ final class TestProducer {
   short epoch = -1;
   int timeoutMillis = 60_000;
 
+  /** Of TxnOffsetCommit and EndTxn, with {@link Version#V1}. */
+  int apiVersion = 3;
+
   TestProducer(GroupCluster cluster, Version version, int brokerIndex, String transactionalId) {
     this.cluster = cluster;
     this.version = version;
@@ -54,6 +57,7 @@ final class TestProducer {
     TestProducer copy = new TestProducer(cluster, version, brokerIndex, transactionalId);
     copy.producerId = producerId;
     copy.epoch = epoch;
+    copy.apiVersion = apiVersion;
     return copy;
   }
 
@@ -164,7 +168,7 @@ final class TestProducer {
                         List.of(
                             new TxnOffsetCommitRequestPartition().setCommittedOffset(offset)))));
     return connection
-        .<TxnOffsetCommitResponseData>send(request, version == Version.V1 ? 3 : 6)
+        .<TxnOffsetCommitResponseData>send(request, version == Version.V1 ? apiVersion : 6)
         .thenApply(response ->
             Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode()));
   }
@@ -177,7 +181,7 @@ final class TestProducer {
                 .setProducerId(producerId)
                 .setProducerEpoch(epoch)
                 .setCommitted(isCommit),
-            version == Version.V1 ? 3 : 5);
+            version == Version.V1 ? apiVersion : 5);
     if (version == Version.V2 && response.errorCode() == Errors.NONE.code()) {
       producerId = response.producerId();
       epoch = response.producerEpoch();

@@ -195,6 +195,19 @@ class TransactionalOffsetsTest {
   }
 
   @Test
+  void kafkaJsGetsTheErrorThatItRetriesAfterAnAbort() {
+    TestProducer producer = TestProducer.start(cluster, Version.V1, 2, ID);
+    producer.apiVersion = 1;
+    producer.sendOffset(GROUP_ID, 10);
+    producer.abort();
+    assertThat(producer.addGroup(GROUP_ID)).isEqualTo(Errors.NONE);
+
+    assertThat(producer.commitOffset(GROUP_ID, 20)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+
+    assertThat(producer.commitOffset(GROUP_ID, 20)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void offsetNeedsAListedGroupACurrentEpochAndACurrentGeneration() {
     TestMember member = cluster.startMembers(Protocol.CLASSIC, GROUP_ID, 2).getFirst();
     TestProducer producer = TestProducer.start(cluster, Version.V1, 2, ID);
