@@ -65,6 +65,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
   private final TransactionHost transactions;
   private final TransactionClient transactionClient;
   private final TransactionGateway transactionGateway;
+  private final ClusterClock clock;
   private final int maxTransactionTimeoutMillis;
   private final long incarnation;
   private Timer pollTimer;
@@ -96,7 +97,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     nodeId = transport.getLocalNode().nodeId();
     incarnation = transport.getLocalNode().incarnation();
     maxTransactionTimeoutMillis = tuning.get(Settings.TRANSACTIONS_MAX_TIMEOUT_MS);
-    ClusterClock clock = new ClusterClock(loop, transport);
+    clock = new ClusterClock(loop, transport);
     library = new CoordinatorLibrary(loop, worker, clock, tuning, regexAuthorizer);
     regions =
         new ImpairedRegions(
@@ -175,7 +176,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     registry.register(ApiKeys.END_TXN, handlers::endTransaction);
     registry.register(
         ApiKeys.TXN_OFFSET_COMMIT,
-        new TxnOffsetCommitHandler(transactionGateway, router, incarnation));
+        new TxnOffsetCommitHandler(transactionGateway, router, clock, incarnation));
     var admin = new TransactionAdminHandlers(transactionGateway, listedShards);
     registry.register(ApiKeys.DESCRIBE_TRANSACTIONS, admin::describeTransactions);
     registry.register(ApiKeys.LIST_TRANSACTIONS, admin::listTransactions);

@@ -5,6 +5,7 @@ import io.stretchlog.coordinator.PendingOffsets.Transaction;
 import io.stretchlog.coordinator.proto.Decision;
 import io.stretchlog.coordinator.proto.OffsetsProducer;
 import io.stretchlog.coordinator.proto.OffsetsRecord;
+import io.stretchlog.coordinator.proto.OffsetsRegistration;
 import io.stretchlog.coordinator.proto.ShardRequest;
 import io.stretchlog.coordinator.proto.ShardStatus;
 import io.stretchlog.partition.transaction.CoordinatorClient;
@@ -51,7 +52,8 @@ final class TransactionalOffsets {
     if (transaction.number() <= producer.getMarkerNumber()) {
       throw Errors.INVALID_TXN_STATE.exception();
     }
-    if (transaction.epoch() == producer.getEpoch() && mayBeAbandoned(forwarded, producer)) {
+    if (transaction.epoch() == producer.getEpoch()
+        && mayBeAbandoned(forwarded, producer, runtime.getTimeMillis())) {
       call.respondWithStatus(ShardStatus.SHARD_STATUS_CONNECTION_SUPERSEDED);
       return;
     }
@@ -72,6 +74,7 @@ final class TransactionalOffsets {
                 .setEpoch(transaction.epoch())
                 .setConnectionId(forwarded.getConnectionId())
                 .setGatewayIncarnation(forwarded.getGatewayIncarnation())
+                .setConnectionOpenMillis(forwarded.getRegistration().getConnectionOpenMillis())
                 .setFollowsAbort(false)
                 .setUpdateMillis(runtime.getTimeMillis())
                 .build()));
@@ -162,13 +165,20 @@ final class TransactionalOffsets {
    * A client abandons a request by an abort or by moving to another connection. See {@link
    * TransactionBindings}.
    */
-  private static boolean mayBeAbandoned(ShardRequest request, OffsetsProducer producer) {
+  private static boolean mayBeAbandoned(
+      ShardRequest request, OffsetsProducer producer, long nowMillis) {
     boolean isOfOtherConnection =
         producer.hasConnectionId()
             && (producer.getConnectionId() != request.getConnectionId()
                 || producer.getGatewayIncarnation() != request.getGatewayIncarnation());
-    return (isOfOtherConnection || producer.getFollowsAbort())
-        && !request.getRegistration().getIsRepeated();
+    OffsetsRegistration registration = request.getRegistration();
+    if (registration.hasConnectionOpenMillis()) {
+      // A time in the future would refuse every new connection until the clock reaches it.
+      return isOfOtherConnection
+          && registration.getConnectionOpenMillis() <= producer.getConnectionOpenMillis()
+          && producer.getConnectionOpenMillis() <= nowMillis;
+    }
+    return (isOfOtherConnection || producer.getFollowsAbort()) && !registration.getIsRepeated();
   }
 
   private static List<OffsetsRecord> createPendingRecords(

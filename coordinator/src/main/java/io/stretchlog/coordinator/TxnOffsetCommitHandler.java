@@ -6,13 +6,17 @@ import io.stretchlog.coordinator.proto.ShardResponse;
 import io.stretchlog.coordinator.proto.ShardStatus;
 import io.stretchlog.coordinator.proto.TransactionCommand;
 import io.stretchlog.coordinator.transaction.TransactionClient;
+import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.RequestHandler;
 import io.stretchlog.partition.transaction.CoordinatorResult;
 import io.stretchlog.partition.transaction.CoordinatorResult.Listing;
 import io.stretchlog.partition.transaction.CoordinatorResult.Status;
+import io.stretchlog.transport.ClusterClock;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
@@ -26,10 +30,13 @@ import org.apache.kafka.common.requests.TxnOffsetCommitResponse;
  * Serves TxnOffsetCommit. The transaction lists the group's shard before the offsets are sent there
  * with its number, so a marker always follows them, and they cannot join another transaction.
  */
-record TxnOffsetCommitHandler(TransactionGateway gateway, ShardRouter router, long incarnation)
+record TxnOffsetCommitHandler(
+    TransactionGateway gateway, ShardRouter router, ClusterClock clock, long incarnation)
     implements RequestHandler {
   /** The last version with topic names. */
   private static final int BODY_VERSION = 5;
+
+  private static final int KAFKA_PYTHON_VERSION = 2;
 
   @Override
   public void handle(KafkaRequest client) {
@@ -46,11 +53,21 @@ record TxnOffsetCommitHandler(TransactionGateway gateway, ShardRouter router, lo
     private final List<TxnOffsetCommitRequestTopic> acceptedTopics = new ArrayList<>();
     private final long shard;
 
+    /**
+     * kafka-python hangs after any error, and names itself only on its bootstrap connection. It
+     * resends a request after a disconnection, and ends no transaction until that is answered.
+     */
+    private final boolean retriesOnlyAfterDisconnection;
+
     Operation(KafkaRequest client, TxnOffsetCommitRequestData request) {
       this.client = client;
       this.request = request;
       response = TxnOffsetCommitResponse.newBuilder(usesTopicIds());
       shard = gateway.groups().getShard(request.groupId());
+      retriesOnlyAfterDisconnection =
+          ClientSoftware.isLegacyRequest(client)
+              && client.getVersion() == KAFKA_PYTHON_VERSION
+              && gateway.groups().getCatalog().image().getFeatureLevel() >= FeatureLevel.LEVEL_3;
     }
 
     void start() {
@@ -125,24 +142,34 @@ record TxnOffsetCommitHandler(TransactionGateway gateway, ShardRouter router, lo
       long boundNumber =
           TransactionBindings.of(client)
               .getNumber(ApiKeys.TXN_OFFSET_COMMIT, request.producerId(), request.producerEpoch());
-      forwarded.setRegistration(
-          OffsetsRegistration.newBuilder()
+      OffsetsRegistration.Builder registration =
+          forwarded
+              .getRegistrationBuilder()
               .setNumber(result.number())
-              .setIsRepeated(boundNumber == result.number()));
+              .setIsRepeated(boundNumber == result.number());
+      // A paused broker can accept a connection long after its client has closed it.
+      if (retriesOnlyAfterDisconnection && client.isConnected()) {
+        long ageNanos = gateway.loop().nanoTime() - client.getConnection().getOpenNanos();
+        registration.setConnectionOpenMillis(
+            clock.getTimeMillis() - TimeUnit.NANOSECONDS.toMillis(ageNanos));
+      }
       router.send(
           forwarded.build(), client::isConnected, answer -> handleAnswer(answer, result.number()));
     }
 
     private void handleAnswer(ShardResponse answer, long number) {
-      if (answer.getStatus() == ShardStatus.SHARD_STATUS_CONNECTION_SUPERSEDED) {
-        TransactionBindings.bindRetry(
-            client, request.producerId(), request.producerEpoch(), number);
-        respond(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-      } else {
+      if (answer.getStatus() != ShardStatus.SHARD_STATUS_CONNECTION_SUPERSEDED) {
         respond(
             answer.getStatus() == ShardStatus.SHARD_STATUS_OK
                 ? Errors.NONE
                 : GroupGateway.getError(answer).error());
+      } else if (retriesOnlyAfterDisconnection) {
+        client.getConnection().closeWhenIdle();
+        client.completeWithoutResponse();
+      } else {
+        TransactionBindings.bindRetry(
+            client, request.producerId(), request.producerEpoch(), number);
+        respond(Errors.COORDINATOR_LOAD_IN_PROGRESS);
       }
     }
 

@@ -308,7 +308,9 @@ final class TestConnection implements Connection {
 
     @Override
     public void completeWithoutResponse() {
-      throw new UnsupportedOperationException("every group request has a response");
+      if (isOpen) {
+        throw new IllegalStateException("a request on an open connection needs a response");
+      }
     }
 
     @Override

@@ -208,6 +208,25 @@ class TransactionalOffsetsTest {
   }
 
   @Test
+  void kafkaPythonGetsNoErrorAndItsOlderConnectionIsClosed() {
+    TestProducer delayed = TestProducer.start(cluster, Version.V1, 2, ID);
+    delayed.apiVersion = 2;
+    delayed.sendOffset(GROUP_ID, 10);
+    delayed.abort();
+    assertThat(delayed.addGroup(GROUP_ID)).isEqualTo(Errors.NONE);
+    assertThat(delayed.commitOffset(GROUP_ID, 20)).isEqualTo(Errors.NONE);
+    TestProducer producer = delayed.copyTo(1);
+    assertThat(producer.commitOffset(GROUP_ID, 30)).isEqualTo(Errors.NONE);
+
+    var unused = delayed.sendCommit(new TxnOffsetCommitRequestData().setGroupId(GROUP_ID), 20);
+    cluster.scheduler.runUntil(() -> !delayed.connection.isOpen(), 1_000);
+
+    assertThat(producer.addGroup(GROUP_ID)).isEqualTo(Errors.NONE);
+    producer.commit();
+    assertThat(awaitStableOffset()).isEqualTo(30);
+  }
+
+  @Test
   void offsetNeedsAListedGroupACurrentEpochAndACurrentGeneration() {
     TestMember member = cluster.startMembers(Protocol.CLASSIC, GROUP_ID, 2).getFirst();
     TestProducer producer = TestProducer.start(cluster, Version.V1, 2, ID);
