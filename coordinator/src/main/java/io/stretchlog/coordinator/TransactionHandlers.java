@@ -6,9 +6,11 @@ import io.stretchlog.coordinator.transaction.TransactionClient;
 import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.metadata.Topic;
+import io.stretchlog.partition.transaction.CoordinatorResult;
 import io.stretchlog.partition.transaction.CoordinatorResult.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
@@ -128,28 +130,51 @@ record TransactionHandlers(TransactionGateway gateway, int maxTimeoutMillis) {
         .setIsCommit(request.committed())
         .setBumpsEpoch(isVersion2 || requiresInit)
         .setNumber(TransactionBindings.of(client).getNumber(ApiKeys.END_TXN, producerId, epoch));
-    gateway
-        .coordinator()
-        .proposeCommand(
-            command,
-            result -> {
-              var response =
-                  new EndTxnResponseData()
-                      .setErrorCode(TransactionGateway.getError(client, result).code());
-              if (result.status() == Status.OK && requiresInit) {
-                response.setErrorCode(Errors.INVALID_PRODUCER_ID_MAPPING.code());
-              } else if (result.status() == Status.OK) {
-                response
-                    .setProducerId(
-                        result.epoch() < epoch
-                            ? ProducerIds.getSuccessorId(producerId)
-                            : producerId)
-                    .setProducerEpoch(result.epoch());
-              } else if (result.status() == Status.CONCURRENT) {
-                TransactionBindings.bindRetry(client, producerId, epoch, result.number());
-              }
-              client.respond(response);
-            });
+    proposeEnd(
+        client,
+        command,
+        result -> {
+          var response =
+              new EndTxnResponseData()
+                  .setErrorCode(TransactionGateway.getError(client, result).code());
+          if (result.status() == Status.OK && requiresInit) {
+            response.setErrorCode(Errors.INVALID_PRODUCER_ID_MAPPING.code());
+          } else if (result.status() == Status.OK) {
+            response
+                .setProducerId(
+                    result.epoch() < epoch ? ProducerIds.getSuccessorId(producerId) : producerId)
+                .setProducerEpoch(result.epoch());
+          } else if (result.status() == Status.CONCURRENT) {
+            TransactionBindings.bindRetry(client, producerId, epoch, result.number());
+          }
+          client.respond(response);
+        });
+  }
+
+  /**
+   * KafkaJS never resends EndTxn, and stops after its failure, so its request is of the current
+   * transaction. Libraries that resemble it close the connection of a request that they abandon,
+   * which shows within the round trip of the first proposal.
+   */
+  private void proposeEnd(
+      KafkaRequest client,
+      TransactionCommand.Builder command,
+      Consumer<CoordinatorResult> callback) {
+    boolean mayBeKafkaJs =
+        client.getVersion() <= 1
+            && ClientSoftware.isLegacyRequest(client)
+            && !ClientSoftware.of(client.getConnection()).mayBeLibrdkafka();
+    TransactionClient coordinator = gateway.coordinator();
+    coordinator.proposeCommand(
+        command,
+        result -> {
+          if (result.status() == Status.CONCURRENT && mayBeKafkaJs && client.isConnected()) {
+            command.getEndBuilder().setNumber(result.number());
+            coordinator.proposeCommand(command, callback);
+          } else {
+            callback.accept(result);
+          }
+        });
   }
 
   /**

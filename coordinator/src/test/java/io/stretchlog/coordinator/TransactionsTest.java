@@ -167,6 +167,20 @@ class TransactionsTest {
   }
 
   @Test
+  void kafkaJsCommitsOnANewConnectionWithoutARetry() {
+    TestProducer producer = TestProducer.start(cluster, Version.V1, 1, ID);
+    producer.apiVersion = 1;
+    producer.beginWithPartitions(0);
+    producer.commit();
+    producer.beginWithPartitions(0);
+
+    producer.copyTo(2).commit();
+
+    cluster.scheduler.runForMillis(300);
+    assertThat(first.listMarkers()).containsExactly("commit 1 0>0", "commit 2 0>0");
+  }
+
+  @Test
   void version1WaitsForThePreviousMarkersAndVersion2DoesNot() {
     first.refusesMarkers = true;
     TestProducer producer = TestProducer.start(cluster, Version.V2, 1, ID);
