@@ -139,6 +139,10 @@ record TransactionHandlers(TransactionGateway gateway, int maxTimeoutMillis) {
                   .setErrorCode(TransactionGateway.getError(client, result).code());
           if (result.status() == Status.OK && requiresInit) {
             response.setErrorCode(Errors.INVALID_PRODUCER_ID_MAPPING.code());
+          } else if (result.status() == Status.OK && !isVersion2 && result.epoch() != epoch) {
+            // The coordinator has ended the epoch, and this version cannot return the next one.
+            response.setErrorCode(
+                TransactionGateway.adaptError(client, Errors.PRODUCER_FENCED).code());
           } else if (result.status() == Status.OK) {
             response
                 .setProducerId(

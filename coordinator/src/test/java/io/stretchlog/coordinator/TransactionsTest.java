@@ -237,7 +237,7 @@ class TransactionsTest {
 
   @ParameterizedTest
   @EnumSource
-  void timeoutAbortsAndTheProducerCanContinueAfterItsOwnAbort(Version version) {
+  void timeoutAbortsAndOnlyVersion2ContinuesAfterItsOwnAbort(Version version) {
     TestProducer producer = new TestProducer(cluster, version, 1, ID);
     producer.timeoutMillis = 10_000;
     assertThat(producer.initProducer()).isEqualTo(Errors.NONE);
@@ -250,7 +250,8 @@ class TransactionsTest {
     assertThat(waitMillis).isBetween(3_000L, 5_000L);
     assertThat(first.listMarkers()).containsExactly("abort 1 0>1");
     assertThat(producer.endTransaction(true)).isEqualTo(Errors.PRODUCER_FENCED);
-    producer.abort();
+    assertThat(producer.endTransaction(false))
+        .isEqualTo(version == Version.V2 ? Errors.NONE : Errors.PRODUCER_FENCED);
     assertThat(producer.initProducer()).isEqualTo(Errors.NONE);
     producer.beginWithPartitions(0);
   }
