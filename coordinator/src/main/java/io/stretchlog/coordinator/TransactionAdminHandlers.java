@@ -2,6 +2,7 @@ package io.stretchlog.coordinator;
 
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import io.stretchlog.coordinator.transaction.ProducerIds;
 import io.stretchlog.kafka.api.KafkaRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
@@ -22,7 +24,7 @@ import org.apache.kafka.common.resource.ResourceType;
 
 /** Serves DescribeTransactions and ListTransactions. */
 record TransactionAdminHandlers(TransactionGateway gateway, ListedShards listedShards) {
-  /** The request is copied for every shard. */
+  /** The request is copied for every shard, except for its producer ids. */
   private static final int MAX_LIST_REQUEST_BYTES = 64 << 10;
 
   void describeTransactions(KafkaRequest client) {
@@ -66,9 +68,10 @@ record TransactionAdminHandlers(TransactionGateway gateway, ListedShards listedS
 
   void listTransactions(KafkaRequest client) {
     var request = (ListTransactionsRequestData) client.getBody().data();
-    if (MessageCodec.encode(request, client.getVersion()).size() > MAX_LIST_REQUEST_BYTES) {
+    if (MessageCodec.encode(copyFilters(request, List.of()), client.getVersion()).size()
+        > MAX_LIST_REQUEST_BYTES) {
       throw Errors.INVALID_REQUEST.exception(
-          "the filters of ListTransactions exceed " + MAX_LIST_REQUEST_BYTES + " bytes");
+          "the states and pattern of ListTransactions exceed " + MAX_LIST_REQUEST_BYTES + " bytes");
     }
     checkPattern(Objects.requireNonNullElse(request.transactionalIdPattern(), ""));
     CompletableFuture<List<Long>> shards =
@@ -87,15 +90,21 @@ record TransactionAdminHandlers(TransactionGateway gateway, ListedShards listedS
 
   private CompletableFuture<ListTransactionsResponseData> listShards(
       KafkaRequest client, ListTransactionsRequestData request, List<Long> shards) {
+    List<Long> allShards = gateway.groups().listShards();
+    Map<Long, List<Long>> idsByShard =
+        request.producerIdFilters().stream()
+            .filter(id -> ProducerIds.getShardIndex(id) < allShards.size())
+            .collect(Collectors.groupingBy(id -> allShards.get(ProducerIds.getShardIndex(id))));
     var parts =
         shards.stream()
+            .filter(shard -> request.producerIdFilters().isEmpty() || idsByShard.containsKey(shard))
             .map(shard ->
                 gateway
                     .groups()
                     .forward(
                         client,
                         shard,
-                        request,
+                        copyFilters(request, idsByShard.getOrDefault(shard, List.of())),
                         new ListTransactionsResponseData(),
                         error -> {
                           throw error.exception();
@@ -115,6 +124,15 @@ record TransactionAdminHandlers(TransactionGateway gateway, ListedShards listedS
                             mayDescribe(
                                 client, ResourceType.TRANSACTIONAL_ID, state.transactionalId()))
                         .toList()));
+  }
+
+  private static ListTransactionsRequestData copyFilters(
+      ListTransactionsRequestData request, List<Long> producerIds) {
+    return new ListTransactionsRequestData()
+        .setStateFilters(request.stateFilters())
+        .setDurationFilter(request.durationFilter())
+        .setTransactionalIdPattern(request.transactionalIdPattern())
+        .setProducerIdFilters(producerIds);
   }
 
   private static void checkPattern(String regex) {

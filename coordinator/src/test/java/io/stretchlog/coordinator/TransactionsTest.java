@@ -10,6 +10,7 @@ import io.stretchlog.transport.SimulatedLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -425,6 +426,14 @@ class TransactionsTest {
             listIds(
                 new ListTransactionsRequestData().setProducerIdFilters(List.of(open.producerId))))
         .containsExactly("open");
+    List<Long> manyIds =
+        LongStream.concat(LongStream.range(0, 50_000), LongStream.of(open.producerId))
+            .boxed()
+            .toList();
+    assertThat(listIds(new ListTransactionsRequestData().setProducerIdFilters(manyIds)))
+        .containsExactly("open");
+    assertThat(listIds(new ListTransactionsRequestData().setProducerIdFilters(List.of(-1L))))
+        .isEmpty();
     assertThat(
             cluster
                 .connect(1)

@@ -14,7 +14,7 @@ public final class ProducerIds {
     return (randomBits & Long.MAX_VALUE & ~SHARD_INDEX_MASK) | shardIndex;
   }
 
-  static int getShardIndex(long producerId) {
+  public static int getShardIndex(long producerId) {
     return (int) (producerId & SHARD_INDEX_MASK);
   }
 
