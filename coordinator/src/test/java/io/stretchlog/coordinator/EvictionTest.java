@@ -60,23 +60,20 @@ class EvictionTest {
     assertThat(cluster.getStats(0).evictedMemberCount()).isZero();
   }
 
-  @ParameterizedTest
-  @CsvSource({"1000, 0", "2500, 0", "4000, 1"})
-  void onlyASilenceOfThreeSecondsEvictsDespiteAFastSession(int pauseMillis, int expectedCount) {
+  @Test
+  void onlyASilenceOfThreeSecondsEvictsDespiteAFastSession() {
     watchBrokersFromRegionC();
     SimulatedNode neighbor = cluster.getBroker(5).node();
     neighbor
         .getLoop()
         .execute(() -> neighbor.getTransport().setInterest(Service.METADATA, 3, PeerInterest.FAST));
     cluster.startMembers(Protocol.CLASSIC, GROUP_ID, 0, 5);
-    SimulatedNode broker = cluster.getBroker(2).node();
 
-    broker.pause();
-    cluster.scheduler.runForMillis(pauseMillis);
-    broker.resume();
-    cluster.scheduler.runForMillis(3_000);
+    cluster.powerOff(2);
 
-    assertThat(cluster.getStats(0).evictedMemberCount()).isEqualTo(expectedCount);
+    assertThat(
+            cluster.scheduler.runUntil(() -> cluster.getStats(0).evictedMemberCount() > 0, 3_500))
+        .isGreaterThan(2_900);
   }
 
   @ParameterizedTest
