@@ -155,6 +155,10 @@ final class MembershipOperations {
                   && call.getRequest().getMaxWaitMillis() == 0) {
                 recordRegion(runtime, call, request.groupId(), request.memberId());
               }
+              if (result.response().errorCode() == Errors.NONE.code()
+                  && runtime.getStoredMembers().needsClassicJoin(request.groupId())) {
+                result.response().setErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
+              }
               return result.response();
             });
   }

@@ -13,8 +13,12 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataKey;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMetadataKey;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionKey;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionValue;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMetadataKey;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMetadataValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +57,11 @@ final class StoredMembers {
 
   private final Map<String, GroupEntry> groups = new HashMap<>();
 
+  /** By the id of a group of the consumer protocol. Unlike its entry, they outlast its members. */
+  private final Map<String, Integer> groupEpochs = new HashMap<>();
+
+  private final Map<String, Integer> assignmentEpochs = new HashMap<>();
+
   /**
    * Applies {@code records}, and returns by group id the topics that have lost their last
    * subscriber.
@@ -90,6 +99,18 @@ final class StoredMembers {
   boolean isConnectGroup(String groupId) {
     GroupEntry group = groups.get(groupId);
     return group != null && CONNECT_PROTOCOL_TYPE.equals(group.classicProtocolType);
+  }
+
+  /**
+   * Returns whether a group of the consumer protocol needs a new assignment, and has only classic
+   * members. The library computes one for their joins, but not for their heartbeats.
+   */
+  boolean needsClassicJoin(String groupId) {
+    GroupEntry group = groups.get(groupId);
+    return group != null
+        && groupEpochs.getOrDefault(groupId, 0) > assignmentEpochs.getOrDefault(groupId, 0)
+        && group.consumerMembers.values().stream()
+            .allMatch(member -> member.classicMemberMetadata() != null);
   }
 
   /** Returns the stored member id of a classic group's static member, or null. */
@@ -153,6 +174,17 @@ final class StoredMembers {
         group.classicProtocolName = metadata.protocol();
         metadata.members().forEach(member -> group.classicMembers.put(member.memberId(), member));
       }
+    } else if (record.key() instanceof ConsumerGroupMetadataKey key) {
+      groupEpochs.compute(
+          key.groupId(),
+          (_, _) -> value instanceof ConsumerGroupMetadataValue group ? group.epoch() : null);
+    } else if (record.key() instanceof ConsumerGroupTargetAssignmentMetadataKey key) {
+      assignmentEpochs.compute(
+          key.groupId(),
+          (_, _) ->
+              value instanceof ConsumerGroupTargetAssignmentMetadataValue assignment
+                  ? assignment.assignmentEpoch()
+                  : null);
     } else if (record.key() instanceof ConsumerGroupMemberMetadataKey key) {
       var members = getGroup(key.groupId()).consumerMembers;
       var previous =
