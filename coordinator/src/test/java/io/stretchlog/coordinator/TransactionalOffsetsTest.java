@@ -127,6 +127,8 @@ class TransactionalOffsetsTest {
     TestProducer producer = TestProducer.start(cluster, Version.V2, 2, ID);
     producer.sendOffset(GROUP_ID, 20);
     reloadShard();
+    // The preferred leader takes the shard back, which a deletion does not survive.
+    cluster.scheduler.runUntil(() -> cluster.getStats(0).coordinatedShardCount() == 1, 5_000);
 
     deletion.run();
 
