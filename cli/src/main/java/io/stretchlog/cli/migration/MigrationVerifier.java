@@ -264,6 +264,14 @@ public final class MigrationVerifier {
           findAbortedRecord(
               partition, new AbortedRecordFinder(originals, uncommitted, copies, MAX_KEY_COUNT));
         }
+      } else if (difference.startsWith(RecordComparison.MISSING_TOMBSTONE)) {
+        findings.addFinding(
+            BLOCKER,
+            "partition",
+            partition + " lacks " + difference,
+            "Stretchlog has a key that Kafka does not have: copy the topic again or, if Kafka has"
+                + " deleted its oldest records, do the same in Stretchlog with"
+                + " kafka-delete-records");
       } else if (targetStarts.getOrDefault(partition, 0L) > 0 && hasSizeLimit(partition)) {
         findings.addFinding(
             BLOCKER,
@@ -335,9 +343,7 @@ public final class MigrationVerifier {
       minUncompactedTimestamp = lagMillis == 0 ? Long.MAX_VALUE : getMinTimestamp(lagMillis);
     }
     return new RecordComparison.Cleanup(
-        getMinRetainedTimestamp(partition),
-        minUncompactedTimestamp,
-        hasPolicy(partition, TopicConfig.CLEANUP_POLICY_DELETE) && hasSizeLimit(partition));
+        getMinRetainedTimestamp(partition), minUncompactedTimestamp);
   }
 
   private boolean hasSizeLimit(TopicPartition partition) {

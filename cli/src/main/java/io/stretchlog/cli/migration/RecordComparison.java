@@ -20,16 +20,18 @@ final class RecordComparison {
   /** The translation of an offset that no compared record follows. */
   static final long NO_LIMIT = Long.MAX_VALUE;
 
+  /** Starts the description of a key that only the copy has. */
+  static final String MISSING_TOMBSTONE = "the tombstone for Stretchlog's offset ";
+
   /**
-   * What the topic's settings allow to be missing. {@code retention.bytes} allows nothing, because
-   * the same records have another size in the copy.
+   * What the topic's settings allow to be missing from either cluster. {@code retention.bytes}
+   * allows nothing, because the same records have another size in the copy.
    *
    * @param minRetainedTimestamp leading records with lower timestamps may have expired
    * @param minUncompactedTimestamp compaction changes only leading records with lower timestamps; 0
    *     without compaction
-   * @param isSizeLimited whether Kafka can delete leading records of any age
    */
-  record Cleanup(long minRetainedTimestamp, long minUncompactedTimestamp, boolean isSizeLimited) {}
+  record Cleanup(long minRetainedTimestamp, long minUncompactedTimestamp) {}
 
   private record Version(long offset, Fingerprint fingerprint, boolean isTombstone) {
     Version(ConsumerRecord<byte[], byte[]> record) {
@@ -212,8 +214,7 @@ final class RecordComparison {
       Version copy = versions.copy;
       if (original == null) {
         if (copy != null && !copy.isTombstone()) {
-          if (!cleanup.isSizeLimited()
-              && isRetained(copy.fingerprint().timestamp(), cleanup.minRetainedTimestamp())) {
+          if (isRetained(copy.fingerprint().timestamp(), cleanup.minRetainedTimestamp())) {
             return describeMissingTombstone(copy.offset());
           }
           lastUnmatchedCopyOffset = Math.max(lastUnmatchedCopyOffset, copy.offset());
@@ -233,7 +234,7 @@ final class RecordComparison {
   }
 
   private static String describeMissingTombstone(long copyOffset) {
-    return "the tombstone for Stretchlog's offset " + copyOffset;
+    return MISSING_TOMBSTONE + copyOffset;
   }
 
   /** For a key of another pass, returns an object that is not stored. */

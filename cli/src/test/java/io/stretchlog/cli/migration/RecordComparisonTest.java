@@ -23,12 +23,11 @@ class RecordComparisonTest {
   private static final int MAX_KEY_COUNT = 2;
   private static final Map<String, Cleanup> CLEANUPS =
       Map.of(
-          "none", new Cleanup(0, 0, true),
-          "time", new Cleanup(3, 0, true),
-          "compact", new Cleanup(0, Long.MAX_VALUE, false),
-          "compact-lag", new Cleanup(0, 3, false),
-          "compact-time", new Cleanup(3, Long.MAX_VALUE, false),
-          "compact-size", new Cleanup(0, Long.MAX_VALUE, true));
+          "none", new Cleanup(0, 0),
+          "time", new Cleanup(3, 0),
+          "compact", new Cleanup(0, Long.MAX_VALUE),
+          "compact-lag", new Cleanup(0, 3),
+          "compact-time", new Cleanup(3, Long.MAX_VALUE));
 
   @ParameterizedTest
   @CsvSource({
@@ -42,7 +41,7 @@ class RecordComparisonTest {
     "compact, a1 a2- b3, b3",
     "compact, b3, a1 a2- b3",
     "compact-lag, a1 a2 a3 a4, a2 a3 a4",
-    "compact-size, b4 c5, a3 b4 a3 b4 c5",
+    "compact-time, b4 c5, a2 b4 a2 b4 c5",
     "compact-time, a1 b3, b3",
     "compact-time, b3, a1 b3"
   })
@@ -62,7 +61,7 @@ class RecordComparisonTest {
     "compact, a1 a2- b3, a1 b3, Kafka's offset 101",
     "compact, b3, a1 b3, the tombstone for Stretchlog's offset 0",
     "compact-lag, a2 a3 a4, a2 a4, Kafka's offset 101",
-    "compact-size, a1 c3, a1 b2 c3, the tombstone for Stretchlog's offset 1",
+    "compact, a1 c3, a1 b2 c3, the tombstone for Stretchlog's offset 1",
     "compact-time, b4, a3 b4, the tombstone for Stretchlog's offset 0",
     "compact-time, a1 b3 c4, c4, Kafka's offset 101"
   })

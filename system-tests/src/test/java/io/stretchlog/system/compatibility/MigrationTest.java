@@ -298,6 +298,7 @@ class MigrationTest {
       verifyDetectionOfOffsetPastTheEnd(target);
       verifyDetectionOfExpiringOffset(target);
       verifyDetectionOfOutdatedOffsetBeforeMarker(target);
+      verifyDetectionOfDeletedKey();
       verifyDetectionOfDroppedRecord();
       verifyDetectionOfMissingPrefix(target);
       verifyDetectionOfUncommittedRecord(target);
@@ -491,6 +492,36 @@ class MigrationTest {
     producer.beginTransaction();
     producer.send(new ProducerRecord<>(topic, 0, OLD_TIMESTAMP, "key", "uncommitted")).get();
     return producer;
+  }
+
+  private static void verifyDetectionOfDeletedKey() throws Exception {
+    var settings =
+        Map.of(
+            "cleanup.policy",
+            "compact,delete",
+            "retention.ms",
+            "-1",
+            "retention.bytes",
+            "1000000000");
+    createTopicWithKeys(sourceAddress, "keys", settings, "kept");
+    createTopicWithKeys(targetAddress, "keys", settings, "deleted", "kept");
+    assertThat(runVerification(1, "keys"))
+        .contains("keys-0 lacks the tombstone for Stretchlog's offset 0\n", "Blockers: 1,");
+  }
+
+  private static void createTopicWithKeys(
+      String address, String name, Map<String, String> topicSettings, String... keys)
+      throws Exception {
+    Map<String, Object> settings = createSettings(address, "root");
+    try (Admin admin = Admin.create(settings);
+        var producer =
+            new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      NewTopic topic = new NewTopic(name, Optional.of(1), Optional.empty()).configs(topicSettings);
+      admin.createTopics(List.of(topic)).all().get();
+      for (String key : keys) {
+        producer.send(new ProducerRecord<>(name, 0, OLD_TIMESTAMP, key, "value")).get();
+      }
+    }
   }
 
   private static void verifyDetectionOfDroppedRecord() throws Exception {
