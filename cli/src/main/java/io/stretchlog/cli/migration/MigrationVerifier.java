@@ -239,7 +239,7 @@ public final class MigrationVerifier {
     for (TopicPartition partition : partitions) {
       long sourceEnd = sourceEnds.getOrDefault(partition, 0L);
       long targetEnd = targetEnds.getOrDefault(partition, 0L);
-      if (sourceEnd == 0 || incompletePartitions.contains(partition)) {
+      if ((sourceEnd == 0 && targetEnd == 0) || incompletePartitions.contains(partition)) {
         continue;
       }
       Set<Long> offsets =
@@ -259,10 +259,14 @@ public final class MigrationVerifier {
             partition,
             offsets.stream()
                 .collect(Collectors.toMap(offset -> offset, comparison::translateOffset)));
-        if (comparison.getOriginalCount() < sourceEnd - sourceStarts.getOrDefault(partition, 0L)) {
-          var uncommitted = readPartition(uncommittedSource, partition, sourceEnd);
-          findAbortedRecord(
-              partition, new AbortedRecordFinder(originals, uncommitted, copies, MAX_KEY_COUNT));
+        var uncommitted = readPartition(uncommittedSource, partition, sourceEnd);
+        boolean hasAbortedRecord =
+            comparison.getOriginalCount() < sourceEnd - sourceStarts.getOrDefault(partition, 0L)
+                && findAbortedRecord(
+                    partition,
+                    new AbortedRecordFinder(originals, uncommitted, copies, MAX_KEY_COUNT));
+        if (!hasAbortedRecord) {
+          findForeignRecord(partition, comparison);
         }
       } else if (difference.startsWith(RecordComparison.MISSING_TOMBSTONE)) {
         findings.addFinding(
@@ -308,7 +312,7 @@ public final class MigrationVerifier {
     return () -> new PartitionIterator(consumer, partition, endOffset, timeout);
   }
 
-  private void findAbortedRecord(TopicPartition partition, AbortedRecordFinder finder) {
+  private boolean findAbortedRecord(TopicPartition partition, AbortedRecordFinder finder) {
     Long offset = finder.findCopyOffset();
     if (offset != null) {
       findings.addFinding(
@@ -317,6 +321,21 @@ public final class MigrationVerifier {
           partition + " at offset " + offset,
           "Stretchlog has a record that was aborted in Kafka: set MirrorMaker's"
               + " consumer.isolation.level to read_committed, and copy the topic again");
+    }
+    return offset != null;
+  }
+
+  private void findForeignRecord(TopicPartition partition, RecordComparison comparison) {
+    Long offset = comparison.findForeignOffset();
+    if (offset != null) {
+      findings.addFinding(
+          BLOCKER,
+          "partition",
+          partition + " at offset " + offset,
+          "Stretchlog has a record that Kafka does not have, and that groups could skip: if a"
+              + " producer has moved too early, save its records and copy the topic again; if Kafka"
+              + " has deleted its oldest records, do the same in Stretchlog with"
+              + " kafka-delete-records");
     }
   }
 

@@ -5,8 +5,10 @@ import static io.stretchlog.cli.migration.Fingerprint.computeFingerprint;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -63,6 +65,18 @@ final class RecordComparison {
   /** Of the values whose key Kafka does not have. */
   private long lastUnmatchedCopyOffset = -1;
 
+  /** The first and last offsets of ranges that contain the copy's records without a match. */
+  private final NavigableMap<Long, Long> unmatchedRanges = new TreeMap<>();
+
+  /** The copy's first record that cannot have expired. */
+  private long firstRetainedCopyOffset = NO_LIMIT;
+
+  /** From here on Kafka has every offset, so it has compacted none. */
+  private long contiguousStartOffset;
+
+  /** From here on, no record of the copy can be one that Kafka has compacted. */
+  private long contiguousCopyOffset = NO_LIMIT;
+
   /**
    * Reads nothing yet.
    *
@@ -91,6 +105,27 @@ final class RecordComparison {
       hasMoreKeys = endDigest != null;
     }
     return difference;
+  }
+
+  /**
+   * Returns the copy's first offset whose record Kafka neither has nor can have expired or
+   * compacted, or null. Valid once {@link #findDifference} has returned null.
+   */
+  @Nullable Long findForeignOffset() {
+    return unmatchedRanges.isEmpty()
+        ? null
+        : new ForeignRecordFinder(
+                originals, copies, this::needsOriginal, firstRetainedCopyOffset, maxKeyCount)
+            .findCopyOffset();
+  }
+
+  private boolean needsOriginal(ConsumerRecord<byte[], byte[]> copy) {
+    var range = unmatchedRanges.floorEntry(copy.offset());
+    return range != null
+        && copy.offset() <= range.getValue()
+        && (contiguousStartOffset == 0
+            || copy.offset() >= contiguousCopyOffset
+            || isRetained(copy.timestamp(), cleanup.minUncompactedTimestamp()));
   }
 
   /**
@@ -141,25 +176,48 @@ final class RecordComparison {
     Map<Fingerprint, Long> nextOffsetsOfGroups = new HashMap<>();
     Long nextGroupOffset = translatedOffsets.ceilingKey(0L);
     for (var original : originals) {
+      if (original.offset() != (originalCount == 0 ? 0 : lastOriginalOffset + 1)) {
+        contiguousStartOffset = original.offset();
+      }
       originalCount++;
       lastOriginalOffset = original.offset();
       isRequired |= isRetained(original.timestamp(), minTimestamp);
       if (isRequired) {
-        Fingerprint fingerprint = computeFingerprint(original);
-        ConsumerRecord<byte[], byte[]> copy;
-        do {
-          if (!remainingCopies.hasNext()) {
-            return describeMissingRange(original.offset());
-          }
-          copy = remainingCopies.next();
-        } while (!fingerprint.matchesCopy(computeFingerprint(copy)));
-        recordMatch(original.offset(), copy.offset());
+        Long copyOffset = skipToCopy(remainingCopies, computeFingerprint(original));
+        if (copyOffset == null) {
+          return describeMissingRange(original.offset());
+        }
+        recordMatch(original.offset(), copyOffset);
       } else if (nextGroupOffset != null && original.offset() >= nextGroupOffset) {
         nextOffsetsOfGroups.putIfAbsent(computeFingerprint(original), original.offset());
         nextGroupOffset = translatedOffsets.higherKey(original.offset());
       }
     }
+    skipToCopy(remainingCopies, null);
+    if (originalCount == 0) {
+      contiguousStartOffset = NO_LIMIT;
+    }
     matchRemovableRecords(nextOffsetsOfGroups);
+    return null;
+  }
+
+  /** Returns the offset of the next copy of {@code original}, or null at the end. */
+  private @Nullable Long skipToCopy(
+      Iterator<ConsumerRecord<byte[], byte[]>> remainingCopies, @Nullable Fingerprint original) {
+    Long rangeStart = unmatchedRanges.size() < maxKeyCount ? null : unmatchedRanges.lastKey();
+    while (remainingCopies.hasNext()) {
+      var copy = remainingCopies.next();
+      if (isRetained(copy.timestamp(), cleanup.minRetainedTimestamp())) {
+        firstRetainedCopyOffset = Math.min(firstRetainedCopyOffset, copy.offset());
+      }
+      if (original != null && original.matchesCopy(computeFingerprint(copy))) {
+        return copy.offset();
+      }
+      if (copy.offset() >= firstRetainedCopyOffset) {
+        rangeStart = Objects.requireNonNullElse(rangeStart, copy.offset());
+        unmatchedRanges.put(rangeStart, copy.offset());
+      }
+    }
     return null;
   }
 
@@ -221,6 +279,9 @@ final class RecordComparison {
         }
       } else if (copy != null && original.fingerprint().matchesCopy(copy.fingerprint())) {
         firstMatchedCopyOffset = Math.min(firstMatchedCopyOffset, copy.offset());
+        if (original.offset() >= contiguousStartOffset) {
+          contiguousCopyOffset = Math.min(contiguousCopyOffset, copy.offset());
+        }
         recordMatch(original.offset(), copy.offset());
       } else if (original.offset() >= firstRetainedOffset
           && (copy != null || !original.isTombstone())) {

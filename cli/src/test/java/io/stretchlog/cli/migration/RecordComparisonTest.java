@@ -34,7 +34,7 @@ class RecordComparisonTest {
     "none, a1 b2 c3, a1 b2 c3",
     "none, a1 b2 c3, a1 b2 a1 b2 c3",
     "none, a1 b2 c3, a1 c3 b2 c3",
-    "none, c3, a1 b2 c3",
+    "time, c3, a1 b2 c3 b2 c3",
     "time, a1 b2 c3, c3",
     "compact, a1 b2 a3 c4 d5, b2 a3 c4 d5",
     "compact, b2 a3, a1 b2 a3",
@@ -46,7 +46,28 @@ class RecordComparisonTest {
     "compact-time, b3, a1 b3"
   })
   void acceptsDuplicatesAndRemovableRecords(String cleanup, String originals, String copies) {
-    assertThat(createComparison(cleanup, originals, copies).findDifference()).isNull();
+    RecordComparison comparison = createComparison(cleanup, originals, copies);
+
+    assertThat(comparison.findDifference()).isNull();
+    assertThat(comparison.findForeignOffset()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "none, a1 b2, a1 x2 b2, 1",
+    "none, a1 b2, a1 b2 x2, 2",
+    "none, c3, a1 b2 c3, 0",
+    "none, a1 b2 c3, a1 a1 b2 a1 b2 c3 a1 b2 x1 c3, 8",
+    "time, c3 d4, c3 x1 d4, 1",
+    "compact, a1 b3, a1 b2 b3, 1",
+    "compact-lag, b5, b4 b5, 0"
+  })
+  void findsARecordThatOnlyTheCopyHas(
+      String cleanup, String originals, String copies, long expectedOffset) {
+    RecordComparison comparison = createComparison(cleanup, originals, copies);
+
+    assertThat(comparison.findDifference()).isNull();
+    assertThat(comparison.findForeignOffset()).isEqualTo(expectedOffset);
   }
 
   @ParameterizedTest

@@ -299,6 +299,7 @@ class MigrationTest {
       verifyDetectionOfExpiringOffset(target);
       verifyDetectionOfOutdatedOffsetBeforeMarker(target);
       verifyDetectionOfDeletedKey();
+      verifyDetectionOfForeignRecord();
       verifyDetectionOfDroppedRecord();
       verifyDetectionOfMissingPrefix(target);
       verifyDetectionOfUncommittedRecord(target);
@@ -507,6 +508,14 @@ class MigrationTest {
     createTopicWithKeys(targetAddress, "keys", settings, "deleted", "kept");
     assertThat(runVerification(1, "keys"))
         .contains("keys-0 lacks the tombstone for Stretchlog's offset 0\n", "Blockers: 1,");
+  }
+
+  private static void verifyDetectionOfForeignRecord() throws Exception {
+    var settings = Map.of("retention.ms", "-1");
+    createTopicWithKeys(sourceAddress, "rehearsal", settings);
+    createTopicWithKeys(targetAddress, "rehearsal", settings, "test");
+    assertThat(runVerification(1, "rehearsal"))
+        .contains("that Kafka does not have", "rehearsal-0 at offset 0\n", "Blockers: 1,");
   }
 
   private static void createTopicWithKeys(
