@@ -9,7 +9,8 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
     matches = "true",
     disabledReason = "run system-tests/build-previous-release, and pass -Dupgrade")
 class LevelOneUpgradeTest extends UpgradeTest {
-  LevelOneUpgradeTest() {
-    super(Release.OLDEST_COMPATIBLE);
+  @Override
+  Release getPreviousRelease() {
+    return Release.OLDEST_COMPATIBLE;
   }
 }

@@ -26,8 +26,9 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 class LevelZeroUpgradeTest extends UpgradeFixture {
   private InstalledRelease first;
 
-  LevelZeroUpgradeTest() {
-    super(Release.OLDEST_COMPATIBLE);
+  @Override
+  Release getPreviousRelease() {
+    return Release.OLDEST_COMPATIBLE;
   }
 
   @BeforeEach

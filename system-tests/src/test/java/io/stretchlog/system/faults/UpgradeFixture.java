@@ -31,16 +31,15 @@ abstract class UpgradeFixture {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
-  final Release previousRelease;
+  final Release previousRelease = getPreviousRelease();
   InstalledRelease previous;
   InstalledRelease current;
   LocalCluster cluster;
   DurableState state;
   RecordedClients clients;
 
-  UpgradeFixture(Release previousRelease) {
-    this.previousRelease = previousRelease;
-  }
+  /** Returns the release that runs beside the current one. */
+  abstract Release getPreviousRelease();
 
   @BeforeEach
   void findReleases() throws IOException {

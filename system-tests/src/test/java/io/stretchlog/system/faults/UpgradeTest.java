@@ -22,12 +22,9 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
     disabledReason = "run system-tests/build-previous-release, and pass -Dupgrade")
 @Timeout(value = 30, unit = TimeUnit.MINUTES)
 class UpgradeTest extends UpgradeFixture {
-  UpgradeTest() {
-    this(Release.PREVIOUS);
-  }
-
-  UpgradeTest(Release previousRelease) {
-    super(previousRelease);
+  @Override
+  Release getPreviousRelease() {
+    return Release.PREVIOUS;
   }
 
   @Test
