@@ -142,6 +142,17 @@ public final class MigrationCheck {
             "auto.create.topics.enable=true: topics are created on first use only with"
                 + " tuning.kafka.auto_create_topics");
       }
+      ConfigEntry maxTimeout = broker.getValue().get("transaction.max.timeout.ms");
+      if (maxTimeout != null
+          && Long.parseLong(maxTimeout.value())
+              > Tuning.DEFAULTS.get(Settings.TRANSACTIONS_MAX_TIMEOUT_MS)) {
+        findings.addFinding(
+            BLOCKER,
+            "broker",
+            broker.getKey().name(),
+            "transaction.max.timeout.ms=%s: set tuning.transactions.max_timeout_ms, or producers with such a timeout cannot start"
+                .formatted(maxTimeout.value()));
+      }
       ConfigEntry retention = broker.getValue().get("offsets.retention.minutes");
       if (retention != null
           && Long.parseLong(retention.value())

@@ -85,6 +85,15 @@ public final class MigrationVerifier {
         selectedTopics.isEmpty()
             ? source.admin().listTopics().names().get()
             : Set.copyOf(selectedTopics);
+    String clusterId = source.admin().describeCluster().clusterId().get();
+    if (Objects.equals(clusterId, target.admin().describeCluster().clusterId().get())) {
+      findings.addFinding(
+          BLOCKER,
+          "cluster",
+          String.valueOf(clusterId),
+          "--source and --target have the same cluster id, so nothing is compared");
+      return new Report(topics.size(), 0, 0, findings.toList());
+    }
     int partitionCount = comparePartitions(topics);
     sourceSettings.putAll(readSettings(source));
     compareSettings();

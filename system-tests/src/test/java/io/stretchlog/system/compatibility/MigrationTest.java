@@ -120,6 +120,7 @@ class MigrationTest {
             authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
             super.users=User:ANONYMOUS;User:root
             log.retention.ms=2592000000
+            transaction.max.timeout.ms=7200000
             """);
     sourceAddress = formatAddress(kafka.saslAddress());
     populateSource(Map.of("bootstrap.servers", formatAddress(kafka.address())));
@@ -194,6 +195,7 @@ class MigrationTest {
                 + " "
                 + finding.message().split("[:,]", 2)[0])
         .containsExactlyInAnyOrder(
+            "BLOCKER [1] transaction.max.timeout.ms=7200000",
             "BLOCKER [audit] retention.ms=2592000000 is a broker default",
             "BLOCKER [audit] topic setting unclean.leader.election.enable=true must be false",
             "BLOCKER [audit] message.timestamp.before.max.ms=60000 refuses the copies of older"
@@ -211,6 +213,21 @@ class MigrationTest {
             "DIFFERENCE [__copy, audit, orders, stock.replica] segment.bytes=1073741824 is a broker"
                 + " default",
             "DIFFERENCE [alice, root] SCRAM passwords cannot be copied");
+  }
+
+  @Test
+  void verificationRefusesOneClusterOnBothSides() throws Exception {
+    Path settingsFile =
+        ClientProcess.writeProperties(directory, createSettings(sourceAddress, "root"));
+
+    assertThat(
+            runCommand(
+                1,
+                "verify",
+                "root",
+                "--target=" + sourceAddress,
+                "--target-config=" + settingsFile))
+        .contains("the same cluster id", "Blockers: 1,");
   }
 
   @Test
