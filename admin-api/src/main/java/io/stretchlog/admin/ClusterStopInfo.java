@@ -5,8 +5,9 @@ import java.util.List;
 /**
  * The result of a request to stop the whole cluster.
  *
- * @param stoppingNodeIds the nodes that have confirmed that they exit
- * @param unreachableNodeIds the nodes that did not answer, except decommissioned brokers
+ * @param stoppingNodeIds the nodes that have ended, and the answering controller, which exits next
+ * @param unreachableNodeIds the nodes that have not confirmed their end, except decommissioned
+ *     brokers
  */
 public record ClusterStopInfo(List<Integer> stoppingNodeIds, List<Integer> unreachableNodeIds) {
   public static final String PATH = "/v1/cluster/stop";

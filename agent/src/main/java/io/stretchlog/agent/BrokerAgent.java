@@ -194,6 +194,11 @@ public final class BrokerAgent {
     leases.close();
   }
 
+  /** See {@link NodeAgent#confirmStop}. */
+  public void confirmStop(Runnable onSent) {
+    nodeAgent.confirmStop(onSent);
+  }
+
   public MetadataSource getMetadata() {
     return metadata;
   }

@@ -38,7 +38,7 @@ public final class NodeAgent {
   private static final int REPORTS_PER_ADDRESS_CHANGE = 3;
 
   /** Lets the responses to a stop of the cluster leave before the process exits. */
-  private static final long CLUSTER_STOP_DELAY_MILLIS = 500;
+  public static final long CLUSTER_STOP_DELAY_MILLIS = 500;
 
   /** What differs between a broker and a controller. */
   public interface Owner {
@@ -68,6 +68,7 @@ public final class NodeAgent {
 
   private final LoopbackRpc<Wire.AgentRequest, Wire.AgentResponse> agentRpc;
   private final List<Consumer<Wire.NodeReport.Builder>> reportSources = new ArrayList<>();
+  private final List<Consumer<Wire.AgentResponse>> stopResponders = new ArrayList<>();
   private long reportCount;
   private @Nullable LeaseGrantor leaseGrantor;
   private boolean isRegistering;
@@ -131,7 +132,15 @@ public final class NodeAgent {
             Service.BROKER_AGENT,
             Wire.AgentRequest.parser(),
             Wire.AgentResponse.parser());
-    agentRpc.setHandler(new ProbeRouter(groups, this::createProbeResponse));
+    ProbeRouter probes = new ProbeRouter(groups, this::createProbeResponse);
+    agentRpc.setHandler((peer, request, responder) -> {
+      if (request.getAwaitsStop()) {
+        stopResponders.add(responder);
+        groups.keepSessionsAfterStop();
+      } else {
+        probes.onRequest(peer, request, responder);
+      }
+    });
   }
 
   /** Has {@code source} add its fields to every report. */
@@ -154,6 +163,16 @@ public final class NodeAgent {
 
   public void close() {
     isClosed = true;
+  }
+
+  /** Tells a waiting controller that the storage is closed, then calls {@code onSent}. */
+  public void confirmStop(Runnable onSent) {
+    if (stopResponders.isEmpty()) {
+      onSent.run();
+      return;
+    }
+    stopResponders.forEach(responder -> responder.accept(Wire.AgentResponse.getDefaultInstance()));
+    loop.scheduleMillis(CLUSTER_STOP_DELAY_MILLIS, onSent);
   }
 
   /** Returns the channel on which a controller leader probes and commands the nodes. */

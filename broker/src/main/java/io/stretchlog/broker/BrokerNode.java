@@ -123,7 +123,7 @@ public final class BrokerNode {
    */
   public void close(Runnable onClosed) {
     agent.close();
-    groups.close(onClosed);
+    groups.close(() -> agent.confirmStop(onClosed));
   }
 
   public void setBackfillConfig(BackfillConfig config) {

@@ -109,6 +109,15 @@ final class ClusterOptions {
     return ConfigFile.read(configFile);
   }
 
+  /** Returns the nodes and supervisors of the cluster that {@code --dir} names, if it is given. */
+  List<ProcessHandle> listLocalProcesses() throws IOException {
+    return directory == null
+        ? List.of()
+        : LocalCluster.open(directory).getInfo().listServerPids().stream()
+            .flatMap(pid -> ProcessHandle.of(pid).stream())
+            .toList();
+  }
+
   boolean isLocalCluster() {
     return directory != null;
   }

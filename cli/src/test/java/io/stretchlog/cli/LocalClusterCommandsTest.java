@@ -63,7 +63,7 @@ class LocalClusterCommandsTest {
             .toList();
     runOnCluster("stop-cluster").assertFailure(1, "--accept-outage");
     runOnCluster("stop-cluster", "--accept-outage").assertSuccess();
-    assertThat(Processes.awaitExit(servers, TIMEOUT)).isTrue();
+    assertThat(servers).noneMatch(Processes::isRunning);
     assertThat(cluster.getInfo().listServerPids()).isEmpty();
     runOnCluster("local", "up", "--timeout", "5m").assertSuccess();
 

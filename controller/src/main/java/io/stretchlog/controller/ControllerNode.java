@@ -72,6 +72,7 @@ public final class ControllerNode {
   private static final long WRITE_TIMEOUT_MILLIS = 15_000;
 
   private final EventLoop loop;
+  private final Transport transport;
   private final ControllerOptions options;
   private final ReplicaId self;
   private final Release release;
@@ -104,6 +105,7 @@ public final class ControllerNode {
       Consumer<Throwable> onFatalError)
       throws IOException {
     this.loop = loop;
+    this.transport = transport;
     this.options = options;
     this.onFatalError = onFatalError;
     isStartedFromCopy = storage.isUnverifiedCopy();
@@ -213,7 +215,7 @@ public final class ControllerNode {
   public void close(Runnable onClosed) {
     agent.close();
     endLeadership();
-    groups.getNode().close(onClosed);
+    groups.getNode().close(() -> agent.confirmStop(onClosed));
   }
 
   /** Returns this controller's committed metadata. */
@@ -255,7 +257,7 @@ public final class ControllerNode {
       return;
     }
     if (request.getMethod().equals("POST") && request.getPath().equals(ClusterStopInfo.PATH)) {
-      new ClusterStop(agent.getAgentRpc(), self.nodeId(), request, callback)
+      new ClusterStop(loop, transport, agent.getAgentRpc(), self.nodeId(), request, callback)
           .stopNodes(state.getImage(), loop.currentTimeMillis());
       return;
     }

@@ -177,8 +177,18 @@ class SignalledStopTest extends GateFixture {
 
     assertThat(admin.call("POST", ClusterStopInfo.PATH, null).parse(ClusterStopInfo.class))
         .isEqualTo(new ClusterStopInfo(nodeIds, List.of(1002, 1003)));
+    assertThat(List.of(1, 2, 3)).noneMatch(cluster::isRunning);
     cluster.scheduler.runForMillis(1_000);
     assertThat(controls).allMatch(StopControl::isClusterStopRequested);
+  }
+
+  @Test
+  void nodeThatPausesAfterAcceptingTheClusterStopIsReported() {
+    startCluster(1);
+    cluster.scheduler.scheduleMillis(300, () -> cluster.getProcess(3).node().pause());
+
+    assertThat(admin.call("POST", ClusterStopInfo.PATH, null).parse(ClusterStopInfo.class))
+        .isEqualTo(new ClusterStopInfo(List.of(1, 2, 1001, 1002, 1003), List.of(3)));
   }
 
   @ParameterizedTest

@@ -169,6 +169,7 @@ public final class SimulatedCluster {
     try {
       SimulatedProcess process = startProcess(address, getDisk(nodeId));
       processes.put(nodeId, process);
+      process.getStopControl().setClusterStopListener(() -> terminate(nodeId, () -> {}));
       return process;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

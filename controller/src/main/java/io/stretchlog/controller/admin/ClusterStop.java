@@ -9,12 +9,15 @@ import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.audit.AuditEvents;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.metadata.wire.Wire.AuditEvent.Category;
+import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.FeatureLevel;
+import io.stretchlog.transport.Transport;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +30,17 @@ import org.slf4j.LoggerFactory;
 public final class ClusterStop {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterStop.class);
   private static final long TIMEOUT_MILLIS = 2_500;
+  private static final Wire.AgentRequest STOP_REQUEST =
+      Wire.AgentRequest.newBuilder().setStopsCluster(true).build();
 
+  /** Below the timeout of an admin request. With the default settings, a drain takes up to 13 s. */
+  private static final long EXIT_TIMEOUT_MILLIS = 20_000;
+
+  private static final long POLL_INTERVAL_MILLIS = 50;
+
+  private final EventLoop loop;
+  private final Transport transport;
+  private final long exitDeadlineNanos;
   private final LoopbackRpc<Wire.AgentRequest, Wire.AgentResponse> rpc;
   private final int controllerId;
   private final AdminCall call;
@@ -37,16 +50,21 @@ public final class ClusterStop {
   private int outstandingCount;
 
   public ClusterStop(
+      EventLoop loop,
+      Transport transport,
       LoopbackRpc<Wire.AgentRequest, Wire.AgentResponse> rpc,
       int controllerId,
       Wire.AdminRequest request,
       Consumer<Wire.ControllerResponse> callback) {
+    this.loop = loop;
+    this.transport = transport;
+    exitDeadlineNanos = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(EXIT_TIMEOUT_MILLIS);
     this.rpc = rpc;
     this.controllerId = controllerId;
     call = new AdminCall(request, List.of(), response -> callback.accept(response.build()));
   }
 
-  /** Stops this controller last, because it must outlive the calls to the other nodes. */
+  /** Stops this controller last, because it must see the other nodes end. */
   public void stopNodes(MetadataImage image, long nowMillis) {
     call.runGuarded(() -> {
       call.requireAuthority(null);
@@ -73,34 +91,57 @@ public final class ClusterStop {
       return;
     }
     outstandingCount++;
-    stopNode(
+    rpc.call(
         nodeId,
-        mustRespond,
+        STOP_REQUEST,
+        TIMEOUT_MILLIS,
         response -> {
           response.getRegisteredNodeIdsList().forEach(otherId -> stopOtherNode(otherId, true));
           response.getConnectedNodeIdsList().forEach(otherId -> stopOtherNode(otherId, true));
-          if (--outstandingCount == 0) {
-            stopNode(controllerId, true, _ -> sendResponse());
-          }
-        });
-  }
-
-  /** {@code onFinished} gets an empty response if the node does not answer. */
-  private void stopNode(int nodeId, boolean mustRespond, Consumer<Wire.AgentResponse> onFinished) {
-    rpc.call(
-        nodeId,
-        Wire.AgentRequest.newBuilder().setStopsCluster(true).build(),
-        TIMEOUT_MILLIS,
-        response -> {
-          stoppingNodeIds.add(nodeId);
-          onFinished.accept(response);
+          awaitConfirmation(nodeId);
         },
         _ -> {
           if (mustRespond) {
             unreachableNodeIds.add(nodeId);
           }
-          onFinished.accept(Wire.AgentResponse.getDefaultInstance());
+          completeNode();
         });
+  }
+
+  /** The end of a session alone can also be a pause or a cut, so it needs the confirmation. */
+  private void awaitConfirmation(int nodeId) {
+    rpc.call(
+        nodeId,
+        Wire.AgentRequest.newBuilder().setAwaitsStop(true).build(),
+        Math.max(1, TimeUnit.NANOSECONDS.toMillis(exitDeadlineNanos - loop.nanoTime())),
+        _ -> awaitSessionEnd(nodeId),
+        _ -> retryUntilDeadline(nodeId, () -> awaitConfirmation(nodeId)));
+  }
+
+  private void awaitSessionEnd(int nodeId) {
+    if (transport.isUp(nodeId)) {
+      retryUntilDeadline(nodeId, () -> awaitSessionEnd(nodeId));
+    } else {
+      stoppingNodeIds.add(nodeId);
+      completeNode();
+    }
+  }
+
+  private void retryUntilDeadline(int nodeId, Runnable retry) {
+    if (loop.nanoTime() - exitDeadlineNanos < 0) {
+      loop.scheduleMillis(POLL_INTERVAL_MILLIS, retry);
+    } else {
+      unreachableNodeIds.add(nodeId);
+      completeNode();
+    }
+  }
+
+  private void completeNode() {
+    if (--outstandingCount == 0) {
+      stoppingNodeIds.add(controllerId);
+      rpc.call(
+          controllerId, STOP_REQUEST, TIMEOUT_MILLIS, _ -> sendResponse(), _ -> sendResponse());
+    }
   }
 
   private void sendResponse() {

@@ -25,6 +25,9 @@ public interface NodeGroups {
    */
   void onAssignedGroupsOpened();
 
+  /** Lets the sessions outlast the groups. Otherwise they end, so that the peers elect at once. */
+  void keepSessionsAfterStop();
+
   /** Returns whether the data directory is a copy whose replicas have not all caught up yet. */
   boolean isUnverifiedCopy();
 

@@ -76,6 +76,7 @@ public final class ReplicationNode implements NodeGroups {
   private long tickCount;
   private boolean isBootDurable;
   private boolean isStopped;
+  private boolean keepsSessionsAfterStop;
 
   /**
    * Starts {@code storage} and the hosts. Call it on the core loop, before another loop runs.
@@ -192,7 +193,7 @@ public final class ReplicationNode implements NodeGroups {
     long stallNanos = TimeUnit.MILLISECONDS.toNanos(options.walStallMillis());
     long loopStallNanos =
         TimeUnit.MILLISECONDS.toNanos(transport.getOptions().stallTimeoutMillis());
-    transport.addHealthCheck("not shutting down", () -> !isStopped);
+    transport.addHealthCheck("not shutting down", () -> !isStopped || keepsSessionsAfterStop);
     transport.addHealthCheck(
         "replica loops",
         () ->
@@ -213,6 +214,11 @@ public final class ReplicationNode implements NodeGroups {
   /** Stops all groups, and closes the storage after a checkpoint. */
   public void close(Runnable onClosed) {
     stop(() -> storage.close(onClosed));
+  }
+
+  @Override
+  public void keepSessionsAfterStop() {
+    keepsSessionsAfterStop = true;
   }
 
   @Override
