@@ -70,6 +70,7 @@ public final class ControllerNode {
   private static final long STATUS_TIMEOUT_MILLIS = 1_500;
   private static final long READ_TIMEOUT_MILLIS = 3_000;
   private static final long WRITE_TIMEOUT_MILLIS = 15_000;
+  private static final long STOP_POLL_INTERVAL_MILLIS = 100;
 
   private final EventLoop loop;
   private final Transport transport;
@@ -92,6 +93,9 @@ public final class ControllerNode {
   private final Consumer<Throwable> onFatalError;
   private final boolean isStartedFromCopy;
   private @Nullable ControllerLeader leader;
+
+  /** The requests to stop the cluster whose response has not left. They defer this node's stop. */
+  private int clusterStopCount;
 
   /**
    * Starts the storage and registers the peer services. {@code onFatalError} must stop the process.
@@ -201,7 +205,11 @@ public final class ControllerNode {
 
   /** See {@link NodeAgent#prepareToStop}. */
   public void prepareToStop(Runnable onReady) {
-    agent.prepareToStop(onReady);
+    if (clusterStopCount > 0) {
+      loop.scheduleMillis(STOP_POLL_INTERVAL_MILLIS, () -> prepareToStop(onReady));
+    } else {
+      agent.prepareToStop(onReady);
+    }
   }
 
   /**
@@ -257,7 +265,11 @@ public final class ControllerNode {
       return;
     }
     if (request.getMethod().equals("POST") && request.getPath().equals(ClusterStopInfo.PATH)) {
-      new ClusterStop(loop, transport, agent.getAgentRpc(), self.nodeId(), request, callback)
+      clusterStopCount++;
+      Consumer<Wire.ControllerResponse> onResponse =
+          callback.andThen(_ ->
+              loop.scheduleMillis(NodeAgent.CLUSTER_STOP_DELAY_MILLIS, () -> clusterStopCount--));
+      new ClusterStop(loop, transport, agent.getAgentRpc(), self.nodeId(), request, onResponse)
           .stopNodes(state.getImage(), loop.currentTimeMillis());
       return;
     }

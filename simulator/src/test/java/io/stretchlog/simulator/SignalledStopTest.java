@@ -183,6 +183,22 @@ class SignalledStopTest extends GateFixture {
   }
 
   @Test
+  void signalledControllerFirstAnswersTheClusterStop() {
+    startCluster(1);
+    cluster.getProcess(3).node().pause();
+    cluster.scheduler.scheduleMillis(
+        600,
+        () -> {
+          cluster.getProcess(1001).getStopControl().bypassGate();
+          cluster.terminate(1001, () -> {});
+        });
+
+    assertThat(admin.call("POST", ClusterStopInfo.PATH, null).parse(ClusterStopInfo.class))
+        .isEqualTo(new ClusterStopInfo(List.of(1, 2, 1001, 1002, 1003), List.of(3)));
+    awaitExit(1001, 10_000);
+  }
+
+  @Test
   void nodeThatPausesAfterAcceptingTheClusterStopIsReported() {
     startCluster(1);
     cluster.scheduler.scheduleMillis(300, () -> cluster.getProcess(3).node().pause());
