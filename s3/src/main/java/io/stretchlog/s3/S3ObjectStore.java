@@ -50,6 +50,7 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.paginators.ListObjectsV2Iterable;
 
 /**
  * An {@link ObjectStore} in an S3 bucket. Each request has its own thread, so none waits for
@@ -232,7 +233,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                         parts.stream().map(ByteArrayInputStream::new).toList())),
             byteCount,
             "application/octet-stream");
-    return Objects.requireNonNullElse(client.putObject(request.build(), body).eTag(), "");
+    // An error can have status 200, but has no ETag.
+    return Objects.requireNonNull(client.putObject(request.build(), body).eTag(), "no ETag");
   }
 
   @Override
@@ -272,13 +274,24 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   private Iterable<ListObjectsV2Response> listPages(String prefix, @Nullable String delimiter) {
-    return client.listObjectsV2Paginator(
+    ListObjectsV2Iterable pages = client.listObjectsV2Paginator(
         ListObjectsV2Request.builder()
             .bucket(config.bucket())
             .prefix(keyPrefix + prefix)
             .delimiter(delimiter)
             .overrideConfiguration(createTimeout(OTHER_TIMEOUT, 0))
             .build());
+    return () -> pages.stream().map(S3ObjectStore::checkPage).iterator();
+  }
+
+  /** The SDK takes an empty or foreign body with status 200 for the last page. */
+  private static ListObjectsV2Response checkPage(ListObjectsV2Response page) {
+    String token = page.nextContinuationToken();
+    if (!Boolean.FALSE.equals(page.isTruncated()) && (token == null || token.isEmpty())) {
+      throw new IllegalStateException(
+          "the response has neither IsTruncated=false nor a NextContinuationToken");
+    }
+    return page;
   }
 
   private String removePrefix(String key) {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which responses of a server on loopback say something about an object. */
 class S3ObjectStoreTest {
@@ -102,7 +103,7 @@ class S3ObjectStoreTest {
             page.formatted(
                 "x",
                 "<IsTruncated>true</IsTruncated><NextContinuationToken>n</NextContinuationToken>"));
-    responses.addAll(List.of(firstPage, new Response(200, page.formatted("y", ""))));
+    responses.addAll(List.of(firstPage, new Response(200, page.formatted("y", "<IsTruncated>false</IsTruncated>"))));
     assertThat(listObjects().getValue())
         .containsExactly(
             new ObjectStore.ListedObject("t/x", 7), new ObjectStore.ListedObject("t/y", 7));
@@ -110,6 +111,31 @@ class S3ObjectStoreTest {
     responses.add(firstPage);
     addError(403, "AccessDenied");
     assertThat(listObjects().status()).isEqualTo(Status.UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "<html><body>maintenance</body></html>",
+        "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"
+      })
+  void listingThatDoesNotStateItsEndFails(String body) {
+    responses.add(new Response(200, body));
+    assertThat(listObjects().status()).isEqualTo(Status.UNAVAILABLE);
+
+    responses.add(new Response(200, body));
+    assertThat(awaitResult(store::listPrefixes).status()).isEqualTo(Status.UNAVAILABLE);
+  }
+
+  @Test
+  void writeWithoutAnEntityTagFails() {
+    addError(200, "InternalError");
+
+    StoreResult<String> result =
+        awaitResult(done -> store.writeObject("key", List.of(new byte[1]), done));
+
+    assertThat(result.status()).isEqualTo(Status.UNAVAILABLE);
   }
 
   @Test
