@@ -35,7 +35,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
-import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -59,6 +59,7 @@ import software.amazon.awssdk.services.s3.paginators.ListObjectsV2Iterable;
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final int MAX_CONNECTION_COUNT = 256;
   private static final int MAX_DELETED_KEY_COUNT = 1_000;
+  private static final String EMPTY_FILE = "/dev/null";
 
   // Each includes the SDK's retries. A consumer waits for a read, and then for another region.
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
@@ -81,14 +82,17 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   public S3ObjectStore(RemoteStorageConfig config, String keyPrefix) {
     this.config = config;
     this.keyPrefix = keyPrefix;
+    // The SDK parses the account's profile files even if it is given another profile.
+    System.setProperty(ProfileFileSystemSetting.AWS_CONFIG_FILE.property(), EMPTY_FILE);
+    System.setProperty(ProfileFileSystemSetting.AWS_SHARED_CREDENTIALS_FILE.property(), EMPTY_FILE);
     client =
         S3Client.builder()
             .endpointOverride(URI.create(config.endpoint()))
             .region(Region.of(config.signingRegion()))
             .credentialsProvider(new FileCredentials(config.credentialsFile()))
             .defaultsMode(DefaultsMode.STANDARD)
-            .overrideConfiguration(
-                options -> options.defaultProfileFile(ProfileFile.aggregator().build()))
+            .fipsEnabled(false)
+            .dualstackEnabled(false)
             .forcePathStyle(Boolean.TRUE.equals(config.pathStyle()))
             // Every compatible server verifies Content-MD5; some ignore or refuse the newer forms.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
@@ -274,13 +278,14 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   private Iterable<ListObjectsV2Response> listPages(String prefix, @Nullable String delimiter) {
-    ListObjectsV2Iterable pages = client.listObjectsV2Paginator(
-        ListObjectsV2Request.builder()
-            .bucket(config.bucket())
-            .prefix(keyPrefix + prefix)
-            .delimiter(delimiter)
-            .overrideConfiguration(createTimeout(OTHER_TIMEOUT, 0))
-            .build());
+    ListObjectsV2Iterable pages =
+        client.listObjectsV2Paginator(
+            ListObjectsV2Request.builder()
+                .bucket(config.bucket())
+                .prefix(keyPrefix + prefix)
+                .delimiter(delimiter)
+                .overrideConfiguration(createTimeout(OTHER_TIMEOUT, 0))
+                .build());
     return () -> pages.stream().map(S3ObjectStore::checkPage).iterator();
   }
 

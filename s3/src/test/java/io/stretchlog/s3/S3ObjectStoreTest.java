@@ -45,12 +45,15 @@ class S3ObjectStoreTest {
     server.start();
     credentialsFile = directory.resolve("credentials");
     Files.writeString(credentialsFile, "[default]\naws_access_key_id=one\naws_secret_access_key=s");
+    store = createStore();
+  }
+
+  private S3ObjectStore createStore() {
     String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
-    store =
-        new S3ObjectStore(
-            new RemoteStorageConfig(
-                endpoint, "us-east-1", "bucket", null, true, credentialsFile, null, null),
-            "cluster/a/");
+    return new S3ObjectStore(
+        new RemoteStorageConfig(
+            endpoint, "us-east-1", "bucket", null, true, credentialsFile, null, null),
+        "cluster/a/");
   }
 
   @AfterEach
@@ -103,7 +106,9 @@ class S3ObjectStoreTest {
             page.formatted(
                 "x",
                 "<IsTruncated>true</IsTruncated><NextContinuationToken>n</NextContinuationToken>"));
-    responses.addAll(List.of(firstPage, new Response(200, page.formatted("y", "<IsTruncated>false</IsTruncated>"))));
+    responses.addAll(
+        List.of(
+            firstPage, new Response(200, page.formatted("y", "<IsTruncated>false</IsTruncated>"))));
     assertThat(listObjects().getValue())
         .containsExactly(
             new ObjectStore.ListedObject("t/x", 7), new ObjectStore.ListedObject("t/y", 7));
@@ -153,6 +158,19 @@ class S3ObjectStoreTest {
     Files.writeString(credentialsFile, "[default]\naws_access_key_id = two\n");
     assertThat(readRange().message()).contains(credentialsFile + " has no aws_secret_access_key");
     assertThat(requestHeaders).hasSize(1);
+  }
+
+  @Test
+  void settingsOfOtherAwsProgramsHaveNoEffect(@TempDir Path directory) throws IOException {
+    Path configFile = Files.writeString(directory.resolve("config"), "[default]\n  region = x\n");
+    System.setProperty("aws.configFile", configFile.toString());
+    System.setProperty("aws.useFipsEndpoint", "true");
+    System.setProperty("aws.useDualstackEndpoint", "true");
+    store.close();
+    store = createStore();
+    addError(404, "NoSuchKey");
+
+    assertThat(readRange().status()).isEqualTo(Status.MISSING_KEY);
   }
 
   private void addError(int httpStatus, String code) {
