@@ -89,7 +89,9 @@ public final class TrafficSurvey {
     int unknownCount = 0;
     for (Partition partition : image.getPartitions()) {
       Inspection.Log log = logs.get(partition.groupId());
-      unknownCount += log == null ? 1 : 0;
+      // The shards of the internal topic have no log of records.
+      Topic topic = image.findTopic(partition.topicId());
+      unknownCount += log == null && topic != null && !topic.isInternal() ? 1 : 0;
       Rates partitionRates = sample.ratesByGroupId().getOrDefault(partition.groupId(), Rates.ZERO);
       for (int nodeId : partition.getReplicaNodeIds()) {
         storedBytes.merge(nodeId, log == null ? 0 : log.getStoredBytes(), Long::sum);

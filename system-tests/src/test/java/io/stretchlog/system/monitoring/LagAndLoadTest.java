@@ -236,7 +236,9 @@ class LagAndLoadTest {
         assertThat(usage.sizeBytes() / usage.endOffset()).isBetween(5_000L, 5_200L);
         assertThat(usage.rates().writtenBytesPerSecond() / usage.rates().writtenRecordsPerSecond())
             .isBetween(4_500L, 5_500L);
-        assertThat(admin.call(AdminClient::getBrokerUsage).brokers().subList(0, 2))
+        var brokerUsage = admin.call(AdminClient::getBrokerUsage);
+        assertThat(brokerUsage.unknownPartitionCount()).isZero();
+        assertThat(brokerUsage.brokers().subList(0, 2))
             .allMatch(broker -> broker.storedBytes() > 0 && broker.writtenBytesPerSecond() > 0)
             .map(broker -> broker.readBytesPerSecond() > 0)
             .containsExactly(false, true);
