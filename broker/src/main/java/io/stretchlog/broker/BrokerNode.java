@@ -44,6 +44,7 @@ public final class BrokerNode {
   private final ReplicationNode groups;
   private final PartitionNode partitions;
   private final BrokerAgent agent;
+  private final MissingRangeLog missingRangeLog = new MissingRangeLog();
 
   /**
    * Starts the storage and registers the peer services. No group opens before {@link #start}.
@@ -201,6 +202,8 @@ public final class BrokerNode {
     BucketReport.addCounters(counters, partitionStats.remote());
     BackfillStats backfill = partitionStats.backfill();
     counters.put(BrokerAgent.GAP_REPLICA_COUNT, (long) backfill.partitionCount());
+    counters.put("backfillMissingRangeCount", (long) backfill.missingRanges().size());
+    missingRangeLog.logNewRanges(backfill.missingRanges(), agent.getMetadata().getImage());
     counters.put("backfillRemainingBytes", backfill.remainingBytes());
     counters.put("backfillBytesPerSecond", backfill.bytesPerSecond());
     counters.put("backfillRemainingSeconds", backfill.remainingSeconds());

@@ -138,6 +138,14 @@ final class StatusCommand extends AdminCommand {
               formatMegabytes(counters, "backfillBytesPerSecond"),
               remainingSeconds < 0 ? "unknown" : remainingSeconds);
         });
+    for (ClusterStatus.NodeStatus broker : brokers) {
+      long count = broker.counters().getOrDefault("backfillMissingRangeCount", 0L);
+      if (count > 0) {
+        output.printLine(
+            "Broker %d lacks %d ranges of offsets that no replica can supply; its log names them."
+                .formatted(broker.id(), count));
+      }
+    }
   }
 
   private static String formatMegabytes(Map<String, Long> counters, String name) {

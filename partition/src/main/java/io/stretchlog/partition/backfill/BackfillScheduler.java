@@ -149,7 +149,12 @@ final class BackfillScheduler {
   BackfillStats buildStats(long bytesPerSecond, long scrubPassCount) {
     long offsetCount = 0;
     long remainingBytes = pendingWriteBytes;
+    List<MissingRange> missingRanges = new ArrayList<>();
     for (CopyTask task : plan.getAllTasks()) {
+      if (task.isMissingEverywhere) {
+        missingRanges.add(
+            new MissingRange(task.replica.getLogId(), task.nextOffset, task.endOffset));
+      }
       offsetCount += task.getRemainingOffsetCount();
       remainingBytes += estimateRemainingBytes(task);
     }
@@ -157,6 +162,7 @@ final class BackfillScheduler {
     return new BackfillStats(
         plan.getPartitionCount(),
         queue.getStalledTasks().size(),
+        missingRanges,
         offsetCount,
         remainingBytes,
         bytesPerSecond,
@@ -385,10 +391,12 @@ final class BackfillScheduler {
         advanceTask(plan.splitTask(task, heldOffset));
       }
       task.excludedNodeIds.add(nodeId);
+      task.isMissingEverywhere |= task.excludedNodeIds.containsAll(task.replica.getSourceNodeIds());
       return;
     }
     try {
       storeChunk(task, chunk);
+      task.isMissingEverywhere = false;
       task.excludedNodeIds.clear();
     } catch (IllegalArgumentException e) {
       LOG.warn("node {} sent invalid batches of group {}", nodeId, task.replica.getLogId(), e);

@@ -1,5 +1,8 @@
 package io.stretchlog.partition.backfill;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * The progress of backfill and scrubbing on one broker.
  *
@@ -14,6 +17,7 @@ package io.stretchlog.partition.backfill;
 public record BackfillStats(
     int partitionCount,
     int stalledRangeCount,
+    List<MissingRange> missingRanges,
     long remainingOffsetCount,
     long remainingBytes,
     long bytesPerSecond,
@@ -28,6 +32,7 @@ public record BackfillStats(
     return new BackfillStats(
         partitionCount + other.partitionCount,
         stalledRangeCount + other.stalledRangeCount,
+        Stream.concat(missingRanges.stream(), other.missingRanges.stream()).toList(),
         remainingOffsetCount + other.remainingOffsetCount,
         totalBytes,
         totalRate,

@@ -56,6 +56,9 @@ final class CopyTask {
   /** The sources that lacked {@code nextOffset} or sent invalid data. */
   final List<Integer> excludedNodeIds = new ArrayList<>(0);
 
+  /** Whether all sources have been excluded at once since the last received chunk. */
+  boolean isMissingEverywhere;
+
   /** The source that the next request avoids if there is another. It still counts as a copy. */
   @Nullable Integer slowNodeId;
 
