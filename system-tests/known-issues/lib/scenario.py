@@ -10,7 +10,11 @@ from lib.apache_kafka import start_kafka_cluster
 
 IS_CONTROL = "--control" in sys.argv
 USES_KAFKA = "--kafka" in sys.argv
-JVM_OPTIONS = ("--jvm-option=-Xmx384m", "--jvm-option=-XX:TieredStopAtLevel=1")
+JVM_OPTIONS = (
+    "--jvm-option=-Xmx384m",
+    "--jvm-option=-XX:TieredStopAtLevel=1",
+    "--jvm-option=-ea:io.stretchlog...",
+)
 
 
 def run_main(run_case: Callable[[bool], tuple[bool, str]]) -> NoReturn:

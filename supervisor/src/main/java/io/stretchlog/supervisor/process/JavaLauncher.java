@@ -61,6 +61,10 @@ public record JavaLauncher(@Nullable Path libDirectory) {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(tag.toJvmOption());
     command.addAll(readServerOptions());
+    if (JavaLauncher.class.desiredAssertionStatus()) {
+      // The servers of a test check which thread owns their state.
+      command.add("-ea:io.stretchlog...");
+    }
     command.addAll(jvmOptions);
     command.addAll(getClassPathOptions());
     command.addAll(mainClassAndArguments);
