@@ -46,10 +46,24 @@ class SetupCommandsTest {
                 .assertSuccess()
                 .out())
         .containsSubsequence(
-            "second:9094 send-proxy-v2 backup",
+            "on-marked-up shutdown-backup-sessions",
+            "second:9094 send-proxy-v2 proxy-v2-options unique-id backup",
             "bind proxy:2",
             "server broker second:9094 send-proxy-v2",
             "first:9092 backup");
+  }
+
+  @Test
+  void loadBalancerLeavesMarkedFallbackConnectionsToTheBackup() {
+    assertThat(
+            run(
+                    "load-balancer-config",
+                    "--route=proxy:1,first:9094,9080,proxy",
+                    "--route=proxy:2,second:9094,9080,proxy")
+                .assertSuccess()
+                .out())
+        .contains("unique-id-format stretchlog-fallback", "proxy-v2-options unique-id backup")
+        .doesNotContain("shutdown-backup-sessions");
   }
 
   @Test

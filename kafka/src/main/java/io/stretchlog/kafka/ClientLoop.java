@@ -163,6 +163,9 @@ final class ClientLoop {
     if (!gateways.equals(previousGateways)) {
       connections.resetWriteOrderBarriers();
     }
+    if (!previousGateways.containsAll(gateways)) {
+      connections.closeProxyFallbacks();
+    }
   }
 
   private void relayDrainState() {

@@ -1,5 +1,6 @@
 package io.stretchlog.kafka;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.metadata.NewTopic;
@@ -70,6 +71,36 @@ class ProxyListenerTest {
   }
 
   @Test
+  void fallbackConnectionIsClosedWhenTheRegionGainsAGateway() throws Exception {
+    broker.createTopic(new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21)), Map.of()));
+    try (RawClient fallback = connectToProxyListener("127.0.0.0/8");
+        RawClient regular = connectToProxyListener("127.0.0.0/8")) {
+      fallback.sendBytes(createFallbackHeader());
+      regular.sendBytes(createHeader("0a010001"));
+      assertThat(fallback.produceBatch("t", 0, RawClient.createBatch(1)).baseOffset()).isZero();
+      assertThat(regular.produceBatch("t", 0, RawClient.createBatch(1)).baseOffset()).isOne();
+
+      broker.runOnLoop(() -> broker.health.setServing(2));
+
+      assertThat(fallback.isClosedByBroker()).isTrue();
+      assertThat(regular.produceBatch("t", 0, RawClient.createBatch(1)).baseOffset()).isEqualTo(2);
+    }
+  }
+
+  /** The proxy can notice a broker's return later than the backup does. */
+  @Test
+  void fallbackConnectionIsClosedAfterItsWriteToAnotherGatewayIsAnswered() throws Exception {
+    broker.createTopic(new NewTopic("t", -1, -1, List.of(List.of(11, 2, 21)), Map.of()));
+    broker.runOnLoop(() -> broker.health.setServing(2));
+    try (RawClient fallback = connectToProxyListener("127.0.0.0/8")) {
+      fallback.sendBytes(createFallbackHeader());
+
+      assertThat(fallback.produceBatch("t", 0, RawClient.createBatch(1)).errorCode()).isZero();
+      assertThat(fallback.isClosedByBroker()).isTrue();
+    }
+  }
+
+  @Test
   void sourceThatIsNoProxyIsRefused() throws Exception {
     try (RawClient client = connectToProxyListener("10.9.0.0/16")) {
       client.sendBytes(createHeader("0a010001"));
@@ -97,6 +128,12 @@ class ProxyListenerTest {
 
   private static byte[] createHeader(String sourceHex) {
     return HexFormat.of().parseHex(SIGNATURE + "2111000c" + sourceHex + "7f000001" + "c0002384");
+  }
+
+  private static byte[] createFallbackHeader() {
+    HexFormat hex = HexFormat.of();
+    String uniqueIdField = "050013" + hex.formatHex("stretchlog-fallback".getBytes(US_ASCII));
+    return hex.parseHex(SIGNATURE + "21110022" + "0a0100017f000001c0002384" + uniqueIdField);
   }
 
   private RawClient connectToProxyListener(String sourceCidr) {

@@ -24,7 +24,9 @@ public final class HaproxyConfig {
         option redispatch 1
         retries 5
         option httpchk
-      """;
+        unique-id-format %s
+      """
+          .formatted(ProxyListenerConfig.FALLBACK_UNIQUE_ID);
 
   private static final String RESOLVERS =
       """
@@ -63,6 +65,10 @@ public final class HaproxyConfig {
     private String formatServer() {
       return broker + (usesProxyProtocol ? " send-proxy-v2" : "");
     }
+
+    private String formatBackupServer() {
+      return formatServer() + (usesProxyProtocol ? " proxy-v2-options unique-id" : "");
+    }
   }
 
   private HaproxyConfig() {}
@@ -83,13 +89,18 @@ public final class HaproxyConfig {
                 + " got "
                 + routes.stream().map(Route::listener).toList());
       }
+      // A backup ends a connection with the fallback mark itself, once its writes are answered.
+      String failbackOption =
+          routes.stream().allMatch(Route::usesProxyProtocol)
+              ? ""
+              : " on-marked-up shutdown-backup-sessions";
       for (int index = 0; index < routes.size(); index++) {
-        text.append(formatListener(routes.get(index), followsDns));
+        text.append(formatListener(routes.get(index), followsDns, failbackOption));
         for (int step = 1; step <= Math.min(MAX_BACKUP_COUNT, routes.size() - 1); step++) {
           Route backup = routes.get((index + step) % routes.size());
           text.append(
               "  server backup-%d %s backup track %s/broker\n"
-                  .formatted(step, backup.formatServer(), formatName(backup)));
+                  .formatted(step, backup.formatBackupServer(), formatName(backup)));
         }
       }
     }
@@ -97,7 +108,7 @@ public final class HaproxyConfig {
   }
 
   /** The check is not /readyz, because a draining broker must keep its connections. */
-  private static String formatListener(Route route, boolean followsDns) {
+  private static String formatListener(Route route, boolean followsDns, String failbackOption) {
     return """
 
     listen %s
@@ -107,7 +118,7 @@ public final class HaproxyConfig {
       http-check expect status 200
       http-check connect port %d
       default-server%s on-marked-down shutdown-sessions
-      server broker %s check inter 300ms fastinter 50ms fall 3 on-marked-up shutdown-backup-sessions
+      server broker %s check inter 300ms fastinter 50ms fall 3%s
     """
         .formatted(
             formatName(route),
@@ -115,7 +126,8 @@ public final class HaproxyConfig {
             route.httpPort(),
             route.broker().port(),
             followsDns ? " init-addr none resolvers system" : "",
-            route.formatServer());
+            route.formatServer(),
+            failbackOption);
   }
 
   private static String formatName(Route route) {

@@ -44,6 +44,14 @@ public interface Connection {
     return false;
   }
 
+  /**
+   * Returns whether a proxy has passed this connection here because the addressed broker was down.
+   * The proxy does not close it when that broker returns.
+   */
+  default boolean isProxyFallback() {
+    return false;
+  }
+
   /** Returns whether the client or its proxy has disconnected. It costs a system call. */
   default boolean isClosedByPeer() {
     return false;

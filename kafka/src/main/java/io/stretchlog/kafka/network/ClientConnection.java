@@ -394,6 +394,12 @@ final class ClientConnection implements Connection {
     return channel.hasAttr(ProxyHeaderReader.HAS_HEADER);
   }
 
+  /** Thread-safe. */
+  @Override
+  public boolean isProxyFallback() {
+    return channel.hasAttr(ProxyHeaderReader.IS_FALLBACK);
+  }
+
   @Override
   public boolean isClosedByPeer() {
     return NettyChannels.isClosedByPeer(channel);

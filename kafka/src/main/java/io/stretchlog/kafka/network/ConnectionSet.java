@@ -108,6 +108,18 @@ public final class ConnectionSet {
   }
 
   /**
+   * Call it when the region has gained a gateway, for which a client may have opened a fallback
+   * connection. Unlike a close by the proxy, it lets the started writes be answered.
+   */
+  public void closeProxyFallbacks() {
+    List<ClientConnection> fallbacks =
+        connections.stream().filter(ClientConnection::isProxyFallback).toList();
+    if (!fallbacks.isEmpty()) {
+      context.loop().execute(() -> fallbacks.forEach(ClientConnection::closeWhenIdle));
+    }
+  }
+
+  /**
    * Half-closes the Java producers' connections that accept no more writes after this broker's
    * absence, once for each {@code absenceNanos}. A close at their next write would fail a pipeline
    * of batches, which the client resends in reverse.

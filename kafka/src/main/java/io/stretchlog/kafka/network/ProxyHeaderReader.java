@@ -1,11 +1,15 @@
 package io.stretchlog.kafka.network;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.haproxy.HAProxyMessage;
 import io.netty.handler.codec.haproxy.HAProxyMessageDecoder;
+import io.netty.handler.codec.haproxy.HAProxyTLV;
 import io.netty.util.AttributeKey;
+import io.stretchlog.metadata.config.ProxyListenerConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -19,6 +23,10 @@ import java.util.function.Consumer;
  */
 final class ProxyHeaderReader extends SimpleChannelInboundHandler<HAProxyMessage> {
   static final AttributeKey<Boolean> HAS_HEADER = AttributeKey.valueOf("hasProxyHeader");
+  static final AttributeKey<Boolean> IS_FALLBACK = AttributeKey.valueOf("isProxyFallback");
+
+  /** PP2_TYPE_UNIQUE_ID of the PROXY protocol. */
+  private static final byte UNIQUE_ID_TYPE = 0x05;
 
   private final Consumer<InetAddress> onClientAddress;
   private final Consumer<String> onFailure;
@@ -56,6 +64,9 @@ final class ProxyHeaderReader extends SimpleChannelInboundHandler<HAProxyMessage
   @Override
   protected void channelRead0(ChannelHandlerContext context, HAProxyMessage header) {
     context.channel().attr(HAS_HEADER).set(true);
+    if (header.tlvs().stream().anyMatch(ProxyHeaderReader::isFallbackMark)) {
+      context.channel().attr(IS_FALLBACK).set(true);
+    }
     onClientAddress.accept(
         switch (header.proxiedProtocol()) {
           case TCP4, TCP6 -> InetAddress.ofLiteral(header.sourceAddress());
@@ -63,6 +74,11 @@ final class ProxyHeaderReader extends SimpleChannelInboundHandler<HAProxyMessage
           default -> ((InetSocketAddress) context.channel().remoteAddress()).getAddress();
         });
     context.pipeline().remove(this);
+  }
+
+  private static boolean isFallbackMark(HAProxyTLV field) {
+    return field.typeByteValue() == UNIQUE_ID_TYPE
+        && field.content().toString(US_ASCII).equals(ProxyListenerConfig.FALLBACK_UNIQUE_ID);
   }
 
   @Override

@@ -62,6 +62,11 @@ final class RelayedConnection implements Connection, Connection.Attachment {
   }
 
   @Override
+  public boolean isProxyFallback() {
+    return origin.isProxyFallback();
+  }
+
+  @Override
   public boolean hasBacklog() {
     return origin.hasBacklog();
   }

@@ -442,6 +442,10 @@ public final class ClusterView implements RoutingView {
             && !isPinnedSubstitute
             // The source of a move may know of its end first, and would redirect back.
             && !getImage().getPartition(route.getGroupId(partitionIndex)).hasMemberOn(self.id());
+    if (hasBetterGateway && request.getConnection().isProxyFallback()) {
+      // Its client takes this broker for that gateway, and never replaces an open connection.
+      request.getConnection().closeWhenIdle();
+    }
     return hasBetterGateway || shouldRedirect(request)
         ? Errors.NOT_LEADER_OR_FOLLOWER
         : Errors.NONE;

@@ -9,6 +9,9 @@ import java.util.List;
  * @param sourceCidrs the addresses of the proxies, which are trusted to name a client's address
  */
 public record ProxyListenerConfig(int port, List<Cidr> sourceCidrs) {
+  /** The PROXY header's unique id on a connection that a client has opened for another broker. */
+  public static final String FALLBACK_UNIQUE_ID = "stretchlog-fallback";
+
   public ProxyListenerConfig {
     Checks.checkPort("port", port);
     sourceCidrs = Checks.copyOrEmpty(sourceCidrs);
