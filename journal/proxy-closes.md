@@ -63,4 +63,4 @@ The run with 15.8 s tried a bootstrap listener that closes after 1.3 s, so that 
 
 `GatewayChangeTest` then failed in a full CI run with nothing else on the machine: @platformatic/kafka waited 16.5 s. So starvation was a wrong explanation for its earlier misses. The close at 10.5 s leaves too little of
 the 15 s for that client's backlog. `a9cb7211` is reverted, with its extension of sessions, and both rows are open. Raising the client's `maxInflights` passed once, but the promise is for default settings.
-A shorter lease for pins, with an earlier close, is the untried option.
+A shorter lease for pins, with an earlier close, was not tried. Release 0.3.1 has [a port for each close time](bugs/pause-behind-proxy-duplicates-records.md), and [lets the backup close](bugs/proxy-failback-duplicates-records.md).

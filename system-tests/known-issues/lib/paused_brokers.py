@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from collections.abc import Mapping
 
 from lib.acceptance import Cluster
 from lib.default_producers import PARTITION_COUNT, count_anomalies, run_producers
@@ -11,10 +12,11 @@ from lib.scenario import IS_CONTROL
 TOPIC = "events"
 
 
-def find_duplicates(cluster: Cluster) -> str | None:
+def find_duplicates(cluster: Cluster, settings: Mapping[str, str] | None = None) -> str | None:
     cluster.run_command("topic", "create", TOPIC, "--partitions", PARTITION_COUNT)
     region = cluster.get_region("a")
-    with run_producers(TOPIC, {"bootstrap.servers": region["bootstrap"]}, 0.01) as sent_values:
+    all_settings = {"bootstrap.servers": region["bootstrap"], **(settings or {})}
+    with run_producers(TOPIC, all_settings, 0.01) as sent_values:
         for broker in region["brokers"]:
             time.sleep(15)
             if not IS_CONTROL:

@@ -59,6 +59,18 @@ app.kubernetes.io/component: {{ . }}
 {{- end -}}
 
 {{/*
+The port of the load balancer's Services for Java and librdkafka. Empty unless the image that writes
+HAProxy's configuration is known to support it, because brokers must advertise no closed port.
+*/}}
+{{- define "stretchlog.pinnedClientPort" -}}
+{{- $configImage := (.Values.loadBalancer).configImage -}}
+{{- $version := regexFind ":[0-9]+\\.[0-9]+\\.[0-9]+" ($configImage | default .Values.image) | trimPrefix ":" -}}
+{{- if $version -}}
+{{- if semverCompare ">=0.3.1" $version }}9095{{ end -}}
+{{- else if not $configImage }}9095{{ end -}}
+{{- end -}}
+
+{{/*
 The number of brokers that the load balancer routes to, or 0 without one. Brokers advertise their
 Services until the operator has decommissioned or restarted them, which is after this upgrade.
 */}}

@@ -3,6 +3,8 @@
 {{- $firstId := include "stretchlog.firstBrokerId" . | int }}
 {{- $indexes := until $routeCount }}
 {{- $firstPort := 10000 }}
+{{- $firstPinnedPort := 11000 }}
+{{- $pinnedClientPort := include "stretchlog.pinnedClientPort" . }}
 {{- $brokerPorts := "9092,9080" }}
 {{- if .Values.loadBalancer.proxyProtocol }}
 {{- if not .Values.brokers.proxyCidrs }}
@@ -37,7 +39,7 @@ spec:
             - /etc/haproxy/haproxy.cfg
             - --follow-dns
             {{- range $indexes }}
-            - --route=0.0.0.0:{{ add $firstPort . }},stretchlog-broker-{{ add $firstId . }}.stretchlog.{{ $.Release.Namespace }}.svc.{{ $.Values.loadBalancer.clusterDomain }}:{{ $brokerPorts }}
+            - --route=0.0.0.0:{{ add $firstPort . }},stretchlog-broker-{{ add $firstId . }}.stretchlog.{{ $.Release.Namespace }}.svc.{{ $.Values.loadBalancer.clusterDomain }}:{{ $brokerPorts }}{{ if $pinnedClientPort }},pinned={{ add $firstPinnedPort . }}{{ end }}
             {{- end }}
           securityContext: &securityContext
             allowPrivilegeEscalation: false
@@ -94,5 +96,8 @@ spec:
     {{- include "stretchlog.labels" "load-balancer" | nindent 4 }}
   ports:
     - {name: client, port: 9092, targetPort: {{ add $firstPort . }}}
+    {{- if $pinnedClientPort }}
+    - {name: pinned, port: {{ $pinnedClientPort }}, targetPort: {{ add $firstPinnedPort . }}}
+    {{- end }}
 {{- end }}
 {{- end }}

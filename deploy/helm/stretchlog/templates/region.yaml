@@ -26,6 +26,9 @@ spec:
     {{- with .Values.brokers.clientHost | default (and (include "stretchlog.hasLoadBalancer" .) $proxyHost) }}
     clientHost: {{ quote . }}
     {{- end }}
+    {{- with and (include "stretchlog.hasLoadBalancer" .) (not .Values.brokers.clientHost) (include "stretchlog.pinnedClientPort" .) }}
+    pinnedClientPort: {{ . }}
+    {{- end }}
     {{- with .Values.brokers.proxyCidrs }}
     proxyCidrs: {{ toJson . }}
     {{- end }}

@@ -4,6 +4,8 @@ import io.stretchlog.local.HaproxyConfig;
 import io.stretchlog.local.HaproxyConfig.Route;
 import io.stretchlog.metadata.config.HostPort;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -37,27 +39,34 @@ final class LoadBalancerConfigCommand implements Runnable {
 
     @Option(
         names = "--route",
-        paramLabel = "LISTENER,BROKER,HTTP_PORT[,proxy]",
+        paramLabel = "LISTENER,BROKER,HTTP_PORT[,proxy][,pinned=PORT]",
         converter = RouteConverter.class,
         description =
             "Instead of a file, once per broker, such as 0.0.0.0:9101,broker1:9092,9090. Add ,proxy"
-                + " if BROKER is a proxy_listener.")
+                + " if BROKER is a proxy_listener, and ,pinned= with the port that leads to its"
+                + " pinned_client_port.")
     private List<Route> routes = List.of();
   }
 
   static final class RouteConverter implements ITypeConverter<Route> {
+    private static final Pattern ROUTE_PATTERN =
+        Pattern.compile("([^,]*),([^,]*),(\\d{1,5})(,proxy)?(?:,pinned=(\\d{1,5}))?");
+
     @Override
     public Route convert(String text) {
-      String[] fields = text.split(",", -1);
-      boolean usesProxyProtocol = fields.length == 4 && fields[3].equals("proxy");
-      if ((fields.length != 3 && !usesProxyProtocol) || !fields[2].matches("\\d{1,5}")) {
-        throw new TypeConversionException("'" + text + "' is not HOST:PORT,HOST:PORT,PORT[,proxy]");
+      Matcher fields = ROUTE_PATTERN.matcher(text);
+      if (!fields.matches()) {
+        throw new TypeConversionException(
+            "'" + text + "' is not HOST:PORT,HOST:PORT,PORT[,proxy][,pinned=PORT]");
       }
+      HostPort listener = HostPort.parse(fields.group(1));
+      String pinnedPort = fields.group(5);
       return new Route(
-          HostPort.parse(fields[0]),
-          HostPort.parse(fields[1]),
-          Integer.parseInt(fields[2]),
-          usesProxyProtocol);
+          listener,
+          pinnedPort == null ? null : new HostPort(listener.host(), Integer.parseInt(pinnedPort)),
+          HostPort.parse(fields.group(2)),
+          Integer.parseInt(fields.group(3)),
+          fields.group(4) != null);
     }
   }
 
@@ -75,5 +84,13 @@ final class LoadBalancerConfigCommand implements Runnable {
   public void run() {
     List<Route> routes = source.region == null ? source.routes : source.region.readRoutes();
     spec.commandLine().getOut().append(HaproxyConfig.format(List.of(routes), followsDns)).flush();
+    if (routes.stream().anyMatch(route -> route.pinnedListener() == null)) {
+      spec.commandLine()
+          .getErr()
+          .append(
+              "warning: a broker has no pinned_client_port, so its pause of 1.3 s duplicates"
+                  + " records of producers without idempotence\n")
+          .flush();
+    }
   }
 }

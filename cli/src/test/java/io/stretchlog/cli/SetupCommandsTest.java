@@ -67,6 +67,20 @@ class SetupCommandsTest {
   }
 
   @Test
+  void pinnedListenerClosesLateAndHasNoBackup() {
+    String first = "--route=proxy:1,first:9092,9080";
+    run("load-balancer-config", first, "--route=proxy:2,second:9092,9080,pinned=1")
+        .assertFailure(1, "its own address and port for each");
+
+    assertThat(
+            run("load-balancer-config", first, "--route=proxy:2,second:9092,9080,pinned=3")
+                .assertSuccess()
+                .out())
+        .contains("listen second:9092-pinned\n  bind proxy:3\n")
+        .endsWith("server broker second:9092 check inter 300ms fastinter 10ms fall 33\n");
+  }
+
+  @Test
   void initAppendsTheIdentityOnceAndKeepsTheRestOfTheFile() throws IOException {
     Path file = copyExample();
     String original = Files.readString(file);

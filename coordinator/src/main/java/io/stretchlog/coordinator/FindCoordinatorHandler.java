@@ -91,7 +91,7 @@ final class FindCoordinatorHandler implements RequestHandler {
         .setErrorMessage(null)
         .setNodeId(node.id())
         .setHost(node.host())
-        .setPort(node.port());
+        .setPort(gateway.getCoordinatorPort(client, node));
   }
 
   /**

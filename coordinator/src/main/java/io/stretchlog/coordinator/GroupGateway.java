@@ -65,6 +65,16 @@ final class GroupGateway {
         region, raftGroupId, metadata.getImage().getPartition(raftGroupId).getReplicaNodeIds());
   }
 
+  /**
+   * librdkafka takes a coordinator's port for its broker's. The Java client does not, so it keeps
+   * the port at which a load balancer disconnects it early.
+   */
+  int getCoordinatorPort(KafkaRequest client, Node coordinator) {
+    return ClientSoftware.isJavaClient(client.getConnection())
+        ? coordinator.port()
+        : routing.getAdvertisedPort(client.getConnection(), coordinator);
+  }
+
   /** Returns why this broker does not forward the client's request for a group, or NONE. */
   Errors checkAccess(KafkaRequest client, AclOperation operation, String groupId) {
     if (!client.isAuthorized(operation, ResourceType.GROUP, groupId)) {

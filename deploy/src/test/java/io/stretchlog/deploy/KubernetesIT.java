@@ -48,7 +48,11 @@ class KubernetesIT extends KubernetesFixture {
     assertThat(
             regionA.upgradeChart(
                 "--dry-run=server --set loadBalancer.enabled=true --set brokers.count=1"))
-        .contains("name: stretchlog-client-102", "--route=0.0.0.0:10001,");
+        .contains(
+            "name: stretchlog-client-102",
+            "--route=0.0.0.0:10001,",
+            ",pinned=11001",
+            "pinnedClientPort: 9095");
   }
 
   @Test

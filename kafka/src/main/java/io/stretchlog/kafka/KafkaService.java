@@ -24,6 +24,7 @@ import io.stretchlog.kafka.pinning.PinExchange;
 import io.stretchlog.kafka.produce.ProduceHandler;
 import io.stretchlog.kafka.produce.ProducerIdHandler;
 import io.stretchlog.kafka.routing.BrokerAliases;
+import io.stretchlog.kafka.routing.ClientAddresses;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicAutoCreator;
 import io.stretchlog.kafka.security.ClientSecurity;
@@ -101,7 +102,7 @@ public final class KafkaService {
         new ClusterView(
             new Node(nodeId, address.host(), address.port(), region),
             clientRegions,
-            config.getBrokers().stream().map(broker -> broker.getClientAddress()).toList(),
+            new ClientAddresses(config.getBrokers()),
             backend.metadata(),
             backend.health());
 

@@ -126,7 +126,7 @@ class ProxyListenerTest {
     }
   }
 
-  private static byte[] createHeader(String sourceHex) {
+  static byte[] createHeader(String sourceHex) {
     return HexFormat.of().parseHex(SIGNATURE + "2111000c" + sourceHex + "7f000001" + "c0002384");
   }
 

@@ -157,6 +157,7 @@ final class TestBroker implements AutoCloseable {
             address.getPort(),
             null,
             null,
+            null,
             Path.of("1"));
     List<BrokerConfig> brokers = new ArrayList<>(List.of(broker));
     for (var other : controller.getImage().getBrokers("a")) {
@@ -169,6 +170,7 @@ final class TestBroker implements AutoCloseable {
                 null,
                 1,
                 other.clientPort(),
+                null,
                 null,
                 null,
                 Path.of(other.clientHost())));

@@ -5,13 +5,26 @@ import io.stretchlog.metadata.config.ConfigException;
 import io.stretchlog.metadata.config.HostPort;
 import io.stretchlog.metadata.config.ProxyListenerConfig;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Formats an HAProxy configuration with one listener per broker. It closes the connections to a
- * silent broker, and passes new ones to another broker of the region. See docs/load-balancer.md.
+ * Formats an HAProxy configuration with two listeners per broker. The first closes the connections
+ * to a silent broker early, and passes new ones to another broker of the region. The second waits
+ * for as long as that broker's pins last. See docs/load-balancer.md.
  */
 public final class HaproxyConfig {
   private static final int MAX_BACKUP_COUNT = 2;
+
+  /** Three checks time out in 1.3 s. */
+  private static final String EARLY_CLOSE_OPTIONS = "fastinter 50ms fall 3";
+
+  /**
+   * 33 checks fail in 0.3 s if they are refused, and in 10.2 to 10.5 s if they time out. That is
+   * after the lease of the broker's pins, so a client's next Metadata response no longer names it.
+   */
+  private static final String LATE_CLOSE_OPTIONS = "fastinter 10ms fall 33";
 
   private static final String DEFAULTS =
       """
@@ -39,9 +52,15 @@ public final class HaproxyConfig {
   /**
    * Clients reach the Kafka listener {@code broker} at {@code listener}.
    *
+   * @param pinnedListener the address for Java and librdkafka, or null if they use {@code listener}
    * @param usesProxyProtocol whether {@code broker} is a {@code proxy_listener}
    */
-  public record Route(HostPort listener, HostPort broker, int httpPort, boolean usesProxyProtocol) {
+  public record Route(
+      HostPort listener,
+      @Nullable HostPort pinnedListener,
+      HostPort broker,
+      int httpPort,
+      boolean usesProxyProtocol) {
     /** Returns the route from a broker's {@code client_host} to its {@code host}. */
     public static Route of(BrokerConfig config) {
       HostPort broker = new HostPort(config.host(), config.clientPort());
@@ -53,13 +72,18 @@ public final class HaproxyConfig {
                 + " needs an http_port, and the load balancer's address as its client_host");
       }
       ProxyListenerConfig proxyListener = config.proxyListener();
-      return proxyListener == null
-          ? new Route(config.getClientAddress(), broker, httpPort, false)
-          : new Route(
-              config.getClientAddress(),
-              new HostPort(config.host(), proxyListener.port()),
-              httpPort,
-              true);
+      HostPort listener = config.getClientAddress();
+      Integer pinnedPort = config.pinnedClientPort();
+      return new Route(
+          listener,
+          pinnedPort == null ? null : new HostPort(listener.host(), pinnedPort),
+          proxyListener == null ? broker : new HostPort(config.host(), proxyListener.port()),
+          httpPort,
+          proxyListener != null);
+    }
+
+    private Stream<HostPort> streamListeners() {
+      return Stream.concat(Stream.of(listener), Stream.ofNullable(pinnedListener));
     }
 
     private String formatServer() {
@@ -82,12 +106,12 @@ public final class HaproxyConfig {
   public static String format(List<List<Route>> regions, boolean followsDns) {
     StringBuilder text = new StringBuilder(DEFAULTS + (followsDns ? RESOLVERS : ""));
     for (List<Route> routes : regions) {
-      if (routes.isEmpty()
-          || routes.stream().map(Route::listener).distinct().count() < routes.size()) {
+      List<HostPort> listeners = routes.stream().flatMap(Route::streamListeners).toList();
+      if (routes.isEmpty() || Set.copyOf(listeners).size() < listeners.size()) {
         throw new ConfigException(
             "a load balancer needs at least one broker, and its own address and port for each, but"
                 + " got "
-                + routes.stream().map(Route::listener).toList());
+                + listeners);
       }
       // A backup ends a connection with the fallback mark itself, once its writes are answered.
       String failbackOption =
@@ -95,12 +119,30 @@ public final class HaproxyConfig {
               ? ""
               : " on-marked-up shutdown-backup-sessions";
       for (int index = 0; index < routes.size(); index++) {
-        text.append(formatListener(routes.get(index), followsDns, failbackOption));
+        Route route = routes.get(index);
+        text.append(
+            formatListener(
+                formatName(route),
+                route.listener(),
+                route,
+                followsDns,
+                EARLY_CLOSE_OPTIONS + failbackOption));
         for (int step = 1; step <= Math.min(MAX_BACKUP_COUNT, routes.size() - 1); step++) {
           Route backup = routes.get((index + step) % routes.size());
           text.append(
               "  server backup-%d %s backup track %s/broker\n"
                   .formatted(step, backup.formatBackupServer(), formatName(backup)));
+        }
+        // It has no backups, because its clients refresh their metadata when a connection fails.
+        HostPort pinnedListener = route.pinnedListener();
+        if (pinnedListener != null) {
+          text.append(
+              formatListener(
+                  formatName(route) + "-pinned",
+                  pinnedListener,
+                  route,
+                  followsDns,
+                  LATE_CLOSE_OPTIONS));
         }
       }
     }
@@ -108,7 +150,8 @@ public final class HaproxyConfig {
   }
 
   /** The check is not /readyz, because a draining broker must keep its connections. */
-  private static String formatListener(Route route, boolean followsDns, String failbackOption) {
+  private static String formatListener(
+      String name, HostPort listener, Route route, boolean followsDns, String checkOptions) {
     return """
 
     listen %s
@@ -118,16 +161,16 @@ public final class HaproxyConfig {
       http-check expect status 200
       http-check connect port %d
       default-server%s on-marked-down shutdown-sessions
-      server broker %s check inter 300ms fastinter 50ms fall 3%s
+      server broker %s check inter 300ms %s
     """
         .formatted(
-            formatName(route),
-            route.listener(),
+            name,
+            listener,
             route.httpPort(),
             route.broker().port(),
             followsDns ? " init-addr none resolvers system" : "",
             route.formatServer(),
-            failbackOption);
+            checkOptions);
   }
 
   private static String formatName(Route route) {

@@ -221,6 +221,7 @@ record LocalLayout(Path directory) {
               null,
               ports.allocate(host),
               ports.allocate(host),
+              null,
               ports.allocate(host),
               null,
               regionDirectory.resolve("broker-" + id)));

@@ -32,6 +32,7 @@ record LocalLoadBalancer(Path configFile) {
         brokers.add(
             broker.withLoadBalancer(
                 clientHost,
+                clientHost == null ? null : ports.allocate(clientHost),
                 clientHost == null
                     ? null
                     : new ProxyListenerConfig(ports.allocate(broker.host()), LOOPBACK)));

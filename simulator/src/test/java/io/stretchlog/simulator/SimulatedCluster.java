@@ -272,6 +272,7 @@ public final class SimulatedCluster {
             CLIENT_PORT,
             null,
             null,
+            null,
             directory);
     Map<String, RegionConfig> regions = new TreeMap<>();
     for (String region : REGIONS) {

@@ -181,6 +181,7 @@ public final class SupervisorState {
                 null,
                 ports.peerPort(),
                 ports.clientPort(),
+                null,
                 ports.httpPort(),
                 null,
                 getAddedBrokerDirectory(region, id)));

@@ -16,6 +16,14 @@ public interface RoutingView {
   /** Returns the brokers that a client may connect to. */
   List<Node> getAdvertisedBrokers(String clientRegion);
 
+  /**
+   * Returns the port at which the client of {@code connection} must reach {@code broker}: its
+   * {@code pinned_client_port} for Java and librdkafka, otherwise its {@code client_port}.
+   */
+  default int getAdvertisedPort(Connection connection, Node broker) {
+    return broker.port();
+  }
+
   /** Returns the draining brokers that may still answer a client's requests in flight. */
   List<Node> listDrainingBrokers(String clientRegion);
 

@@ -29,8 +29,7 @@ public final class ConnectionPins implements PinPolicy {
   public void pinProducer(
       Connection connection, InetAddress address, String clientId, Runnable task) {
     ConnectionPin pin = ConnectionPin.of(connection);
-    // A proxy disconnects it from a silent broker anyway.
-    if (connection.isProxied()) {
+    if (isClosedEarlyByProxy(connection)) {
       pin.kind = Kind.UNPINNED;
       task.run();
       return;
@@ -52,6 +51,13 @@ public final class ConnectionPins implements PinPolicy {
     exchange.announceKey(clientKey, task);
   }
 
+  /** Returns whether a proxy disconnects it from a silent broker before the lease expires. */
+  private boolean isClosedEarlyByProxy(Connection connection) {
+    return connection.isProxyFallback()
+        || (connection.isProxied()
+            && view.getAdvertisedPort(connection, view.getSelf()) == view.getSelf().port());
+  }
+
   @Override
   public long getLastAbsenceNanos(Connection connection, long brokerAbsenceNanos) {
     ConnectionPin pin = ConnectionPin.of(connection);
@@ -60,7 +66,7 @@ public final class ConnectionPins implements PinPolicy {
             || (pin.kind == Kind.UNKNOWN && ClientSoftware.isJavaClient(connection));
     return isPinned
             && exchange.isEnabled()
-            && !connection.isProxied()
+            && !isClosedEarlyByProxy(connection)
             && !connection.isClosedByPeer()
         ? lease.getLastLongAbsenceNanos()
         : brokerAbsenceNanos;

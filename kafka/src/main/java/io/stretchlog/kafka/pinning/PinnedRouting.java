@@ -133,7 +133,7 @@ public final class PinnedRouting {
       }
       // The Java client keeps its connection to a broker that is not listed.
       if (keepsPartitions || !ClientSoftware.isJavaClient(connection)) {
-        listBroker(response, view.describeBroker(nodeId));
+        listBroker(connection, response, view.describeBroker(nodeId));
       }
     }
     List<Integer> leaderIds = excludeAvoidedBrokers(connection, candidateIds, gatewayIds);
@@ -183,7 +183,7 @@ public final class PinnedRouting {
     }
   }
 
-  private static void listBroker(MetadataResponseData response, Node broker) {
+  private void listBroker(Connection connection, MetadataResponseData response, Node broker) {
     if (response.brokers().find(broker.id()) == null) {
       response
           .brokers()
@@ -191,7 +191,7 @@ public final class PinnedRouting {
               new MetadataResponseBroker()
                   .setNodeId(broker.id())
                   .setHost(broker.host())
-                  .setPort(broker.port())
+                  .setPort(view.getAdvertisedPort(connection, broker))
                   .setRack(broker.rack()));
     }
   }

@@ -14,12 +14,11 @@ import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.Topic;
-import io.stretchlog.metadata.config.HostPort;
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,9 +44,6 @@ public final class ClusterView implements RoutingView {
   /** Covers the error of a connection's age, which only Linux reports for its time in the queue. */
   private static final long ACCEPT_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** Unlike {@link HostPort}, it accepts any value that a peer reports. */
-  private record ClientAddress(String host, int port) {}
-
   private final Node self;
   private final String localRegion;
   private final Set<String> clientRegions;
@@ -55,12 +51,7 @@ public final class ClusterView implements RoutingView {
   private final HealthView health;
   private final MetadataFreshness freshness;
   private final List<Runnable> listeners = new ArrayList<>();
-
-  /**
-   * The client addresses that are configured or that a broker has reported. Any other address in
-   * the metadata may belong to the cluster of which this one is a restored copy.
-   */
-  private final Set<ClientAddress> trustedAddresses = new HashSet<>();
+  private final ClientAddresses addresses;
 
   // Caches, filled on demand with existing topics and regions only.
   private final Map<String, TopicRoute> routesByName = new HashMap<>();
@@ -75,22 +66,21 @@ public final class ClusterView implements RoutingView {
    *
    * @param self this broker's client address, with its region as the rack
    * @param clientRegions the regions that a client of this broker can belong to
-   * @param configuredAddresses the client addresses of the brokers in the configuration
+   * @param addresses those of the brokers in the configuration; the view adds the reported ones
    */
   public ClusterView(
       Node self,
       Set<String> clientRegions,
-      List<HostPort> configuredAddresses,
+      ClientAddresses addresses,
       MetadataSource metadata,
       HealthView health) {
-    configuredAddresses.forEach(
-        address -> trustedAddresses.add(new ClientAddress(address.host(), address.port())));
+    this.addresses = addresses;
     this.self = self;
     this.localRegion = self.rack();
     this.clientRegions = clientRegions;
     this.metadata = metadata;
     this.health = health;
-    freshness = new MetadataFreshness(self, metadata, health);
+    freshness = new MetadataFreshness(self, addresses.getPinnedPort(self), metadata, health);
     watchBrokers();
     metadata.addListener((_, _, delta) -> onImageChanged(delta));
     health.addListener(this::onHealthChanged);
@@ -99,15 +89,12 @@ public final class ClusterView implements RoutingView {
 
   /** Creates the same view for the loop that has these mirrors. */
   public ClusterView createSibling(MetadataSource metadataMirror, HealthView healthMirror) {
-    var sibling = new ClusterView(self, clientRegions, List.of(), metadataMirror, healthMirror);
-    sibling.trustedAddresses.addAll(trustedAddresses);
-    return sibling;
+    return new ClusterView(
+        self, clientRegions, new ClientAddresses(addresses), metadataMirror, healthMirror);
   }
 
   private void onHealthChanged() {
-    for (BrokerReport report : health.listBrokerReports()) {
-      trustedAddresses.add(new ClientAddress(report.getClientHost(), report.getClientPort()));
-    }
+    health.listBrokerReports().forEach(addresses::recordReport);
     invalidate();
   }
 
@@ -294,8 +281,18 @@ public final class ClusterView implements RoutingView {
   }
 
   private boolean hasTrustedAddress(int nodeId) {
-    Node broker = describeBroker(nodeId);
-    return trustedAddresses.contains(new ClientAddress(broker.host(), broker.port()));
+    return addresses.isTrusted(describeBroker(nodeId));
+  }
+
+  /** All brokers must name the same port, because librdkafka disconnects when it changes. */
+  @Override
+  public int getAdvertisedPort(Connection connection, Node broker) {
+    int pinnedPort = addresses.getPinnedPort(broker);
+    return pinnedPort != ClientAddresses.NO_PORT
+            && ClientSoftware.of(connection).getLibrary() != ClientSoftware.Library.OTHER
+            && getImage().getFeatureLevel() >= FeatureLevel.LEVEL_3
+        ? pinnedPort
+        : broker.port();
   }
 
   public Node describeBroker(int nodeId) {

@@ -25,11 +25,15 @@ final class MetadataFreshness {
   private final BrokerReport.Builder report;
   private boolean isDigestOutdated = true;
 
-  MetadataFreshness(Node self, MetadataSource metadata, HealthView health) {
+  MetadataFreshness(Node self, int pinnedClientPort, MetadataSource metadata, HealthView health) {
     this.metadata = metadata;
     this.health = health;
     nodeId = self.id();
-    report = BrokerReport.newBuilder().setClientHost(self.host()).setClientPort(self.port());
+    report =
+        BrokerReport.newBuilder()
+            .setClientHost(self.host())
+            .setClientPort(self.port())
+            .setPinnedClientPort(pinnedClientPort);
     metadata.addListener((_, _, delta) ->
         isDigestOutdated |=
             !delta.topics().isEmpty()

@@ -95,7 +95,7 @@ public final class MetadataHandlers {
               new MetadataResponseBroker()
                   .setNodeId(broker.id())
                   .setHost(broker.host())
-                  .setPort(broker.port())
+                  .setPort(view.getAdvertisedPort(request.getConnection(), broker))
                   .setRack(broker.rack()));
     }
     List<MetadataResponseTopic> topics = new ArrayList<>();

@@ -147,6 +147,9 @@ final class NodeConfigs {
             .put("peer_port", BROKER_PEER_PORT)
             .put("client_port", BROKER_CLIENT_PORT)
             .put("http_port", BROKER_HTTP_PORT);
+    if (spec.brokers().pinnedClientPort() != null) {
+      broker.put("pinned_client_port", spec.brokers().pinnedClientPort());
+    }
     List<String> proxyCidrs = spec.brokers().proxyCidrs();
     if (proxyCidrs != null) {
       broker

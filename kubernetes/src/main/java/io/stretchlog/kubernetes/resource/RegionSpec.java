@@ -40,6 +40,7 @@ public record RegionSpec(
    *
    * @param host may refer to {@code $(POD_IP)}, {@code $(POD_NAME)} and {@code $(NODE_ID)}, as may
    *     {@code clientHost}
+   * @param pinnedClientPort each broker's {@code pinned_client_port}
    * @param proxyCidrs the sources that each broker's {@code proxy_listener} accepts; absent means
    *     no such listener
    */
@@ -49,6 +50,7 @@ public record RegionSpec(
       int firstId,
       String host,
       @Nullable String clientHost,
+      @Nullable Integer pinnedClientPort,
       @Nullable List<String> proxyCidrs) {}
 
   /** The settings of all pods of one role. */

@@ -38,6 +38,7 @@ class NodeConfigsTest {
     assertThat(config.getBroker(102).getClientAddress().toString())
         .isEqualTo("broker-102.example.com:9092");
     assertThat(config.getBroker(102).host()).isEqualTo("10.0.0.7");
+    assertThat(config.getBroker(102).pinnedClientPort()).isEqualTo(9095);
     assertThat(config.getBroker(102).proxyListener())
         .isEqualTo(new ProxyListenerConfig(9094, List.of(Cidr.parse("10.8.0.0/16"))));
     assertThat(config.findPeerTls(102).orElseThrow().caFile())
@@ -104,7 +105,12 @@ class NodeConfigsTest {
       String clusterConfig, String region, int count, int firstId, String bucketSecret) {
     RegionSpec.Brokers brokers =
         new RegionSpec.Brokers(
-            count, firstId, "$(POD_IP)", "broker-$(NODE_ID).example.com", List.of("10.8.0.0/16"));
+            count,
+            firstId,
+            "$(POD_IP)",
+            "broker-$(NODE_ID).example.com",
+            9095,
+            List.of("10.8.0.0/16"));
     RegionSpec.Secrets secrets = new RegionSpec.Secrets("tls", "token", null, bucketSecret);
     return new RegionSpec(
         region, clusterConfig, "image", null, "0.0.0.0", secrets, brokers, null, null);

@@ -103,6 +103,6 @@ class ScalePlanTest {
   }
 
   private static RegionSpec.Brokers createBrokers(int count) {
-    return new RegionSpec.Brokers(count, 101, "$(POD_IP)", null, null);
+    return new RegionSpec.Brokers(count, 101, "$(POD_IP)", null, null, null);
   }
 }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * One broker.
  *
  * @param clientHost the host advertised to Kafka clients, if it differs from {@code host}
+ * @param pinnedClientPort the load balancer's port at {@code clientHost} that does not close the
+ *     connections to this broker before the lease of its pins has expired
  * @param httpPort the port for metrics and health checks; absent means no HTTP listener
  * @param proxyListener the Kafka port for load balancers that send the PROXY protocol
  */
@@ -20,6 +22,7 @@ public record BrokerConfig(
     @Nullable String clientHost,
     int peerPort,
     int clientPort,
+    @Nullable Integer pinnedClientPort,
     @Nullable Integer httpPort,
     @Nullable ProxyListenerConfig proxyListener,
     Path dataDirectory)
@@ -31,7 +34,14 @@ public record BrokerConfig(
     Checks.checkHost("client_host", clientHost);
     Checks.checkPort("peer_port", peerPort);
     Checks.checkPort("client_port", clientPort);
+    Checks.checkPort("pinned_client_port", pinnedClientPort);
     Checks.checkPort("http_port", httpPort);
+    if (pinnedClientPort != null
+        && (clientHost == null || clientHost.equals(host) || pinnedClientPort == clientPort)) {
+      throw new ConfigException(
+          "pinned_client_port needs a load balancer's address as client_host, and must differ from"
+              + " client_port");
+    }
   }
 
   /** Returns the address advertised to Kafka clients. */
@@ -48,7 +58,9 @@ public record BrokerConfig(
   }
 
   public BrokerConfig withLoadBalancer(
-      @Nullable String clientHost, @Nullable ProxyListenerConfig proxyListener) {
+      @Nullable String clientHost,
+      @Nullable Integer pinnedClientPort,
+      @Nullable ProxyListenerConfig proxyListener) {
     return new BrokerConfig(
         id,
         host,
@@ -56,6 +68,7 @@ public record BrokerConfig(
         clientHost,
         peerPort,
         clientPort,
+        pinnedClientPort,
         httpPort,
         proxyListener,
         dataDirectory);
@@ -69,6 +82,7 @@ public record BrokerConfig(
         clientHost,
         peerPort,
         clientPort,
+        pinnedClientPort,
         httpPort,
         proxyListener,
         dataDirectory);
