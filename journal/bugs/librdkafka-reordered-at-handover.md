@@ -65,5 +65,4 @@ Two producers with one key, of which one has kept its metadata from before the d
 ## The argument was partly refuted
 
 An independent tester showed that the connection on which a broker named the substitute is usually still open, so a server can decide that case (`idle-librdkafka-reordered-at-recovery`, 2 of 2 runs).
-It is an open issue. A fix would hold the key for each librdkafka connection to which a substitute was named, until it closes or shows that it is unpinned. An idle connection would then keep other clients
-with its key at the substitutes. What remains undecidable is a connection that has closed, and two producers that share a key.
+[Tentative keys](idle-librdkafka-reordered-at-recovery.md) fix it.

@@ -237,13 +237,48 @@ class ProducerPinTest {
     failSecondBroker(Reason.SLOW_DISK, PinUpdate.Mode.HANDING_OVER, Duration.ZERO);
     RawClient metadataClient = usesUnknownConnection ? otherClient : producer;
     assertThat(getSecondLeaderId(requestMetadata(metadataClient))).isOne();
-    broker.waitUntil(() -> broker.pins.announcedKeys.size() == 2);
+    broker.waitUntil(() -> broker.pins.announcedKeys.size() >= 2);
     publishOwnKeys();
     recoverSecondBroker();
 
     assertThat(getSecondLeaderId(requestMetadata(producer))).isOne();
     assertThat(getSecondLeaderId(requestMetadata(otherClient))).isOne();
     assertThat(produceToSecondPartition(producer)).isEqualTo(Errors.NONE);
+  }
+
+  /** {@code otherClient} learns of the substitute before any client has written. */
+  private void degradeAndRecoverSecondBroker() {
+    failSecondBroker(Reason.SLOW_DISK, PinUpdate.Mode.HANDING_OVER, Duration.ZERO);
+    assertThat(getSecondLeaderId(requestMetadata(otherClient))).isOne();
+    recoverSecondBroker();
+  }
+
+  /** From 2.10, librdkafka closes the bootstrap connection on which it has learned of it. */
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void producerThatFirstWritesAfterTheRecoveryStaysAtTheSubstitute(boolean closesConnection)
+      throws Exception {
+    degradeAndRecoverSecondBroker();
+    if (closesConnection) {
+      otherClient.close();
+      broker.waitUntil(() -> broker.service.getListener().getStats().connectionCount() == 1);
+    }
+    assertThat(produceBatch()).isEqualTo(Errors.NONE);
+    publishOwnKeys();
+
+    assertThat(getSecondLeaderId(requestMetadata(producer))).isOne();
+    assertThat(produceToSecondPartition(producer)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void clientThatRefreshesAllItsTopicsBeforeItsFirstWriteReturnsToTheRecoveredBroker() {
+    degradeAndRecoverSecondBroker();
+    publishOwnKeys();
+    otherClient.exchange(new MetadataRequestData(), 12);
+    assertThat(broker.callOnLoop(broker.pins.announcedKeys::size)).isOne();
+
+    assertThat(getSecondLeaderId(requestMetadata(otherClient))).isEqualTo(2);
+    broker.waitUntil(broker.pins.announcedKeys::isEmpty);
   }
 
   @Test

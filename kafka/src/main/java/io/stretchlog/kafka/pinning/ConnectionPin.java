@@ -4,7 +4,9 @@ import io.stretchlog.kafka.api.Connection;
 import java.net.InetAddress;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What a connection's requests have shown about the idempotence of its client. */
@@ -35,6 +37,12 @@ final class ConnectionPin implements Connection.Attachment {
   /** Withdraws the keys of {@link SubstitutePins}, by the id of the degraded broker. */
   final Map<Integer, Runnable> substituteWithdrawalsByNodeId = new TreeMap<>();
 
+  /** The same for its tentative keys. */
+  final Map<Integer, Runnable> tentativeWithdrawalsByNodeId = new TreeMap<>();
+
+  /** The topics of the Metadata responses for which it holds tentative keys. */
+  final Set<String> substitutedTopicNames = new TreeSet<>();
+
   boolean isClosed;
 
   static ConnectionPin of(Connection connection) {
@@ -50,6 +58,9 @@ final class ConnectionPin implements Connection.Attachment {
   void withdrawSubstituteKeys() {
     substituteWithdrawalsByNodeId.values().forEach(Runnable::run);
     substituteWithdrawalsByNodeId.clear();
+    tentativeWithdrawalsByNodeId.values().forEach(Runnable::run);
+    tentativeWithdrawalsByNodeId.clear();
+    substitutedTopicNames.clear();
   }
 
   @Override

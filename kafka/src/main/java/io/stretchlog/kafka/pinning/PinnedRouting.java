@@ -14,11 +14,13 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.MetadataRequest;
 
 /**
  * Leaves a producer without idempotence at a broker that is no longer a gateway, while that broker
@@ -136,18 +138,31 @@ public final class PinnedRouting {
         listBroker(connection, response, view.describeBroker(nodeId));
       }
     }
+    boolean isAllTopics = ((MetadataRequest) request.getBody()).isAllTopics();
+    substitutePins.releaseIdleClient(
+        connection,
+        gatewayIds,
+        names ->
+            isAllTopics || names.stream().allMatch(name -> response.topics().find(name) != null));
     List<Integer> leaderIds = excludeAvoidedBrokers(connection, candidateIds, gatewayIds);
     for (int nodeId : exchange.getPinsByNodeId().keySet()) {
       // Its first write to a substitute may follow the recovery.
       if (!leaderIds.contains(nodeId)
-          && health.getStatus(nodeId).isDegraded()
+          && (health.getStatus(nodeId).isDegraded() || candidateIds.contains(nodeId))
           && !isLeaving(nodeId)) {
-        substitutePins.recordSubstitution(connection, nodeId);
+        substitutePins.recordMetadata(connection, nodeId, listTopicNames(response));
       }
     }
     if (!leaderIds.equals(gatewayIds)) {
       response.topics().forEach(topic -> assignLeaders(request, topic, leaderIds));
     }
+  }
+
+  private static Set<String> listTopicNames(MetadataResponseData response) {
+    return response.topics().stream()
+        .filter(topic -> !topic.partitions().isEmpty())
+        .map(MetadataResponseTopic::name)
+        .collect(Collectors.toSet());
   }
 
   /** A former gateway that still has a connection with the client's key completes its handover. */
