@@ -1,6 +1,12 @@
 package io.stretchlog.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stretchlog.replication.api.ReplicationOptions;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 /**
  * The schedules of {@link RollbackTest} with the groups on a replica loop, which writes and
@@ -8,12 +14,30 @@ import io.stretchlog.replication.api.ReplicationOptions;
  */
 class RollbackOnReplicaLoopTest extends RollbackTest {
   private static final long CONNECTION_MILLIS = 250;
+  private static final int MAX_SEED_COUNT = 200;
 
   @Override
   TestCluster createCluster() {
     TestCluster cluster = super.createCluster();
     cluster.hasReplicaLoop = true;
     return cluster;
+  }
+
+  /** An expected failure. It searches, because each commit changes which seeds show it. */
+  @Test
+  void knownIssueStillMissesTheTargetOfTheElection() {
+    assertThat(LongStream.range(0, MAX_SEED_COUNT).anyMatch(this::missesElectionTarget)).isTrue();
+  }
+
+  private boolean missesElectionTarget(long seed) {
+    TestCluster cluster = new TestCluster(seed, 4);
+    cluster.hasReplicaLoop = true;
+    ListCluster list = new ListCluster(cluster, 1);
+    list.proposeAndWait(1, 1);
+    List.of(1, 2, 3).forEach(cluster::powerOff);
+    List.of(2, 3).forEach(cluster::start);
+    list.scheduler.runForMillis(super.getRestartElectionMillis());
+    return IntStream.of(2, 3).noneMatch(nodeId -> list.getHost(nodeId).getStatus(1).isLeader());
   }
 
   /**
