@@ -33,6 +33,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ProduceResponse;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -325,13 +326,18 @@ class RoutingTest {
       var request =
           new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName("new")));
       otherClient.exchange(request, 12);
+      // A client loop learns of the topic later than the core loop.
       assertThat(
-              Errors.forCode(
-                  otherClient
-                      .<MetadataResponseData>exchange(request, 12)
-                      .topics()
-                      .find("new")
-                      .errorCode()))
+              Awaitility.await()
+                  .until(
+                      () ->
+                          Errors.forCode(
+                              otherClient
+                                  .<MetadataResponseData>exchange(request, 12)
+                                  .topics()
+                                  .find("new")
+                                  .errorCode()),
+                      error -> error != Errors.LEADER_NOT_AVAILABLE))
           .isEqualTo(isEnabled ? Errors.NONE : Errors.UNKNOWN_TOPIC_OR_PARTITION);
       if (isEnabled) {
         // A mirror may write old records before it copies the topic's settings.
