@@ -143,7 +143,7 @@ public final class KafkaService {
     new ProducerIdHandler().registerHandlers(registry);
     new OffsetHandlers(view, backend.partitions()).registerHandlers(registry);
     new ProducerHandlers(view, backend.partitions()).registerHandlers(registry);
-    new TopicHandlers(view, controller).registerHandlers(registry);
+    new TopicHandlers(view, controller, tuning).registerHandlers(registry);
     new ConfigHandlers(view, controller, config::getTuning).registerHandlers(registry);
     new PlacementHandlers(view, controller).registerHandlers(registry);
     new BrokerHandlers(

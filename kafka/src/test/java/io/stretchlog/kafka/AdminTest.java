@@ -3,6 +3,7 @@ package io.stretchlog.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stretchlog.metadata.LiveSettings;
 import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.config.Settings;
@@ -97,6 +98,22 @@ class AdminTest {
     admin.deleteTopics(TopicCollection.ofTopicIds(List.of(created.topicId("t").get()))).all().get();
     assertThatThrownBy(() -> admin.deleteTopics(List.of("t")).all().get())
         .hasCauseInstanceOf(UnknownTopicOrPartitionException.class);
+  }
+
+  @Test
+  void validatedTopicIsDescribedWithTheClustersDefaults() throws Exception {
+    broker.runOnLoop(() ->
+        broker.controller.applyChange(delta ->
+            LiveSettings.changeValue(
+                broker.controller.getImage(), delta, null, "topic.retention.ms", "3600000")));
+
+    CreateTopicsResult result =
+        admin.createTopics(
+            List.of(new NewTopic("t", Optional.empty(), Optional.empty())),
+            new CreateTopicsOptions().validateOnly(true));
+
+    assertThat(result.numPartitions("t").get()).isEqualTo(3);
+    assertThat(result.config("t").get().get("retention.ms").value()).isEqualTo("3600000");
   }
 
   @Test

@@ -92,6 +92,17 @@ public final class LiveSettings {
     return defaults;
   }
 
+  /** Returns the partition count of a new topic; {@code requestedCount} is -1 for the default. */
+  public static int resolvePartitionCount(
+      Tuning fileTuning, MetadataImage image, int requestedCount, int assignmentCount) {
+    if (requestedCount != -1) {
+      return requestedCount;
+    }
+    return assignmentCount > 0
+        ? assignmentCount
+        : overrideTuning(fileTuning, image, null).get(Settings.CONTROLLER_DEFAULT_PARTITION_COUNT);
+  }
+
   /**
    * Sets {@code name} to {@code text}, or removes its value if that is null.
    *

@@ -74,14 +74,9 @@ public final class TopicChanges {
               + request.getReplicationFactor()
               + " is not 1 to 3: every partition has 3 replicas, one in each region");
     }
-    int partitionCount = request.getPartitionCount();
-    if (partitionCount == -1) {
-      partitionCount =
-          request.getAssignmentsCount() > 0
-              ? request.getAssignmentsCount()
-              : LiveSettings.overrideTuning(tuning, image, null)
-                  .get(Settings.CONTROLLER_DEFAULT_PARTITION_COUNT);
-    }
+    int partitionCount =
+        LiveSettings.resolvePartitionCount(
+            tuning, image, request.getPartitionCount(), request.getAssignmentsCount());
     Map<String, String> settings = LiveSettings.getTopicDefaults(image);
     settings.putAll(request.getConfigsMap());
     addPartitions(

@@ -7,9 +7,11 @@ import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.kafka.security.AuthorizedOperations;
 import io.stretchlog.metadata.ControllerClient;
+import io.stretchlog.metadata.LiveSettings;
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.TopicConfig;
+import io.stretchlog.metadata.config.Tuning;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,8 +47,10 @@ import org.apache.kafka.common.resource.ResourceType;
 public final class TopicHandlers {
   private final ClusterView view;
   private final ControllerClient controller;
+  private final Tuning tuning;
 
-  public TopicHandlers(ClusterView view, ControllerClient controller) {
+  public TopicHandlers(ClusterView view, ControllerClient controller, Tuning tuning) {
+    this.tuning = tuning;
     this.view = view;
     this.controller = controller;
   }
@@ -117,17 +121,21 @@ public final class TopicHandlers {
   private void describeCreatedTopic(
       KafkaRequest request, CreatableTopic topic, CreatableTopicResult result) {
     TopicRoute route = view.findTopic(topic.name());
-    result
-        .setReplicationFactor((short) Partition.REPLICA_COUNT)
-        .setNumPartitions(topic.numPartitions());
+    result.setReplicationFactor((short) Partition.REPLICA_COUNT);
     if (route != null) {
       result.setTopicId(route.getTopicId()).setNumPartitions(route.getTopic().getPartitionCount());
+    } else {
+      result.setNumPartitions(
+          LiveSettings.resolvePartitionCount(
+              tuning, view.getImage(), topic.numPartitions(), topic.assignments().size()));
     }
     if (!request.hasPermission(AclOperation.DESCRIBE_CONFIGS, ResourceType.TOPIC, topic.name())) {
       result.setTopicConfigErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
       return;
     }
-    TopicConfig config = TopicConfig.parse(convertTopic(topic).configs());
+    Map<String, String> settings = LiveSettings.getTopicDefaults(view.getImage());
+    settings.putAll(convertTopic(topic).configs());
+    TopicConfig config = route == null ? TopicConfig.parse(settings) : route.getTopic().config();
     for (DescribeConfigsResourceResult setting : ConfigHandlers.describeTopicConfig(config)) {
       result
           .configs()
