@@ -16,6 +16,7 @@
         <include>LICENSE</include>
         <include>README.md</include>
         <include>docs/**</include>
+        <include>journal/**/*.md</include>
         <include>workloads/**</include>
         <include>deploy/*/**</include>
       </includes>

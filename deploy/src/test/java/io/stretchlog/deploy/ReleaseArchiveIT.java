@@ -2,12 +2,22 @@ package io.stretchlog.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks that the archive is complete and runs without the checkout. */
 class ReleaseArchiveIT {
+  private static final Pattern VERSIONED_NAME =
+      Pattern.compile("stretchlog[-:](\\d+\\.\\d+\\.\\d+)");
+  private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^):#]+)[)#]");
+
   @TempDir Path directory;
 
   @Test
@@ -30,5 +40,29 @@ class ReleaseArchiveIT {
     assertThat(home.resolve("deploy/image/Dockerfile")).isRegularFile();
     assertThat(home.resolve("deploy/helm/stretchlog/crds/stretchlogregion.yaml")).isRegularFile();
     assertThat(home.resolve(".build")).doesNotExist();
+  }
+
+  @Test
+  void manualNamesThisVersionAndLinksOnlyToFilesOfTheArchive() throws IOException {
+    Release release = Release.unpack(directory);
+    String version =
+        release.startCommand(directory, "--version").awaitSuccess().strip().split(" ", 2)[1];
+    List<Path> pages = new ArrayList<>(List.of(release.home().resolve("README.md")));
+    try (Stream<Path> files = Files.list(release.home().resolve("docs"))) {
+      files.filter(file -> file.toString().endsWith(".md")).forEach(pages::add);
+    }
+    List<String> versions = new ArrayList<>();
+    List<Path> targets = new ArrayList<>();
+    for (Path page : pages) {
+      String text = Files.readString(page);
+      VERSIONED_NAME.matcher(text).results().forEach(match -> versions.add(match.group(1)));
+      RELATIVE_LINK
+          .matcher(text)
+          .results()
+          .forEach(match -> targets.add(page.resolveSibling(match.group(1))));
+    }
+
+    assertThat(versions).containsOnly(version);
+    assertThat(targets).isNotEmpty().allSatisfy(target -> assertThat(target).exists());
   }
 }
