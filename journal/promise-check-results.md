@@ -127,3 +127,13 @@ traced to librdkafka (`late-list-offsets-resets-librdkafka`). Wiped disks, super
 
 An independent checker of transactions found no loss, duplicate, torn commit or aborted read in 9,988 transactions on that commit. One Java 4 group left a partition unread for three minutes. That is not traced;
 each change of coordinator may have restarted a killed member's session timeout.
+
+## Totals of the runs up to 0.3.0
+
+The first two ran for 31 minutes on eight cores, and the last for 9 minutes on four. The machine was saturated, and each exited with 1.
+
+| Run | Acknowledged | Lost | Waits attributed to known issues | Unresolved reports |
+| --- | --- | --- | --- | --- |
+| Plain, seed 1, `21bf6a4` | 1,681,168 | 0 | 18,233 | 27 duplicates without idempotence, whose [likely causes](bugs/librdkafka-duplicates-during-drain.md) are fixed; one delay of a librdkafka group, of 20 s; one permitted stop while the probes missed another region's brokers |
+| Supervised, seed 2, `21bf6a4` | 1,722,431 | 0 | 14,241 | 7 sends that waited up to 18.8 s, and 226 deliveries up to 16.5 s; one such stop; the exit of a controller whose disk was stalled |
+| Plain, seed 7, `d20af244` | 428,359 | 0 | Not attributed | Waits of up to 188 s, also before any fault; 20,071 duplicates, of which the 13,086 still in the log follow librdkafka's message timeouts; 42 reports that match `late-list-offsets-resets-librdkafka` |
