@@ -131,7 +131,7 @@ public final class KafkaService {
             new LocalPins(loop, view, backend.health(), backend.pins()),
             new ClientRecords(),
             new BrokerAliases.Recipients(),
-            new ProduceHandler.SharedLimits(),
+            new ProduceHandler.SharedLimits(tuning),
             new FetchHandler.SharedLimits(responseBudget, loopBackends.size()));
     registerCoreHandlers(config, tuning, backend, security);
     clientLoops = loopBackends.stream().map(each -> new ClientLoop(shared, each)).toList();

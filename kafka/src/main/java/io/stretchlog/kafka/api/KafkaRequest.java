@@ -7,6 +7,7 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
@@ -51,6 +52,14 @@ public interface KafkaRequest {
   /** Returns false once the connection has closed, so that a long wait can end early. */
   boolean isConnected();
 
+  /**
+   * Returns whether a request that has waited must be dropped, because its client has disconnected
+   * and may have repeated it at another broker. No client repeats a batch with {@code acks=0}.
+   */
+  default boolean isAbandoned() {
+    return !isConnected() && !(getBody() instanceof ProduceRequest produce && produce.acks() == 0);
+  }
+
   /** Sends {@code response}, the {@code ...ResponseData} of this request's API. */
   void respond(ApiMessage response);
 
@@ -61,6 +70,9 @@ public interface KafkaRequest {
   void runWhenSent(Runnable task);
 
   Connection getConnection();
+
+  /** Counts {@code bytes} more for this request in the Produce window. */
+  default void chargeProduceWindow(int bytes) {}
 
   /** Stops counting this request's bytes in the Produce window. May be called repeatedly. */
   default void releaseProduceWindow() {}

@@ -147,6 +147,13 @@ final class ClientRequest implements KafkaRequest {
   }
 
   @Override
+  public void chargeProduceWindow(int bytes) {
+    if (admission != null && reply == null) {
+      window.extendAdmission(admission, bytes);
+    }
+  }
+
+  @Override
   public void releaseProduceWindow() {
     if (admission != null && reply == null) {
       window.excludeHeldRequest(admission);

@@ -25,7 +25,7 @@ public final class MemoryBudget {
    * Counts {@code bytes} once the budget is not exhausted, in the order of the calls, and then runs
    * {@code onAcquired} on any thread.
    */
-  void acquireWhenAvailable(long bytes, Runnable onAcquired) {
+  public void acquireWhenAvailable(long bytes, Runnable onAcquired) {
     waiters.add(new Waiter(bytes, onAcquired));
     serveWaiters();
   }

@@ -121,6 +121,11 @@ final class SharedProduceWindow {
       return window.createAdmission(bytes);
     }
 
+    /** See {@link ProduceWindow#extendAdmission}. */
+    void extendAdmission(ProduceWindow.Admission admission, int bytes) {
+      changeWindow(() -> window.extendAdmission(admission, bytes));
+    }
+
     void releaseBytes(ProduceWindow.Admission admission) {
       changeWindow(() -> window.releaseBytes(admission));
     }

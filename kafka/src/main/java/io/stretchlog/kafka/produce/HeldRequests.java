@@ -12,10 +12,14 @@ import org.apache.kafka.common.requests.ProduceRequest;
  */
 final class HeldRequests {
   private final long maxBytes;
-  private final Map<KafkaRequest, Long> bytesByRequest = new IdentityHashMap<>();
+  private final Map<KafkaRequest, Charge> charges = new IdentityHashMap<>();
   private final AtomicLong heldBytes;
+  private final ConversionBudget conversions;
 
-  HeldRequests(long maxBytes, AtomicLong heldBytes) {
+  private record Charge(long wireBytes, long growthBytes) {}
+
+  HeldRequests(long maxBytes, AtomicLong heldBytes, ConversionBudget conversions) {
+    this.conversions = conversions;
     this.heldBytes = heldBytes;
     this.maxBytes = maxBytes;
   }
@@ -25,30 +29,35 @@ final class HeldRequests {
    * of the bound, because reporting one early is harmless compared with an unknown outcome.
    */
   boolean tryAddRequest(KafkaRequest request, boolean isOutcomeUnknown) {
-    if (bytesByRequest.containsKey(request)) {
+    long growthBytes = conversions.getGrowthBytes(request);
+    Charge charge = charges.get(request);
+    if (charge != null) {
+      // A batch can fail before the request's later ones are converted.
+      charges.put(request, new Charge(charge.wireBytes(), growthBytes));
+      heldBytes.addAndGet(growthBytes - charge.growthBytes());
       return true;
     }
     if (heldBytes.get() >= (isOutcomeUnknown ? maxBytes : maxBytes / 2)) {
       return false;
     }
-    long sizeBytes =
+    long wireBytes =
         ((ProduceRequest) request.getBody())
             .data().topicData().stream()
                 .flatMap(topic -> topic.partitionData().stream())
                 .filter(partition -> partition.records() != null)
                 .mapToLong(partition -> partition.records().sizeInBytes())
                 .sum();
-    bytesByRequest.put(request, sizeBytes);
-    heldBytes.addAndGet(sizeBytes);
+    charges.put(request, new Charge(wireBytes, growthBytes));
+    heldBytes.addAndGet(wireBytes + growthBytes);
     request.releaseProduceWindow();
     return true;
   }
 
   /** Does nothing unless {@code request} was added. */
   void removeRequest(KafkaRequest request) {
-    Long sizeBytes = bytesByRequest.isEmpty() ? null : bytesByRequest.remove(request);
-    if (sizeBytes != null) {
-      heldBytes.addAndGet(-sizeBytes);
+    Charge charge = charges.isEmpty() ? null : charges.remove(request);
+    if (charge != null) {
+      heldBytes.addAndGet(-charge.wireBytes() - charge.growthBytes());
     }
   }
 }

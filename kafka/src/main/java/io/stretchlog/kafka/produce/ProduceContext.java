@@ -25,6 +25,7 @@ record ProduceContext(
     ProducerRedirector redirector,
     SequenceConflicts sequenceConflicts,
     HeldRequests heldRequests,
+    ConversionBudget conversions,
     MutableInteger refusedRecordCount,
     ProduceCounters counters) {
   static final int FIRST_TOPIC_ID_VERSION = 13;

@@ -7,6 +7,7 @@ import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.api.TrafficSampler;
 import io.stretchlog.kafka.failover.MetadataRefreshTrigger;
+import io.stretchlog.kafka.network.MemoryBudget;
 import io.stretchlog.kafka.routing.ClusterView;
 import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.kafka.security.ByteRateQuota;
@@ -51,6 +52,11 @@ public final class ProduceHandler {
   public static final class SharedLimits {
     private final ByteRateQuota.Buckets quotaBuckets = new ByteRateQuota.Buckets();
     private final AtomicLong heldBytes = new AtomicLong();
+    private final MemoryBudget conversionBudget;
+
+    public SharedLimits(Tuning tuning) {
+      conversionBudget = new MemoryBudget(tuning.get(Settings.KAFKA_REQUEST_BUFFER_BYTES));
+    }
   }
 
   private final ProduceCounters counters = new ProduceCounters();
@@ -67,6 +73,7 @@ public final class ProduceHandler {
       SharedLimits limits,
       Tuning tuning) {
     this.controller = controller;
+    var conversions = new ConversionBudget(loop, limits.conversionBudget);
     context =
         new ProduceContext(
             loop,
@@ -80,7 +87,9 @@ public final class ProduceHandler {
             new ProducerRedirector(loop, view, tuning.get(Settings.KAFKA_FORWARDING_GRACE_MS)),
             new SequenceConflicts(partitions),
             // The other half of the request buffer remains for available partitions.
-            new HeldRequests(tuning.get(Settings.KAFKA_REQUEST_BUFFER_BYTES) / 2, limits.heldBytes),
+            new HeldRequests(
+                tuning.get(Settings.KAFKA_REQUEST_BUFFER_BYTES) / 2, limits.heldBytes, conversions),
+            conversions,
             new MutableInteger(),
             counters);
   }
@@ -92,7 +101,7 @@ public final class ProduceHandler {
   private void handleProduce(KafkaRequest request) {
     Connection connection = request.getConnection();
     if (!ClientSoftware.of(connection).pipelinesBatches() || !hasUnknownPartition(request)) {
-      new ProduceOperation(context, request).start();
+      startOperation(request);
       return;
     }
     // Another broker may have named this gateway before the partition has reached its metadata.
@@ -103,7 +112,21 @@ public final class ProduceHandler {
             request,
             controller,
             () -> hasUnknownPartition(request),
-            () -> request.continueWith(_ -> new ProduceOperation(context, request).start()));
+            () -> request.continueWith(this::startOperation));
+  }
+
+  private void startOperation(KafkaRequest request) {
+    context
+        .conversions()
+        .startRequest(
+            request, this::mayNeedConversion, _ -> new ProduceOperation(context, request).start());
+  }
+
+  private boolean mayNeedConversion(KafkaRequest request) {
+    return ((ProduceRequest) request.getBody())
+        .data().topicData().stream()
+            .map(topic -> context.findRoute(request, topic))
+            .anyMatch(route -> route != null && route.getCompressionType() != null);
   }
 
   private boolean hasUnknownPartition(KafkaRequest request) {

@@ -151,6 +151,7 @@ final class ProduceOperation {
       return;
     }
     sizeBytes += bytes.length;
+    context.conversions().chargeGrowth(request, bytes.length - getBytes(partition).length);
     pendingCount++;
     boolean needsRetryOrder = mayBeReorderedByRetry(bytes);
     hasReorderableBatch |= needsRetryOrder;
@@ -274,6 +275,7 @@ final class ProduceOperation {
     }
     context.counters().pendingRequestCount.add(-1);
     context.heldRequests().removeRequest(request);
+    context.conversions().removeRequest(request);
     if (lastError == Errors.NONE) {
       context.counters().latencyObserver.accept(context.loop().nanoTime() - startNanos);
     }

@@ -96,9 +96,7 @@ public final class LeaseBarrier {
   }
 
   private void finishHold(KafkaRequest request, RequestHandler handler) {
-    if (!request.isConnected()
-        && !(request.getBody() instanceof ProduceRequest produce && produce.acks() == 0)) {
-      // Its client may have repeated it at another broker.
+    if (request.isAbandoned()) {
       request.completeWithoutResponse();
     } else if (view.holdsLease() || !needsLease(request)) {
       handler.handle(request);
