@@ -70,6 +70,7 @@ public final class ControllerServer implements AutoCloseable {
                       PemFiles::readPrivateKey),
               region,
               adminToken,
+              started.getMetadata()::getImage,
               (request, callback) ->
                   runtime.getLoop().execute(() -> started.executeAdminRequest(request, callback)));
     } catch (IOException e) {

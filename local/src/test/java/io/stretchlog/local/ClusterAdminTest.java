@@ -10,6 +10,7 @@ import io.stretchlog.controller.admin.AdminHttpServer;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataCodec;
+import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.wire.Wire;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -37,6 +38,7 @@ class ClusterAdminTest {
             null,
             "a",
             null,
+            () -> MetadataImage.EMPTY,
             (request, callback) -> callback.accept(executeRequest(request).build()));
     server.start();
     admin =

@@ -6,11 +6,15 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import io.stretchlog.admin.ClusterStopInfo;
+import io.stretchlog.admin.ControllerRecoveryInfo;
 import io.stretchlog.admin.ErrorResponse;
+import io.stretchlog.admin.RevokedTokens;
 import io.stretchlog.controller.admin.AdminAuthenticator.Caller;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataCodec;
+import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.audit.Actor;
 import io.stretchlog.metadata.audit.DenialLog;
 import io.stretchlog.metadata.wire.Wire;
@@ -19,12 +23,14 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +40,10 @@ public final class AdminHttpServer implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 1 << 20;
   private static final int MAX_CONCURRENT_REQUESTS = 256;
   private static final long RESPONSE_TIMEOUT_SECONDS = 25;
+
+  /** The changes that a controller executes by itself. The leader checks the others' tokens. */
+  private static final Set<String> LEADERLESS_CHANGE_PATHS =
+      Set.of(ClusterStopInfo.PATH, ControllerRecoveryInfo.PATH);
 
   /** Executes a request; may be called on any thread. */
   @FunctionalInterface
@@ -48,16 +58,22 @@ public final class AdminHttpServer implements AutoCloseable {
   private final String region;
   private final AdminAuthenticator authenticator;
   private final Backend backend;
+  private final Supplier<MetadataImage> imageSupplier;
   private final Map<String, byte[]> constantsByPath = new HashMap<>();
 
-  /** Binds {@code address}. {@code adminToken} is null if the API is unauthenticated. */
+  /**
+   * Binds {@code address}. {@code adminToken} is null if the API is unauthenticated. {@code
+   * imageSupplier} is called on any thread.
+   */
   public AdminHttpServer(
       InetSocketAddress address,
       @Nullable HttpsContext tls,
       String region,
       @Nullable String adminToken,
+      Supplier<MetadataImage> imageSupplier,
       Backend backend)
       throws IOException {
+    this.imageSupplier = imageSupplier;
     this.tls = tls;
     this.region = region;
     authenticator = new AdminAuthenticator(region, adminToken);
@@ -135,7 +151,9 @@ public final class AdminHttpServer implements AutoCloseable {
             new ControllerResult(
                 ControllerError.INVALID_REQUEST,
                 "the admin API takes no query parameters; send the fields in a JSON body"));
-      } else if (constant != null && exchange.getRequestMethod().equals("GET")) {
+      } else if (constant != null
+          && exchange.getRequestMethod().equals("GET")
+          && !isRevoked(caller)) {
         sendJson(exchange, 200, constant);
       } else if (!requestSlots.tryAcquire()) {
         sendError(
@@ -153,6 +171,10 @@ public final class AdminHttpServer implements AutoCloseable {
     }
   }
 
+  private boolean isRevoked(Caller caller) {
+    return TokenRoutes.isRevoked(imageSupplier.get(), caller.principal());
+  }
+
   private void forwardRequest(HttpExchange exchange, Caller caller) throws IOException {
     byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
     if (body.length > MAX_BODY_BYTES) {
@@ -163,29 +185,60 @@ public final class AdminHttpServer implements AutoCloseable {
               "the request body exceeds " + MAX_BODY_BYTES + " bytes"));
       return;
     }
-    CompletableFuture<Wire.ControllerResponse> future = new CompletableFuture<>();
-    backend.executeRequest(
+    Wire.AdminRequest request =
         Wire.AdminRequest.newBuilder()
             .setMethod(exchange.getRequestMethod())
             .setPath(exchange.getRequestURI().getPath())
             .setBody(ByteString.copyFrom(body))
             .setSchedulerRegion(caller.schedulerRegion())
             .setActor(new Actor(caller.principal(), getClientAddress(exchange)).encode())
-            .build(),
-        future::complete);
-    Wire.ControllerResponse timeout =
-        MetadataCodec.encodeResult(
-                new ControllerResult(
-                    ControllerError.UNAVAILABLE, "the controller's event loop did not answer"))
             .build();
-    Wire.ControllerResponse response =
-        future.completeOnTimeout(timeout, RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    ControllerResult confirmation = confirmNamedToken(request);
+    if (!confirmation.isSuccess()) {
+      sendError(exchange, confirmation);
+      return;
+    }
+    Wire.ControllerResponse response = executeRequest(request);
     ControllerResult result = MetadataCodec.decodeResult(response);
     if (result.isSuccess()) {
       sendJson(exchange, 200, response.getAdminBody().toByteArray());
     } else {
       sendError(exchange, result);
     }
+  }
+
+  /** This controller's image can lack a revocation, so the token must pass a read at the leader. */
+  private ControllerResult confirmNamedToken(Wire.AdminRequest request) {
+    if (!LEADERLESS_CHANGE_PATHS.contains(request.getPath())
+        || !request.getActor().getPrincipal().startsWith(AdminAuthenticator.OPERATOR_PREFIX)) {
+      return ControllerResult.SUCCESS;
+    }
+    ControllerResult result =
+        MetadataCodec.decodeResult(
+            executeRequest(
+                request.toBuilder()
+                    .setMethod("GET")
+                    .setPath(RevokedTokens.PATH)
+                    .clearBody()
+                    .build()));
+    return result.isSuccess() || result.error() == ControllerError.FORBIDDEN
+        ? result
+        : new ControllerResult(
+            ControllerError.UNAVAILABLE,
+            "no controller leader confirms that this named token is not revoked: use the"
+                + " admin_token_file of region "
+                + region);
+  }
+
+  private Wire.ControllerResponse executeRequest(Wire.AdminRequest request) {
+    CompletableFuture<Wire.ControllerResponse> future = new CompletableFuture<>();
+    backend.executeRequest(request, future::complete);
+    Wire.ControllerResponse timeout =
+        MetadataCodec.encodeResult(
+                new ControllerResult(
+                    ControllerError.UNAVAILABLE, "the controller's event loop did not answer"))
+            .build();
+    return future.completeOnTimeout(timeout, RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
   }
 
   private static String getClientAddress(HttpExchange exchange) {

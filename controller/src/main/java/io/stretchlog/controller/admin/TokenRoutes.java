@@ -28,13 +28,19 @@ public final class TokenRoutes {
   public static @Nullable ControllerResult findRefusal(
       MetadataImage image, Wire.AdminRequest request) {
     String principal = request.getActor().getPrincipal();
-    if (!principal.startsWith(AdminAuthenticator.OPERATOR_PREFIX)) {
-      return null;
-    }
-    String name = principal.substring(AdminAuthenticator.OPERATOR_PREFIX.length());
-    return image.getSettings().containsKey(KEY_PREFIX + name)
-        ? new ControllerResult(ControllerError.FORBIDDEN, "the token of " + name + " is revoked")
+    return isRevoked(image, principal)
+        ? new ControllerResult(
+            ControllerError.FORBIDDEN, "the token of " + parseName(principal) + " is revoked")
         : null;
+  }
+
+  static boolean isRevoked(MetadataImage image, String principal) {
+    return principal.startsWith(AdminAuthenticator.OPERATOR_PREFIX)
+        && image.getSettings().containsKey(KEY_PREFIX + parseName(principal));
+  }
+
+  private static String parseName(String principal) {
+    return principal.substring(AdminAuthenticator.OPERATOR_PREFIX.length());
   }
 
   RevokedTokens listRevokedTokens() {

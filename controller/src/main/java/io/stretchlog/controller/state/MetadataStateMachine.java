@@ -45,7 +45,7 @@ public final class MetadataStateMachine implements StateMachine, MetadataSource 
   private final AuditTrail auditTrail = new AuditTrail();
 
   private long recentDeltaBytes;
-  private MetadataImage image = MetadataImage.EMPTY;
+  private volatile MetadataImage image = MetadataImage.EMPTY;
   private long lastEntryId;
   private @Nullable ByteString cachedSnapshot;
 
@@ -53,6 +53,7 @@ public final class MetadataStateMachine implements StateMachine, MetadataSource 
     this.leadershipListener = leadershipListener;
   }
 
+  /** May be called on any thread. */
   @Override
   public MetadataImage getImage() {
     return image;

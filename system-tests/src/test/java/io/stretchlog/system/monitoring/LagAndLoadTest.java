@@ -171,6 +171,10 @@ class LagAndLoadTest {
           .contains(tuple("token.revoke", "ann"));
       assertThatThrownBy(() -> bob.revokeToken("a/b")).hasMessageContaining("1 to 64 letters");
     }
+    try (AdminClient isolated = createNamedClient("c", "ann")) {
+      assertThatThrownBy(isolated::stopCluster)
+          .hasMessageContaining("admin_token_file of region c");
+    }
   }
 
   @Test

@@ -22,6 +22,7 @@ import io.stretchlog.controller.admin.StatusPage;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataCodec;
+import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Permit;
@@ -83,6 +84,7 @@ class StatusPageTest {
             null,
             REGIONS.getFirst(),
             ADMIN_TOKEN,
+            () -> MetadataImage.EMPTY,
             (request, callback) -> callback.accept(createResponse(request.getPath()).build()));
     server.addHandler("/", new StatusPage());
     server.addConstant(
