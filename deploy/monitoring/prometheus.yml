@@ -10,12 +10,18 @@ rule_files:
 scrape_configs:
   # StretchlogScrapeFailing expects this job name. The nodes label their samples with role, region and node_id.
   - job_name: stretchlog
-    # The controller's certificate is signed by the peer CA.
-    tls_config: {ca_file: /etc/stretchlog/tls/ca.crt}
     static_configs:
-      - labels: {__scheme__: https} # http without controller.admin_tls
-        targets:
-          - controller.a.example.com:9080 # admin_port
       - targets:
           - broker-1.a.example.com:9080 # http_port
           - broker-2.a.example.com:9080
+  # A job of its own, so that the token does not reach the brokers' unencrypted port.
+  - job_name: stretchlog-controller
+    scheme: https # http without controller.admin_tls
+    # The controller's certificate is signed by the peer CA.
+    tls_config: {ca_file: /etc/stretchlog/tls/ca.crt}
+    # Shows the names of topics and groups. It follows "#token=" in the output of "stretchlog status-page".
+    authorization: {credentials: READ-ONLY-TOKEN}
+    static_configs:
+      - labels: {job: stretchlog}
+        targets:
+          - controller.a.example.com:9080 # admin_port

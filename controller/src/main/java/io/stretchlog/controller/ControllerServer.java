@@ -79,6 +79,7 @@ public final class ControllerServer implements AutoCloseable {
     }
     new MonitoringEndpoints(runtime.getLoop(), "controller", region, controller.id(), monitor)
         .addCertificates("peer", runtime::getCertificateExpiry)
+        .showNamesIf(http::mayRead)
         .registerHandlers(http::addHandler);
     http.addHandler("/", new StatusPage());
     http.addConstant(

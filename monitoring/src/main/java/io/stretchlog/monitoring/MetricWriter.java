@@ -13,7 +13,8 @@ import java.util.Map;
 /**
  * Accumulates the samples of one scrape. Names get the prefix {@code stretchlog_}, and counters the
  * suffix {@code _total}. {@code labels} alternates names and values; a value must come from a
- * bounded set, never from a topic, group or client.
+ * bounded set. Only a gauge may name a topic or group, in the labels that {@link HiddenNames}
+ * knows.
  */
 public final class MetricWriter {
   static final String PREFIX = "stretchlog_";

@@ -2,6 +2,7 @@ package io.stretchlog.monitoring;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
+import io.prometheus.metrics.exporter.common.PrometheusHttpRequest;
 import io.prometheus.metrics.exporter.httpserver.MetricsHandler;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -9,6 +10,7 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.registry.PrometheusScrapeRequest;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.stretchlog.transport.tls.ReloadingSslContext.Expiry;
@@ -20,11 +22,13 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's {@code /metrics}, {@code /healthz} and {@code /readyz}. They need no token and no peer.
+ * A node's {@code /metrics}, {@code /healthz} and {@code /readyz}. They need no peer, and only the
+ * names of topics and groups can need a token.
  */
 public final class MonitoringEndpoints {
   private static final Duration LOOP_TIMEOUT = Duration.ofSeconds(5);
@@ -44,6 +48,7 @@ public final class MonitoringEndpoints {
   private final LoopQuery<MetricSnapshots> metrics;
   private final LoopQuery<Optional<String>> readiness;
   private final Map<String, Supplier<@Nullable Expiry>> certificates = new ConcurrentHashMap<>();
+  private volatile Predicate<@Nullable String> mayReadNames = _ -> false;
   private @Nullable HttpHandler metricsHandler;
 
   /** {@code role} is {@code broker} or {@code controller}. */
@@ -57,6 +62,12 @@ public final class MonitoringEndpoints {
   /** Exports the expiry times of the TLS files in use for {@code traffic}: peer or client. */
   public MonitoringEndpoints addCertificates(String traffic, Supplier<@Nullable Expiry> expiry) {
     certificates.put(traffic, expiry);
+    return this;
+  }
+
+  /** Shows names to the scrapes whose Authorization header, or null, passes {@code condition}. */
+  public MonitoringEndpoints showNamesIf(Predicate<@Nullable String> condition) {
+    mayReadNames = condition;
     return this;
   }
 
@@ -87,8 +98,7 @@ public final class MonitoringEndpoints {
       JvmBufferPoolMetrics.builder().constLabels(nodeLabels).register(registry);
       JvmGarbageCollectorMetrics.builder().constLabels(nodeLabels).register(registry);
       ProcessMetrics.builder().constLabels(nodeLabels).register(registry);
-      registry.register(
-          (MultiCollector) () -> metrics.awaitResult().orElseGet(this::collectUnresponsive));
+      registry.register(new NodeCollector());
       metricsHandler = new MetricsHandler(registry);
     }
     return metricsHandler;
@@ -127,5 +137,19 @@ public final class MonitoringEndpoints {
     MetricWriter writer = new MetricWriter(nodeLabels);
     writer.addFlag("healthy", "1 if the event loop answered this scrape.", isHealthy);
     return writer;
+  }
+
+  private final class NodeCollector implements MultiCollector {
+    @Override
+    public MetricSnapshots collect() {
+      return metrics.awaitResult().orElseGet(MonitoringEndpoints.this::collectUnresponsive);
+    }
+
+    @Override
+    public MetricSnapshots collect(PrometheusScrapeRequest request) {
+      return mayReadNames.test(((PrometheusHttpRequest) request).getHeader("Authorization"))
+          ? collect()
+          : HiddenNames.hideNames(collect());
+    }
   }
 }

@@ -12,6 +12,8 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MonitoringEndpointsTest {
   private static final String LABELS = "node_id=\"7\",region=\"a\",role=\"broker\"";
@@ -24,6 +26,9 @@ class MonitoringEndpointsTest {
       histogram.recordNanos(1_000_001);
       histogram.recordNanos(3_000_000_000L);
       writer.addHistogram(histogram);
+      writer.addGauge("lag", "A gauge.", 9, "group", "billing");
+      writer.addGauge("lag", "A gauge.", 4, "group", "payroll");
+      writer.addGauge("age", "A gauge.", 2, "topic", "orders");
     }
 
     @Override
@@ -65,6 +70,21 @@ class MonitoringEndpointsTest {
               "stretchlog_test_seconds_bucket{" + LABELS + ",le=\"0.01\"} 2\n",
               "stretchlog_test_seconds_bucket{" + LABELS + ",le=\"+Inf\"} 3\n",
               "stretchlog_test_seconds_sum{" + LABELS + "} 3.002000001\n");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/metrics",
+        "/metrics?name[]=stretchlog_lag&name[]=stretchlog_age",
+        "/metrics?debug=text"
+      })
+  void scrapeWithoutATokenGetsTheMaximumWithoutNames(String path) throws Exception {
+    try (MonitoringServer server = startServer(Runnable::run, Optional.empty())) {
+      assertThat(fetch(server, path))
+          .contains("stretchlog_lag{group=\"(hidden)\"," + LABELS + "} 9.0", "stretchlog_age{")
+          .doesNotContain("billing", "payroll", "orders");
     }
   }
 

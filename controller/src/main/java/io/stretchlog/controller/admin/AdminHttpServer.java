@@ -106,6 +106,12 @@ public final class AdminHttpServer implements AutoCloseable {
     constantsByPath.put(path, AdminCall.toJson(value));
   }
 
+  /** Returns whether a request with this Authorization header may read. */
+  public boolean mayRead(@Nullable String header) {
+    Caller caller = authenticator.findCaller("GET", header);
+    return caller != null && !isRevoked(caller);
+  }
+
   public InetSocketAddress getAddress() {
     return server.getAddress();
   }

@@ -21,6 +21,7 @@ import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,6 +102,9 @@ class AdminHttpServerTest {
       server.start();
       assertThat(sendRequest(server, "GET", "/v1/constant", revokedToken)).isEqualTo(403);
       assertThat(sendRequest(server, "GET", "/v1/constant", TOKEN)).isEqualTo(200);
+      assertThat(Stream.of(revokedToken, "wrong", AdminTokens.deriveViewerToken(TOKEN)))
+          .map(token -> server.mayRead("Bearer " + token))
+          .containsExactly(false, false, true);
     }
   }
 

@@ -251,15 +251,24 @@ class LagAndLoadTest {
   }
 
   @Test
-  void metricsNameTheLaggingGroup() throws Exception {
-    var url = URI.create(cluster.getInfo().regions().get("b").controllerUrl() + "/metrics").toURL();
-    waitUntilAsserted(() -> {
-      try (var body = url.openStream()) {
-        assertThat(body)
-            .asString(StandardCharsets.UTF_8)
-            .containsPattern("stretchlog_cluster_group_lag_records\\{group=\"<img src=x>.*} 4.0");
-      }
-    });
+  void metricsNameTheLaggingGroupOnlyForAToken() throws Exception {
+    String token =
+        AdminTokens.deriveViewerToken(cluster.readConfig().readAdminToken("b").orElseThrow());
+    waitUntilAsserted(() ->
+        assertThat(scrapeController("b", token))
+            .containsPattern("stretchlog_cluster_group_lag_records\\{group=\"<img src=x>.*} 4.0"));
+    assertThat(scrapeController("b", "")).doesNotContain("<img src=x>");
+  }
+
+  private static String scrapeController(String region, String token) throws IOException {
+    var connection =
+        URI.create(cluster.getInfo().regions().get(region).controllerUrl() + "/metrics")
+            .toURL()
+            .openConnection();
+    connection.setRequestProperty("Authorization", "Bearer " + token);
+    try (var body = connection.getInputStream()) {
+      return new String(body.readAllBytes(), StandardCharsets.UTF_8);
+    }
   }
 
   @Test
