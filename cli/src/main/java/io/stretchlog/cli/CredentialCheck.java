@@ -51,6 +51,14 @@ final class CredentialCheck {
     if (security.tls() != null) {
       checkClientTls(security.tls().resolve(node.id(), region));
     }
+    Path clientCaFile = config.findClientCaFile(node.id()).orElse(null);
+    Path peerCaFile = config.findPeerTls(node.id()).map(PeerTlsConfig::caFile).orElse(null);
+    if (clientCaFile != null && peerCaFile != null) {
+      checkFiles(
+          () -> PemFiles.checkSeparateAuthorities(clientCaFile, peerCaFile),
+          clientCaFile,
+          peerCaFile);
+    }
   }
 
   /** Resolves the broker's host, so the result holds only on its own machine. */

@@ -185,6 +185,12 @@ public record ClusterConfig(
     return tuning.withOverrides(getRegion(region).tuning());
   }
 
+  /** Returns the file of the CAs whose certificates a broker accepts from clients. */
+  public Optional<Path> findClientCaFile(int brokerId) {
+    return Optional.ofNullable(getClientSecurity().tls())
+        .map(tls -> tls.resolve(brokerId, getRegionOf(brokerId)).clientCaFile());
+  }
+
   /** Returns the TLS files of one node, or nothing if peer traffic is plaintext. */
   public Optional<PeerTlsConfig> findPeerTls(int nodeId) {
     return Optional.ofNullable(peerTls).map(tls -> tls.resolve(nodeId, getRegionOf(nodeId)));

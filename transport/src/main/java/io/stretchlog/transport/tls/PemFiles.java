@@ -104,6 +104,32 @@ public final class PemFiles {
         .toInstant();
   }
 
+  /**
+   * Throws if a certificate from an authority of {@code clientCaFile} would be valid for a peer.
+   */
+  public static void checkSeparateAuthorities(Path clientCaFile, Path peerCaFile)
+      throws IOException {
+    List<X509Certificate> peerAuthorities = readCertificates(peerCaFile);
+    for (X509Certificate client : readCertificates(clientCaFile)) {
+      for (X509Certificate peer : peerAuthorities) {
+        if (client.getPublicKey().equals(peer.getPublicKey()) || isSignedBy(client, peer)) {
+          throw new IOException(
+              "the authority '%s' of client_ca_file %s is trusted by peer_tls.ca_file %s, so a client could join as a broker: issue the clients' certificates from a separate CA"
+                  .formatted(client.getSubjectX500Principal(), clientCaFile, peerCaFile));
+        }
+      }
+    }
+  }
+
+  private static boolean isSignedBy(X509Certificate certificate, X509Certificate issuer) {
+    try {
+      certificate.verify(issuer.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
+  }
+
   /** Writes the certificates, concatenated, replacing {@code file} atomically. */
   public static void writeCertificates(Path file, List<X509Certificate> certificates)
       throws IOException {
