@@ -175,7 +175,12 @@ class SetupCommandsTest {
   @Test
   void checkConfigReportsExpiredExpiringAndMissingCredentials() throws IOException {
     Path file = copyExample();
-    Files.writeString(file, Files.readString(file) + "\nclient_security: {scram: true}\n");
+    Files.writeString(
+        file,
+        Files.readString(file)
+            + "\n"
+            + "client_security: {scram: true, tls: {certificate_file: 'tls/node-{node_id}.crt',"
+            + " private_key_file: 'tls/node-{node_id}.key'}}\n");
     run("certificates", "create", "--config", file).assertSuccess();
     Path tls = directory.resolve("tls");
     Files.delete(tls.resolve("node-6.key"));

@@ -460,7 +460,18 @@ class SecurityTest {
     ClientSecurityConfig.NONE.checkBindAddress(address, true);
     ClientSecurityConfig.NONE.checkBindAddress(
         new InetSocketAddress(InetAddress.getLoopbackAddress(), 9092), false);
-    new ClientSecurityConfig(null, true, null, List.of()).checkBindAddress(address, false);
+    var tls = new ClientSecurityConfig.Tls(Path.of("a.crt"), Path.of("a.key"), null);
+    new ClientSecurityConfig(tls, true, null, List.of()).checkBindAddress(address, false);
+  }
+
+  @Test
+  void scramOffLoopbackNeedsTlsOrInsecure() {
+    var address = new InetSocketAddress(InetAddress.ofLiteral("0.0.0.0"), 9092);
+    var scram = new ClientSecurityConfig(null, true, null, List.of());
+    assertThatThrownBy(() -> scram.checkBindAddress(address, false))
+        .hasMessageContaining("client_security.tls");
+    scram.checkBindAddress(address, true);
+    scram.checkBindAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 9092), false);
   }
 
   @Test

@@ -92,7 +92,7 @@ public record ClientSecurityConfig(
     }
   }
 
-  /** Refuses a listener that other machines could use without authenticating. */
+  /** Refuses a listener that other machines could use without authentication or encryption. */
   public void checkBindAddress(InetSocketAddress address, boolean isInsecureAllowed) {
     boolean isLoopback = !address.isUnresolved() && address.getAddress().isLoopbackAddress();
     if (!isLoopback && !isInsecureAllowed && !requiresAuthentication()) {
@@ -102,6 +102,14 @@ public record ClientSecurityConfig(
               + " is not on loopback and does not authenticate clients: set client_security.scram,"
               + " client_security.oauth or client_security.tls.client_ca_file, or 'insecure: true'"
               + " on a trusted network");
+    }
+    if (!isLoopback && !isInsecureAllowed && tls == null) {
+      throw new ConfigException(
+          "the Kafka listener on "
+              + address.getHostString()
+              + " is not on loopback, and without TLS anyone on the path could take over a SCRAM"
+              + " session or read a new password: set client_security.tls, or 'insecure: true' on a"
+              + " trusted network");
     }
   }
 
