@@ -46,6 +46,8 @@ final class FakeController implements MetadataSource, ControllerClient {
 
   boolean failsRefresh;
 
+  final List<Wire.AuditEvent> events = new ArrayList<>();
+
   boolean holdsRefreshes;
   final List<Consumer<ControllerResult>> heldRefreshes = new ArrayList<>();
 
@@ -97,7 +99,9 @@ final class FakeController implements MetadataSource, ControllerClient {
   }
 
   @Override
-  public void recordEvent(Wire.AuditEvent.Builder event) {}
+  public void recordEvent(Wire.AuditEvent.Builder event) {
+    events.add(event.build());
+  }
 
   @Override
   public void refreshMetadata(long timeoutMillis, Consumer<ControllerResult> callback) {

@@ -66,7 +66,7 @@ final class OffsetResets implements Connection.Attachment {
         : resets;
   }
 
-  /** Returns whether each offset is at least this connection's previous one. */
+  /** Returns whether each offset is known to be at least this connection's previous one. */
   private boolean recordCommit(String commitGroupId, List<Reset> commits) {
     if (!groupId.equals(commitGroupId)) {
       groupId = commitGroupId;
@@ -75,11 +75,8 @@ final class OffsetResets implements Connection.Attachment {
     boolean isAdvance = true;
     for (Reset commit : commits) {
       Long previous = offsets.get(commit.partition());
-      if (previous == null && offsets.size() == MAX_REMEMBERED_COUNT) {
-        continue;
-      }
       isAdvance &= previous != null && commit.offset() >= previous;
-      if (commit.errorCode() == 0) {
+      if (commit.errorCode() == 0 && (previous != null || offsets.size() < MAX_REMEMBERED_COUNT)) {
         offsets.put(commit.partition(), commit.offset());
       }
     }

@@ -1,0 +1,67 @@
+package io.stretchlog.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.kafka.api.ApiRegistry;
+import io.stretchlog.kafka.audit.DataChangeAuditor;
+import io.stretchlog.metadata.wire.Wire;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Which commits become audit events. The handlers accept every offset. */
+class OffsetAuditTest {
+  @AutoClose private final TestBroker broker = new TestBroker();
+  @AutoClose private final RawClient client = broker.connect();
+
+  OffsetAuditTest() {
+    broker.runOnLoop(() -> {
+      ApiRegistry registry = broker.service.getRegistry();
+      for (ApiKeys api :
+          List.of(
+              ApiKeys.OFFSET_COMMIT,
+              ApiKeys.TXN_OFFSET_COMMIT,
+              ApiKeys.DELETE_GROUPS,
+              ApiKeys.OFFSET_DELETE)) {
+        registry.register(api, request -> request.respondWithError(Errors.NONE));
+      }
+      new DataChangeAuditor(broker.loop, broker.service.getView(), broker.controller::recordEvent)
+          .decorateHandlers(registry);
+    });
+  }
+
+  private static OffsetCommitRequestData createCommit(
+      String topic, int partitionCount, long offset) {
+    var partitions =
+        IntStream.range(0, partitionCount)
+            .mapToObj(index ->
+                new OffsetCommitRequestPartition()
+                    .setPartitionIndex(index)
+                    .setCommittedOffset(offset))
+            .toList();
+    return new OffsetCommitRequestData()
+        .setGroupId("billing")
+        .setTopics(
+            List.of(new OffsetCommitRequestTopic().setName(topic).setPartitions(partitions)));
+  }
+
+  private List<String> listDetails() {
+    return broker.callOnLoop(
+        () -> broker.controller.events.stream().map(Wire.AuditEvent::getDetails).toList());
+  }
+
+  @Test
+  void resetIsListedAfterMorePartitionsThanAConnectionRemembers() {
+    client.exchange(createCommit("scans", 1_024, 0), 8);
+    client.exchange(createCommit("scans", 1_024, 5), 8);
+    client.exchange(createCommit("holds", 1, 0), 8);
+
+    assertThat(listDetails()).hasSize(2).endsWith("holds-0 to 0");
+  }
+}
