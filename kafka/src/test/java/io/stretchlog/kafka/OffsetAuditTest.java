@@ -10,6 +10,9 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
@@ -63,5 +66,30 @@ class OffsetAuditTest {
     client.exchange(createCommit("holds", 1, 0), 8);
 
     assertThat(listDetails()).hasSize(2).endsWith("holds-0 to 0");
+  }
+
+  @Test
+  void transactionalCommitIsListedUnlessItAdvancesOrNamesAGeneration() {
+    commitInTransaction(7, -1);
+    commitInTransaction(8, -1);
+    commitInTransaction(2, 5);
+    commitInTransaction(3, -1);
+
+    assertThat(listDetails())
+        .containsExactly("holds-0 to 7 in a transaction", "holds-0 to 3 in a transaction");
+  }
+
+  private void commitInTransaction(long offset, int generation) {
+    var topic =
+        new TxnOffsetCommitRequestTopic()
+            .setName("holds")
+            .setPartitions(
+                List.of(new TxnOffsetCommitRequestPartition().setCommittedOffset(offset)));
+    client.exchange(
+        new TxnOffsetCommitRequestData()
+            .setGroupId("billing")
+            .setGenerationIdOrMemberEpoch(generation)
+            .setTopics(List.of(topic)),
+        3);
   }
 }

@@ -16,11 +16,13 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetDeleteRequest;
 
 /**
@@ -60,16 +62,13 @@ public final class DataChangeAuditor {
         registry, ApiKeys.DELETE_GROUPS, DeleteGroupsResponseData.class, this::auditGroups);
     observeResponses(
         registry, ApiKeys.OFFSET_DELETE, OffsetDeleteResponseData.class, this::auditOffsets);
-    registry.decorateHandler(
-        ApiKeys.OFFSET_COMMIT,
-        handler ->
-            request ->
-                handler.handle(
-                    OffsetResets.isStandaloneCommit(request)
-                        ? new ObservedRequest(
-                            request,
-                            response -> auditCommit(request, (OffsetCommitResponseData) response))
-                        : request));
+    observeResponses(
+        registry, ApiKeys.OFFSET_COMMIT, OffsetCommitResponseData.class, this::auditCommit);
+    observeResponses(
+        registry,
+        ApiKeys.TXN_OFFSET_COMMIT,
+        TxnOffsetCommitResponseData.class,
+        this::auditTransactionalCommit);
   }
 
   private static <T> void observeResponses(
@@ -79,8 +78,10 @@ public final class DataChangeAuditor {
         handler ->
             request ->
                 handler.handle(
-                    new ObservedRequest(
-                        request, response -> observer.accept(request, type.cast(response)))));
+                    OffsetResets.isMembersCommit(request)
+                        ? request
+                        : new ObservedRequest(
+                            request, response -> observer.accept(request, type.cast(response)))));
   }
 
   private void auditRecords(KafkaRequest request, DeleteRecordsResponseData response) {
@@ -119,11 +120,27 @@ public final class DataChangeAuditor {
   }
 
   private void auditCommit(KafkaRequest request, OffsetCommitResponseData response) {
+    var body = (OffsetCommitRequestData) request.getBody().data();
+    auditResets(request, body.groupId(), CommitResults.listCommits(view, body, response), "");
+  }
+
+  /** The transaction may still be aborted. */
+  private void auditTransactionalCommit(
+      KafkaRequest request, TxnOffsetCommitResponseData response) {
+    var body = (TxnOffsetCommitRequestData) request.getBody().data();
+    auditResets(
+        request,
+        body.groupId(),
+        CommitResults.listCommits(view, body, response),
+        " in a transaction");
+  }
+
+  private void auditResets(
+      KafkaRequest request, String groupId, List<OffsetResets.Reset> commits, String suffix) {
     Outcomes outcomes = new Outcomes();
-    for (OffsetResets.Reset reset : OffsetResets.findResets(view, request, response)) {
-      outcomes.addPart(reset.errorCode(), reset.partition() + " to " + reset.offset());
+    for (OffsetResets.Reset reset : OffsetResets.findResets(request, groupId, commits)) {
+      outcomes.addPart(reset.errorCode(), reset.partition() + " to " + reset.offset() + suffix);
     }
-    String groupId = ((OffsetCommitRequest) request.getBody()).data().groupId();
     recordEvents(request, Category.OFFSETS, "offsets.set", groupId, outcomes);
   }
 

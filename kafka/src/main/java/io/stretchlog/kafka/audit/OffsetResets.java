@@ -2,17 +2,12 @@ package io.stretchlog.kafka.audit;
 
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
-import io.stretchlog.kafka.routing.ClusterView;
-import io.stretchlog.kafka.routing.TopicRoute;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.message.OffsetCommitResponseData;
-import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 
 /**
  * Selects the commits of one connection that can be resets. On the wire a reset equals the commit
@@ -22,6 +17,7 @@ final class OffsetResets implements Connection.Attachment {
   private static final int MAX_REMEMBERED_COUNT = 1_024;
   private static final String DEFAULT_ADMIN_CLIENT_ID_PREFIX = "adminclient";
 
+  /** {@code errorCode} is the partition's result. */
   record Reset(TopicPartition partition, long offset, short errorCode) {}
 
   /** The last committed offsets, all of {@link #groupId}. */
@@ -29,38 +25,23 @@ final class OffsetResets implements Connection.Attachment {
 
   private String groupId = "";
 
-  /** Returns whether {@code request}, an OffsetCommit, comes from outside its group. */
-  static boolean isStandaloneCommit(KafkaRequest request) {
-    return getBody(request).generationIdOrMemberEpoch() < 0;
+  /** Returns whether {@code request} is a commit that names a generation of its group. */
+  static boolean isMembersCommit(KafkaRequest request) {
+    return switch (request.getBody().data()) {
+      case OffsetCommitRequestData commit -> commit.generationIdOrMemberEpoch() >= 0;
+      case TxnOffsetCommitRequestData commit -> commit.generationIdOrMemberEpoch() >= 0;
+      default -> false;
+    };
   }
 
   /**
    * Returns the partitions of a standalone commit, unless it only advances offsets that the same
    * connection has committed before.
    */
-  static List<Reset> findResets(
-      ClusterView view, KafkaRequest request, OffsetCommitResponseData response) {
-    Map<TopicPartition, Short> errorCodes = new HashMap<>();
-    for (var topic : response.topics()) {
-      String name = resolveName(view, topic.name(), topic.topicId());
-      for (var partition : topic.partitions()) {
-        errorCodes.put(new TopicPartition(name, partition.partitionIndex()), partition.errorCode());
-      }
-    }
-    List<Reset> resets = new ArrayList<>();
-    for (var topic : getBody(request).topics()) {
-      String name = resolveName(view, topic.name(), topic.topicId());
-      for (var partition : topic.partitions()) {
-        TopicPartition key = new TopicPartition(name, partition.partitionIndex());
-        Short errorCode = errorCodes.get(key);
-        if (errorCode != null) {
-          resets.add(new Reset(key, partition.committedOffset(), errorCode));
-        }
-      }
-    }
+  static List<Reset> findResets(KafkaRequest request, String groupId, List<Reset> resets) {
     OffsetResets history =
         request.getConnection().getAttachment(OffsetResets.class, OffsetResets::new);
-    boolean isAdvance = history.recordCommit(getBody(request).groupId(), resets);
+    boolean isAdvance = history.recordCommit(groupId, resets);
     return isAdvance && !request.getHeader().clientId().startsWith(DEFAULT_ADMIN_CLIENT_ID_PREFIX)
         ? List.of()
         : resets;
@@ -81,18 +62,5 @@ final class OffsetResets implements Connection.Attachment {
       }
     }
     return isAdvance;
-  }
-
-  /** Newer versions identify a topic only by its id. */
-  private static String resolveName(ClusterView view, String name, Uuid topicId) {
-    if (!name.isEmpty()) {
-      return name;
-    }
-    TopicRoute route = view.findTopic(topicId);
-    return route == null ? topicId.toString() : route.getName();
-  }
-
-  private static OffsetCommitRequestData getBody(KafkaRequest request) {
-    return ((OffsetCommitRequest) request.getBody()).data();
   }
 }
