@@ -1,11 +1,11 @@
 package io.stretchlog.controller.audit;
 
 import io.stretchlog.metadata.audit.AuditEvents;
+import io.stretchlog.metadata.audit.BoundedEventQueue;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.metadata.wire.Wire.AuditEvent.Category;
-import java.util.ArrayDeque;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,29 +21,27 @@ import org.jspecify.annotations.Nullable;
 public final class AuditTrail {
   static final int MAX_CATEGORY_BYTES = 512 << 10;
 
-  private static final class RetainedCategory {
-    final Deque<Wire.AuditEvent> events = new ArrayDeque<>();
-    int sizeBytes;
-  }
-
   private final TreeMap<Long, Wire.AuditEvent> eventsBySequence = new TreeMap<>();
-  private final Map<Category, RetainedCategory> categories = new EnumMap<>(Category.class);
+  private final Map<Category, BoundedEventQueue> categories = new EnumMap<>(Category.class);
   private final Set<Long> resendIds = new HashSet<>();
   private final Map<String, Wire.AuditEvent> statesBySubject = new TreeMap<>();
 
-  /** Numbers, retains and logs the events of a committed entry, except repeated ones. */
-  public void appendEvents(List<Wire.AuditEvent> events) {
+  /**
+   * Numbers, retains and logs the events of a committed entry, except repeated ones. {@code
+   * featureLevel} is that of the preceding entries.
+   */
+  public void appendEvents(List<Wire.AuditEvent> events, int featureLevel) {
     for (Wire.AuditEvent event : events) {
       if (!resendIds.contains(event.getResendId())) {
         long sequence = eventsBySequence.isEmpty() ? 1 : eventsBySequence.lastKey() + 1;
         Wire.AuditEvent numbered = event.toBuilder().setSequence(sequence).build();
-        retainEvent(numbered);
+        retainEvent(numbered, featureLevel >= FeatureLevel.LEVEL_3);
         AuditEvents.logEvent(numbered);
       }
     }
   }
 
-  private void retainEvent(Wire.AuditEvent event) {
+  private void retainEvent(Wire.AuditEvent event, boolean isFair) {
     eventsBySequence.put(event.getSequence(), event);
     if (event.getResendId() != 0) {
       resendIds.add(event.getResendId());
@@ -51,15 +49,12 @@ public final class AuditTrail {
     if (event.getCategory() == Category.STATE) {
       statesBySubject.put(event.getSubject(), event);
     }
-    RetainedCategory category =
-        categories.computeIfAbsent(event.getCategory(), _ -> new RetainedCategory());
-    category.events.add(event);
-    category.sizeBytes += event.getSerializedSize();
-    while (category.sizeBytes > MAX_CATEGORY_BYTES && category.events.size() > 1) {
-      Wire.AuditEvent oldest = category.events.remove();
-      category.sizeBytes -= oldest.getSerializedSize();
-      eventsBySequence.remove(oldest.getSequence());
-      resendIds.remove(oldest.getResendId());
+    BoundedEventQueue category =
+        categories.computeIfAbsent(
+            event.getCategory(), _ -> new BoundedEventQueue(MAX_CATEGORY_BYTES));
+    for (Wire.AuditEvent displaced : category.addEvent(event, isFair)) {
+      eventsBySequence.remove(displaced.getSequence());
+      resendIds.remove(displaced.getResendId());
     }
   }
 
@@ -88,7 +83,7 @@ public final class AuditTrail {
     categories.clear();
     resendIds.clear();
     statesBySubject.clear();
-    snapshot.getEventsList().forEach(this::retainEvent);
+    snapshot.getEventsList().forEach(event -> retainEvent(event, false));
     snapshot.getStatesList().forEach(state -> statesBySubject.put(state.getSubject(), state));
   }
 }

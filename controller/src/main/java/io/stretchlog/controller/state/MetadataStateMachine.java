@@ -89,7 +89,7 @@ public final class MetadataStateMachine implements StateMachine, MetadataSource 
     if (entry.getBaseEntryId() != lastEntryId) {
       return REJECTED;
     }
-    auditTrail.appendEvents(entry.getEventsList());
+    auditTrail.appendEvents(entry.getEventsList(), image.getFeatureLevel());
     if (entry.getDelta().isEmpty()) {
       lastEntryId = entry.getEntryId();
       return APPLIED;
