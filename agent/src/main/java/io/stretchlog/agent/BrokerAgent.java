@@ -115,7 +115,7 @@ public final class BrokerAgent {
             metadata,
             config.tuning().get(Settings.CONTROLLER_MAX_CLIENT_RAMP_MS),
             this::startServing);
-    controllerClient = new RemoteControllerClient(loop, controllers, metadata);
+    controllerClient = new RemoteControllerClient(loop, controllers, metadata, environment.files());
     nodeAgent =
         new NodeAgent(
             loop,

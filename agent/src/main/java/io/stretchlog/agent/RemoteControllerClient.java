@@ -7,7 +7,9 @@ import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.audit.Actor;
 import io.stretchlog.metadata.wire.Wire;
+import io.stretchlog.storage.SmallFileStore;
 import io.stretchlog.transport.EventLoop;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,10 +25,12 @@ final class RemoteControllerClient implements ControllerClient {
   private final AuditEventSender eventSender;
   private final @Nullable Actor actor;
 
-  RemoteControllerClient(EventLoop loop, ControllerChannel controllers, MetadataSource metadata) {
+  RemoteControllerClient(
+      EventLoop loop, ControllerChannel controllers, MetadataSource metadata, SmallFileStore files)
+      throws IOException {
     this(
         new ControllerRequests(loop, controllers, metadata),
-        new AuditEventSender(loop, controllers::callLeader, metadata::getImage),
+        new AuditEventSender(loop, controllers::callLeader, metadata::getImage, files),
         null);
   }
 
@@ -45,6 +49,11 @@ final class RemoteControllerClient implements ControllerClient {
   @Override
   public void recordEvent(Wire.AuditEvent.Builder event) {
     eventSender.addEvent(event);
+  }
+
+  @Override
+  public void awaitDurableEvents(Runnable task) {
+    eventSender.awaitDurableEvents(task);
   }
 
   @Override

@@ -79,7 +79,7 @@ public final class ClientServices {
             tuning,
             security.isEnforcing() ? new AuthorizerAdapter(security) : null);
     groups.registerHandlers(kafka.getRegistry());
-    new DataChangeAuditor(loop, kafka.getView(), agent.getControllerClient()::recordEvent)
+    new DataChangeAuditor(loop, kafka.getView(), agent.getControllerClient())
         .decorateHandlers(kafka.getRegistry());
     new InspectionHandler(node, groups, kafka.getTrafficSampler()).registerService(transport);
     node.setOffsetsHost(groups);

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -47,6 +48,7 @@ final class FakeController implements MetadataSource, ControllerClient {
   boolean failsRefresh;
 
   final List<Wire.AuditEvent> events = new ArrayList<>();
+  CompletableFuture<Void> eventDurability = CompletableFuture.completedFuture(null);
 
   boolean holdsRefreshes;
   final List<Consumer<ControllerResult>> heldRefreshes = new ArrayList<>();
@@ -96,6 +98,11 @@ final class FakeController implements MetadataSource, ControllerClient {
   @Override
   public ControllerClient onBehalfOf(Actor actor) {
     return this;
+  }
+
+  @Override
+  public void awaitDurableEvents(Runnable task) {
+    eventDurability.thenRun(task);
   }
 
   @Override

@@ -6,15 +6,19 @@ import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.audit.DataChangeAuditor;
 import io.stretchlog.metadata.wire.Wire;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -26,15 +30,21 @@ class OffsetAuditTest {
   OffsetAuditTest() {
     broker.runOnLoop(() -> {
       ApiRegistry registry = broker.service.getRegistry();
-      for (ApiKeys api :
-          List.of(
-              ApiKeys.OFFSET_COMMIT,
-              ApiKeys.TXN_OFFSET_COMMIT,
-              ApiKeys.DELETE_GROUPS,
-              ApiKeys.OFFSET_DELETE)) {
-        registry.register(api, request -> request.respondWithError(Errors.NONE));
-      }
-      new DataChangeAuditor(broker.loop, broker.service.getView(), broker.controller::recordEvent)
+      registry.register(
+          ApiKeys.OFFSET_COMMIT,
+          request ->
+              request.respond(
+                  OffsetCommitRequest.getErrorResponse(
+                      (OffsetCommitRequestData) request.getBody().data(), Errors.NONE)));
+      registry.register(
+          ApiKeys.TXN_OFFSET_COMMIT,
+          request ->
+              request.respond(
+                  TxnOffsetCommitRequest.getErrorResponse(
+                      (TxnOffsetCommitRequestData) request.getBody().data(), Errors.NONE)));
+      registry.register(ApiKeys.DELETE_GROUPS, _ -> {});
+      registry.register(ApiKeys.OFFSET_DELETE, _ -> {});
+      new DataChangeAuditor(broker.loop, broker.service.getView(), broker.controller)
           .decorateHandlers(registry);
     });
   }
@@ -91,5 +101,19 @@ class OffsetAuditTest {
             .setGenerationIdOrMemberEpoch(generation)
             .setTopics(List.of(topic)),
         3);
+  }
+
+  @Test
+  void resetIsAcknowledgedOnlyOnceItsEventIsDurable() throws Exception {
+    broker.runOnLoop(() -> broker.controller.eventDurability = new CompletableFuture<>());
+    client.sendRequest(createCommit("holds", 1, 0), 8);
+    broker.waitUntil(() -> !broker.controller.events.isEmpty());
+    try (RawClient member = broker.connect()) {
+      member.exchange(createCommit("holds", 1, 0).setGenerationIdOrMemberEpoch(1), 8);
+    }
+    assertThat(client.hasResponse()).isFalse();
+
+    broker.runOnLoop(() -> broker.controller.eventDurability.complete(null));
+    assertThat(client.<OffsetCommitResponseData>receiveResponse().topics()).hasSize(1);
   }
 }

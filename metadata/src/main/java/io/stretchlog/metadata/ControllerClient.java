@@ -23,6 +23,12 @@ public interface ControllerClient {
   void recordEvent(Wire.AuditEvent.Builder event);
 
   /**
+   * Runs {@code task} once the recorded events would survive this broker's crash; below feature
+   * level 3, at once. It needs no controller.
+   */
+  void awaitDurableEvents(Runnable task);
+
+  /**
    * Succeeds once the broker's image has every change that was committed before this call.
    *
    * @param timeoutMillis how long to wait for the controller leader

@@ -3,6 +3,7 @@ package io.stretchlog.kafka.audit;
 import io.stretchlog.kafka.api.ApiRegistry;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.kafka.routing.ClusterView;
+import io.stretchlog.metadata.ControllerClient;
 import io.stretchlog.metadata.audit.AuditEvents;
 import io.stretchlog.metadata.audit.RefusalThrottle;
 import io.stretchlog.metadata.wire.Wire;
@@ -13,7 +14,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -22,6 +22,7 @@ import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetDeleteRequest;
 
@@ -44,14 +45,14 @@ public final class DataChangeAuditor {
 
   private final EventLoop loop;
   private final ClusterView view;
-  private final Consumer<Wire.AuditEvent.Builder> recorder;
+  private final ControllerClient controller;
   private final RefusalThrottle throttle = new RefusalThrottle();
+  private long changeCount;
 
-  public DataChangeAuditor(
-      EventLoop loop, ClusterView view, Consumer<Wire.AuditEvent.Builder> recorder) {
+  public DataChangeAuditor(EventLoop loop, ClusterView view, ControllerClient controller) {
     this.loop = loop;
     this.view = view;
-    this.recorder = recorder;
+    this.controller = controller;
   }
 
   /** Call it after the handlers of consumer groups have been registered. */
@@ -71,7 +72,7 @@ public final class DataChangeAuditor {
         this::auditTransactionalCommit);
   }
 
-  private static <T> void observeResponses(
+  private <T extends ApiMessage> void observeResponses(
       ApiRegistry registry, ApiKeys api, Class<T> type, BiConsumer<KafkaRequest, T> observer) {
     registry.decorateHandler(
         api,
@@ -81,7 +82,20 @@ public final class DataChangeAuditor {
                     OffsetResets.isMembersCommit(request)
                         ? request
                         : new ObservedRequest(
-                            request, response -> observer.accept(request, type.cast(response)))));
+                            request,
+                            response -> auditAndRespond(request, type.cast(response), observer))));
+  }
+
+  /** A change is acknowledged only once its event is durable. */
+  private <T extends ApiMessage> void auditAndRespond(
+      KafkaRequest request, T response, BiConsumer<KafkaRequest, T> observer) {
+    long previousCount = changeCount;
+    observer.accept(request, response);
+    if (changeCount == previousCount) {
+      request.respond(response);
+    } else {
+      controller.awaitDurableEvents(() -> request.respond(response));
+    }
   }
 
   private void auditRecords(KafkaRequest request, DeleteRecordsResponseData response) {
@@ -151,11 +165,12 @@ public final class DataChangeAuditor {
           AuditEvents.create(
               category, request.getActor(), action, subject, String.join(", ", parts));
       if (error == Errors.NONE) {
-        recorder.accept(event);
+        changeCount++;
+        controller.recordEvent(event);
       } else {
         throttle
             .admitEvent(event.setCategory(Category.REFUSAL).setError(error.name()), loop.nanoTime())
-            .ifPresent(recorder);
+            .ifPresent(controller::recordEvent);
       }
     });
   }

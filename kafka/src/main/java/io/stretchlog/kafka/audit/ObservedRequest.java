@@ -12,7 +12,10 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 
-/** Passes the handler's response to {@code observer}. A handler's exception is not observed. */
+/**
+ * Passes the handler's response to {@code observer}, which sends it. A handler's exception is not
+ * observed.
+ */
 final class ObservedRequest implements KafkaRequest {
   private final KafkaRequest origin;
   private final Consumer<ApiMessage> observer;
@@ -25,7 +28,6 @@ final class ObservedRequest implements KafkaRequest {
   @Override
   public void respond(ApiMessage response) {
     observer.accept(response);
-    origin.respond(response);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.stretchlog.metadata.audit;
 import io.stretchlog.metadata.wire.Wire;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -58,6 +59,15 @@ public final class BoundedEventQueue {
     sizeBytes += event.getSerializedSize();
     eventsBySequence.put(event.getSequence(), event);
     return displaced;
+  }
+
+  /** Removes the events whose sequence is at most {@code lastSequence}. */
+  public void removeEventsThrough(long lastSequence) {
+    List.copyOf(eventsBySequence.headMap(lastSequence, true).values()).forEach(this::removeEvent);
+  }
+
+  public Collection<Wire.AuditEvent> getEvents() {
+    return Collections.unmodifiableCollection(eventsBySequence.values());
   }
 
   /** {@code event} is the oldest of its principal. */
