@@ -13,6 +13,7 @@ import io.stretchlog.storage.disk.FreeSpaceMonitor;
 import io.stretchlog.storage.disk.IoContext;
 import io.stretchlog.storage.disk.IoScheduler;
 import io.stretchlog.storage.disk.SerialQueue;
+import io.stretchlog.storage.proto.Mutation;
 import io.stretchlog.storage.segment.SegmentStores;
 import io.stretchlog.storage.segment.Segments;
 import io.stretchlog.storage.wal.SharedWal;
@@ -25,6 +26,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -83,18 +85,22 @@ public final class Storage implements LoopStorage {
     checkpointFile.load();
     WalRecovery walRecovery = new WalRecovery(disk, config, checkpointFile);
     // These values decide which replicas are deleted, so a voter must not act on older ones.
-    List<String> corruptPaths = SmallFiles.findCorruptPaths(disk);
-    corruptPaths.forEach(path -> walRecovery.reportDamage(path + " fails its checksum"));
+    Set<String> lostPaths = SmallFiles.findLostPaths(disk, checkpointFile);
+    lostPaths.forEach(path -> walRecovery.reportDamage(path + " is missing or fails its checksum"));
     SpaceReserve reserve = new SpaceReserve(disk, "reserve", config.walFileBytes() / 2);
     identity = renewIfDamaged(disk, reserve, storedIdentity, walRecovery.getDamage(), random);
     formatVersion = DataDirectory.readFormatVersion(disk);
     queuedIdentity = identity;
     queuedFormatVersion = formatVersion;
-    for (String path : corruptPaths) {
+    for (String path : lostPaths) {
       disk.delete(path);
       disk.syncDirectory("");
     }
     walRecovery.startBoot(reserve);
+    List<Mutation> pathChanges = SmallFiles.listPathChanges(disk, checkpointFile);
+    if (!pathChanges.isEmpty()) {
+      walRecovery.commitAtStartup(reserve, pathChanges);
+    }
     // Its own file, so that the WAL cannot use up the space for the deletion of a topic.
     SpaceReserve walReserve = new SpaceReserve(disk, "wal-reserve", config.walFileBytes() / 2);
     walReserve.refill();
@@ -130,7 +136,8 @@ public final class Storage implements LoopStorage {
         new SmallFiles(
             disk,
             new SerialQueue(io.scheduler(), executors.background(), this::handleFullDisk),
-            reserve);
+            reserve,
+            checkpointFile);
     closer = new StorageCloser(allLoops, ioContexts, shards, this::releaseFiles);
   }
 

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stretchlog.raft.Entry;
 import io.stretchlog.storage.api.GroupState;
 import io.stretchlog.storage.api.Recovery;
+import io.stretchlog.storage.disk.AtomicFiles;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk that has lost durable WAL or checkpoint data never keeps its disk id. */
 class DamageTest {
@@ -77,6 +80,21 @@ class DamageTest {
   void detectsMissingCheckpointFile() throws IOException {
     node.disk.restore(original);
     node.disk.delete("checkpoint");
+
+    assertDamageHandledOnce(node.open());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsMissingSmallFile(boolean isFromEarlierRelease) throws IOException {
+    if (isFromEarlierRelease) {
+      AtomicFiles.replace(node.disk, "value.state", List.of(new byte[1]).iterator());
+      node.restartAfterPowerLoss();
+    } else {
+      node.awaitCompletion(done -> node.storage.getSmallFiles().write("value", new byte[1], done));
+    }
+    node.disk.losePower();
+    node.disk.delete("value.state");
 
     assertDamageHandledOnce(node.open());
   }

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A durable key-value map, stored as a log of transactions, so that a checkpoint costs only what
  * changed. It holds group states and the index of all segments. Methods block; after recovery only
- * the background queues of the loops call them, and only {@link #commit}.
+ * background queues call them, and only {@link #commit}.
  */
 public final class CheckpointFile {
   /** The file's path in the data directory. */

@@ -13,7 +13,9 @@ public enum CheckpointKey {
   SEGMENT("segment/"),
   EXTENTS("extents/"),
   /** Named by a log id, a slash and a page id. Format version 3. */
-  CATALOG("catalog/");
+  CATALOG("catalog/"),
+  /** Named by the path of a small file that must exist. Earlier releases preserve and ignore it. */
+  SMALL_FILE("file/");
 
   private final String prefix;
 
