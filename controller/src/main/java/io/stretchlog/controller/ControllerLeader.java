@@ -3,6 +3,7 @@ package io.stretchlog.controller;
 import io.stretchlog.controller.admin.AdminRouter;
 import io.stretchlog.controller.admin.ControllerRecovery;
 import io.stretchlog.controller.admin.InspectionRoutes;
+import io.stretchlog.controller.admin.PlacementMerger;
 import io.stretchlog.controller.admin.StatusBuilder;
 import io.stretchlog.controller.admin.UpgradeFinalizer;
 import io.stretchlog.controller.audit.AuditTrail;
@@ -66,6 +67,7 @@ final class ControllerLeader {
   private final AdminRouter admin;
   private final ClusterFormation formation;
   private final ControllerRecovery recovery;
+  private final PlacementMerger placementMerger;
   private final RequestAuditor auditor;
   private final StateRecorder stateRecorder;
   private long lastRegistrationNanos;
@@ -89,6 +91,7 @@ final class ControllerLeader {
     this.writer = writer;
     this.formation = formation;
     this.recovery = recovery;
+    placementMerger = recovery.createPlacementMerger(writer, prober);
     Tuning tuning = options.agent().tuning();
     this.reports = reports;
     topics = new TopicChanges(tuning, loop.getRandom(), reports::getMaxHeapBytes);
@@ -133,6 +136,10 @@ final class ControllerLeader {
 
   void close() {
     writer.close();
+  }
+
+  PlacementMerger getPlacementMerger() {
+    return placementMerger;
   }
 
   void handleAdminRequest(

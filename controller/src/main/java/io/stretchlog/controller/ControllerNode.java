@@ -382,6 +382,8 @@ public final class ControllerNode {
     if (admission.isSuccess()) {
       reports.addReport(peer, request.getReport());
       formation.formGroupIfComplete();
+    } else if (leader != null && !isController(peer)) {
+      leader.getPlacementMerger().mergeIfNeeded(peer.nodeId(), request.getPosition());
     }
     if (admission.error() != ControllerError.CONFLICT || leader == null) {
       respond.accept(Wire.ControllerResponse.newBuilder());

@@ -25,6 +25,12 @@ final class HistoryCheck {
           "the data directory of controller %d predates a recovery of the controllers, or a restore or a second init of the cluster. Move its content away to rejoin with an empty disk"
               .formatted(nodeId));
     }
+    if (image.mustMergeCopy(request.getPosition())) {
+      return new ControllerResult(
+          ControllerError.UNAVAILABLE,
+          "the metadata of broker %d is newer than the copy from which the controllers were recovered. Their leader merges its placements first"
+              .formatted(nodeId));
+    }
     return relation == Relation.DIVERGED
         ? new ControllerResult(
             ControllerError.UNAVAILABLE,

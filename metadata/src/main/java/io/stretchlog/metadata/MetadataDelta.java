@@ -113,6 +113,13 @@ public record MetadataDelta(
       putSetting(MetadataHistory.RECOVERY_VERSION_KEY, Long.toString(version));
     }
 
+    /** See {@link MetadataImage#findRecoverySource}. It needs feature level 3. */
+    public void setRecoverySource(MetadataImage source) {
+      putSetting(
+          MetadataHistory.RECOVERY_SOURCE_KEY,
+          MetadataHistory.formatPosition(source.encodePosition()));
+    }
+
     /** Returns a group id that has never been used. */
     public long allocateGroupId() {
       return nextGroupId++;

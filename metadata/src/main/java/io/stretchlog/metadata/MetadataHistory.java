@@ -23,6 +23,7 @@ public final class MetadataHistory {
   static final String RECOVERY_VERSION_KEY = "cluster/recovery_version";
   static final String RESTORE_VERSION_KEY = "cluster/restore_version";
 
+  static final String RECOVERY_SOURCE_KEY = "cluster/recovery_source";
   private static final int MAX_BRANCH_COUNT = 128;
 
   /** The id of the entry that stands for the branches beyond {@link #MAX_BRANCH_COUNT}. */
@@ -110,6 +111,25 @@ public final class MetadataHistory {
         .setBranchId(getBranchId())
         .setBranchStartVersion(branches.isEmpty() ? 0 : branches.getLast().startVersion())
         .setVersion(version)
+        .build();
+  }
+
+  static String formatPosition(Wire.MetadataPosition position) {
+    return "%d:%d:%d:%d"
+        .formatted(
+            position.getHistoryId(),
+            position.getBranchId(),
+            position.getBranchStartVersion(),
+            position.getVersion());
+  }
+
+  static Wire.MetadataPosition parsePosition(String text) {
+    long[] fields = Stream.of(text.split(":")).mapToLong(Long::parseLong).toArray();
+    return Wire.MetadataPosition.newBuilder()
+        .setHistoryId(fields[0])
+        .setBranchId(fields[1])
+        .setBranchStartVersion(fields[2])
+        .setVersion(fields[3])
         .build();
   }
 

@@ -181,6 +181,27 @@ public final class MetadataImage {
     return history.compareCopy(copy, version);
   }
 
+  /**
+   * Returns the newest copy from before the last recovery of the controllers whose placements this
+   * image includes, or null if no recovery has recorded one.
+   */
+  public Wire.@Nullable MetadataPosition findRecoverySource() {
+    String source = settings.get(MetadataHistory.RECOVERY_SOURCE_KEY);
+    return source == null ? null : MetadataHistory.parsePosition(source);
+  }
+
+  /**
+   * Returns whether {@code copy} may have placements that a recovery of the controllers has missed.
+   * Its broker would delete current replicas, and reopen deleted ones, if it applied this image.
+   */
+  public boolean mustMergeCopy(Wire.MetadataPosition copy) {
+    if (compareCopy(copy) != MetadataHistory.Relation.SUPERSEDED) {
+      return false;
+    }
+    Wire.MetadataPosition source = findRecoverySource();
+    return source != null && copy.getVersion() > source.getVersion();
+  }
+
   /** Returns whether this image provably has every change of the one at {@code position}. */
   public boolean descendsFrom(Wire.MetadataPosition position) {
     return compareCopy(position) == MetadataHistory.Relation.ANCESTOR

@@ -154,6 +154,20 @@ public record Partition(
         move);
   }
 
+  /** Returns this placement, whose later replicas will exceed {@code minGeneration}. */
+  public Partition withMinGeneration(int minGeneration) {
+    return new Partition(
+        groupId,
+        topicId,
+        partitionIndex,
+        replicas,
+        preferredLeaderNodeId,
+        initialVoters,
+        Math.max(generation, minGeneration),
+        recoveryGeneration,
+        move);
+  }
+
   /** Returns this placement with other replicas and no move. The preferred region is kept. */
   public Partition withReplicas(List<ReplicaId> newReplicas) {
     int leaderNodeId = preferredLeaderNodeId;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.admin.ControllerRecoveryInfo;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.MetadataImage;
+import io.stretchlog.metadata.Partition;
 import io.stretchlog.storage.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,43 @@ class ControllerRecoveryTest {
     assertThat(image.findTopic("lost")).isNull();
     assertThat(image.findTopic("orders").groupIds())
         .doesNotContainAnyElementsOf(lostImage.findTopic("lost").groupIds());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returningBrokersRestoreTheMovesThatTheRecoveryMissed(boolean replacesDisks) {
+    admin.createTopic("orders", 2);
+    cluster.awaitInSync();
+    SimulatedLoad load = new SimulatedLoad(cluster, "orders");
+    cluster.scheduler.runForMillis(1_000);
+    load.stop();
+    int index = cluster.getPartition("orders", 0).hasMemberOn(6) ? 1 : 0;
+    cluster.kill(6);
+    for (int brokerId : replacesDisks ? List.of(1, 2, 3) : List.of(1, 2)) {
+      if (replacesDisks) {
+        cluster.kill(brokerId);
+        cluster.wipeDisk(brokerId);
+        cluster.start(brokerId);
+      } else {
+        admin.startMove("orders", index, brokerId + 3);
+      }
+      cluster.scheduler.runForMillis(10_000);
+    }
+    Partition moved = cluster.getPartition("orders", index);
+    assertThat(moved.generation()).isEqualTo(replacesDisks ? 3 : 2);
+    IntStream.rangeClosed(1, 5).forEach(cluster::kill);
+    replaceControllerDisks();
+    cluster.start(6);
+    cluster.scheduler.runForMillis(3_000);
+    recoverControllers(true);
+    cluster.scheduler.runForMillis(30_000);
+
+    IntStream.rangeClosed(1, 5).forEach(cluster::start);
+    cluster.awaitInSync();
+
+    assertThat(cluster.getPartition("orders", index).replicas()).isEqualTo(moved.replicas());
+    load.verifyAllReplicas();
+    assertThat(cluster.fatalErrors).isEmpty();
   }
 
   @Test

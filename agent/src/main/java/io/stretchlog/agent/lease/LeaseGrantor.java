@@ -84,8 +84,10 @@ public final class LeaseGrantor {
 
   private void answerRequest(NodeInfo holder, Wire.LeaseRequest request) {
     MetadataImage image = metadata.getImage();
-    // The versions of two histories are not comparable.
-    if (image.compareCopy(request.getPosition()) == MetadataHistory.Relation.DIVERGED) {
+    // The versions of two histories are not comparable. An answer also
+    // invites the holder to copy this image.
+    if (image.compareCopy(request.getPosition()) == MetadataHistory.Relation.DIVERGED
+        || image.mustMergeCopy(request.getPosition())) {
       return;
     }
     Wire.LeaseResponse.Builder response =

@@ -5,6 +5,7 @@ import static io.stretchlog.metadata.MetadataHistory.VERSIONS_PER_EPOCH;
 import io.stretchlog.admin.ControllerRecoveryInfo;
 import io.stretchlog.agent.ControllerChannel;
 import io.stretchlog.agent.LoopbackRpc;
+import io.stretchlog.controller.gate.Prober;
 import io.stretchlog.controller.state.MetadataWriter;
 import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.controller.state.RequestException;
@@ -21,6 +22,7 @@ import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.storage.SmallFileStore;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.NodeInfo;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -44,7 +46,9 @@ public final class ControllerRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(ControllerRecovery.class);
   private static final String WARNING =
       "Metadata changes that no reachable broker has stored are lost for good. If an unreachable"
-          + " broker has newer metadata, it deletes the replicas that only its copy names.";
+          + " broker has newer metadata, it deletes the topics and partitions that only its copy"
+          + " names. Its moves are restored when it returns, unless the feature level is below 3 or"
+          + " the partition has continued on its former replicas.";
 
   private static final String ACCEPTED_VERSION_FILE = "accepted-recovery";
 
@@ -172,6 +176,11 @@ public final class ControllerRecovery {
     attemptLoad(writer, 0, onLoaded);
   }
 
+  /** Returns the merger for the term of {@code writer}. */
+  public PlacementMerger createPlacementMerger(MetadataWriter writer, Prober prober) {
+    return new PlacementMerger(writer, agents, prober);
+  }
+
   private void attemptLoad(MetadataWriter writer, int waitCount, Runnable onLoaded) {
     if (writer.isClosed()) {
       return;
@@ -193,7 +202,7 @@ public final class ControllerRecovery {
           } else if (copy.unreachableBrokerIds().isEmpty() || waitCount >= MAX_BROKER_WAIT_COUNT) {
             writer.update((image, delta) -> {
               if (image.getVersion() == 0) {
-                copyImage(copy.image(), delta);
+                copyImage(copy, delta);
               }
             });
           }
@@ -205,7 +214,8 @@ public final class ControllerRecovery {
         });
   }
 
-  private void copyImage(MetadataImage source, MetadataDelta.Builder delta) {
+  private void copyImage(BrokerCopy copy, MetadataDelta.Builder delta) {
+    MetadataImage source = copy.image();
     // With a wrong clock, the brokers of an earlier recovery are refused instead of superseded.
     long epochOffset =
         Math.clamp(
@@ -216,9 +226,16 @@ public final class ControllerRecovery {
             + loop.getRandom().nextLong(MIN_SKIPPED_GROUP_ID_COUNT, MAX_SKIPPED_GROUP_ID_COUNT));
     source.getNodes().forEach(delta::putNode);
     source.getTopics().forEach(delta::putTopic);
-    source.getPartitions().forEach(delta::putPartition);
+    boolean mayLackMoves =
+        source.getFeatureLevel() >= FeatureLevel.LEVEL_3 && !copy.unreachableBrokerIds().isEmpty();
+    for (Partition partition : source.getPartitions()) {
+      delta.putPartition(mayLackMoves ? PlacementMerger.skipGenerations(partition) : partition);
+    }
     source.getSettings().forEach(delta::putSetting);
     delta.recordRecovery(source);
+    if (source.getFeatureLevel() >= FeatureLevel.LEVEL_3) {
+      delta.setRecoverySource(source);
+    }
     source.getPermits().forEach(delta::putPermit);
     for (ReplicaId voter : getVoters()) {
       Node old = source.getNode(voter.nodeId());
