@@ -77,6 +77,52 @@ class DamageTest {
   }
 
   @Test
+  void unreadableWalBlockCostsTheDiskIdOnlyWhereItCanHideAFrame() throws IOException {
+    for (int block = 0; block < ENTRY_COUNT + 3; block++) {
+      node.disk.restore(original);
+      node.disk.makeBlockUnreadable("wal/0.wal", (long) block * FRAME_BYTES);
+
+      Recovery recovery = node.open();
+
+      if (block >= CHECKPOINTED_COUNT && block <= ENTRY_COUNT) {
+        assertThat(recovery.groups().get(1L).entries()).hasSize(block - CHECKPOINTED_COUNT);
+        assertDamageHandledOnce(recovery);
+      } else {
+        assertThat(recovery.damaged()).isFalse();
+        assertThat(recovery.endPosition()).isEqualTo(ENTRY_COUNT);
+      }
+    }
+  }
+
+  @Test
+  void detectsUnreadableBlockThatHoldsTheOnlyFrameOfAWalFile() throws IOException {
+    node.restartAfterPowerLoss();
+    node.wal.saveHardState(1, 2, null);
+    node.flush();
+    node.disk.losePower();
+    node.disk.makeBlockUnreadable("wal/1.wal", 0);
+
+    assertDamageHandledOnce(node.open());
+  }
+
+  @Test
+  void detectsEveryUnreadableCheckpointBlock() throws IOException {
+    for (long position = 0; position < original.getSize("checkpoint"); position += FRAME_BYTES) {
+      node.disk.restore(original);
+      node.disk.makeBlockUnreadable("checkpoint", position);
+      assertDamageHandledOnce(node.open());
+    }
+  }
+
+  @Test
+  void readsTheSecondCopyOfAnUnreadableIdentity() throws IOException {
+    node.disk.restore(original);
+    node.disk.makeBlockUnreadable("identity", 0);
+
+    assertThat(DataDirectory.readIdentity(node.disk).diskId()).isEqualTo(diskId);
+  }
+
+  @Test
   void detectsMissingCheckpointFile() throws IOException {
     node.disk.restore(original);
     node.disk.delete("checkpoint");

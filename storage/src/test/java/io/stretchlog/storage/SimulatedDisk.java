@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -57,6 +59,9 @@ public final class SimulatedDisk implements Disk {
 
   /** The files that can be neither opened nor deleted. */
   final Set<String> damagedPaths = new HashSet<>();
+
+  /** The start of a block whose reads and partial writes fail, until it is overwritten. */
+  private final Map<SimulatedFile, Long> unreadablePositions = new IdentityHashMap<>();
 
   public SimulatedDisk(long seed) {
     random = new Random(seed);
@@ -161,6 +166,11 @@ public final class SimulatedDisk implements Disk {
   /** From now on, a file can be created only after another has been deleted. */
   public void exhaustInodes() {
     maxFileCount = files.size();
+  }
+
+  /** Makes the block of {@code path} that contains {@code position} unreadable. */
+  public void makeBlockUnreadable(String path, long position) {
+    unreadablePositions.put(files.get(path), position / BLOCK_BYTES * BLOCK_BYTES);
   }
 
   /** Flips one bit of {@code path}. */
@@ -409,7 +419,26 @@ public final class SimulatedDisk implements Disk {
     public void read(long position, ByteBuffer target) throws IOException {
       requireOwner();
       invalidateWindow();
+      if (overlapsUnreadableBlock(position, target.remaining())) {
+        throw new DamagedFileException(path, "Input/output error");
+      }
       file.read(position, target);
+    }
+
+    private boolean overlapsUnreadableBlock(long position, int length) {
+      Long start = unreadablePositions.get(file);
+      return start != null && position < start + BLOCK_BYTES && start < position + length;
+    }
+
+    /** The page cache reads a block before it changes a part of it. */
+    private void overwriteUnreadableBlock(long position, int length) throws IOException {
+      if (overlapsUnreadableBlock(position, length)) {
+        long start = unreadablePositions.get(file);
+        if (position > start || position + length < start + BLOCK_BYTES) {
+          throw new IOException(path + ": Input/output error");
+        }
+        unreadablePositions.remove(file);
+      }
     }
 
     @Override
@@ -438,6 +467,7 @@ public final class SimulatedDisk implements Disk {
         throw new IllegalArgumentException(
             "Invalid %s write of %d bytes at %d".formatted(mode, source.remaining(), position));
       }
+      overwriteUnreadableBlock(position, source.remaining());
       long fittingBytes = Math.min(getFreeBytes(), Integer.MAX_VALUE) + file.getSize() - position;
       if (source.remaining() > fittingBytes) {
         int partialBytes = (int) (Math.max(0, fittingBytes) / BLOCK_BYTES * BLOCK_BYTES);

@@ -41,7 +41,26 @@ final class ChannelFile implements DiskFile {
     String reason =
         error instanceof FileSystemException failure ? failure.getReason() : error.getMessage();
     boolean isFull = reason != null && DISK_FULL_REASON.matcher(reason).find();
-    return isFull ? new DiskFullException(path.toString()) : error;
+    return isFull ? new DiskFullException(path.toString()) : addPath(path, error);
+  }
+
+  /** The errors of an open channel do not name its file. */
+  static IOException addPath(Path path, IOException error) {
+    return error instanceof FileSystemException
+        ? error
+        : new IOException(path + ": " + error, error);
+  }
+
+  /** Reads once from {@code channel}. An unreadable sector is a {@link DamagedFileException}. */
+  static int readChannel(Path path, FileChannel channel, ByteBuffer target, long position)
+      throws IOException {
+    try {
+      return channel.read(target, position);
+    } catch (IOException e) {
+      throw e.getMessage() != null && DAMAGE_REASON.matcher(e.getMessage()).find()
+          ? new DamagedFileException(path.toString(), e.getMessage() + " from position " + position)
+          : classifyError(path, e);
+    }
   }
 
   /** As {@link #classifyError}, for a call that takes the file's name: an open or a deletion. */
@@ -56,7 +75,7 @@ final class ChannelFile implements DiskFile {
   @Override
   public void read(long position, ByteBuffer target) throws IOException {
     while (target.hasRemaining()) {
-      int count = channel.read(sliceTransfer(target), position);
+      int count = readChannel(path, channel, sliceTransfer(target), position);
       if (count < 0) {
         return;
       }
@@ -90,21 +109,38 @@ final class ChannelFile implements DiskFile {
 
   @Override
   public long getSize() throws IOException {
-    return channel.size();
+    try {
+      return channel.size();
+    } catch (IOException e) {
+      throw addPath(path, e);
+    }
   }
 
   @Override
   public void truncate(long size) throws IOException {
-    channel.truncate(size);
+    try {
+      channel.truncate(size);
+    } catch (IOException e) {
+      throw addPath(path, e);
+    }
   }
 
   @Override
   public void sync() throws IOException {
-    channel.force(false);
+    try {
+      channel.force(false);
+    } catch (IOException e) {
+      // Even a lack of space is final here, because the unwritten data is gone.
+      throw addPath(path, e);
+    }
   }
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    try {
+      channel.close();
+    } catch (IOException e) {
+      throw addPath(path, e);
+    }
   }
 }

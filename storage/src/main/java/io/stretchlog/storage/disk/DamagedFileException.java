@@ -2,7 +2,9 @@ package io.stretchlog.storage.disk;
 
 import java.io.IOException;
 
-/** The file system cannot load a file's metadata, so the file can be neither opened nor deleted. */
+/**
+ * A sector of a file is unreadable, or its metadata, so that it can be neither opened nor deleted.
+ */
 public final class DamagedFileException extends IOException {
   private static final long serialVersionUID = 1;
 

@@ -178,6 +178,8 @@ public final class FileSystemDisk implements Disk {
   private static void syncPath(Path path, boolean includeMetadata) throws IOException {
     try (FileChannel channel = FileChannel.open(path, READ)) {
       channel.force(includeMetadata);
+    } catch (IOException e) {
+      throw ChannelFile.addPath(path, e);
     }
   }
 

@@ -7,16 +7,22 @@ import static io.stretchlog.storage.disk.FrameEncoder.SECTOR_BYTES;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads the frames of a file whose writer made each frame durable before it started the next.
  *
  * <p>An incomplete frame is <em>damaged</em> if a later frame was started, or if each of its
  * sectors is either new or fails its checksum. Otherwise some sector still has its previous content
- * (zeros or an older stamp), so the write never completed: the frame is <em>torn</em>.
+ * (zeros or an older stamp), so the write never completed: the frame is <em>torn</em>. An
+ * unreadable sector fails its checksum. Where the next frame would start, it counts as a damaged
+ * frame, because a read error covers a whole block.
  */
 public final class FrameScanner {
+  private static final Logger LOG = LoggerFactory.getLogger(FrameScanner.class);
   private static final int WINDOW_BYTES = 1 << 20;
   private static final int STAMP_SEARCH_BYTES = 64 << 10;
   private static final byte[] ZERO_SECTOR = new byte[SECTOR_BYTES];
@@ -39,6 +45,10 @@ public final class FrameScanner {
   private final long sectorCount;
   private final ByteBuffer window;
   private final CRC32C checksum = new CRC32C();
+
+  /** The sectors of {@code window} whose read has failed, by index in it. */
+  private final BitSet unreadableSectors = new BitSet();
+
   private long windowPosition;
 
   private FrameScanner(DiskFile file, int windowBytes) throws IOException {
@@ -56,8 +66,15 @@ public final class FrameScanner {
     }
   }
 
-  /** Returns the highest stamp near the start of the file, or 0 if it has none. */
-  public static long readStamp(Disk disk, String path) throws IOException {
+  /**
+   * What the sectors near the start of a file show.
+   *
+   * @param stamp the highest one, or 0 if there is none
+   * @param isUnreadable whether a read error may hide a first frame with a higher stamp
+   */
+  public record FileStart(long stamp, boolean isUnreadable) {}
+
+  public static FileStart readStart(Disk disk, String path) throws IOException {
     try (DiskFile file = disk.open(path, Disk.Mode.READ)) {
       FrameScanner scanner = new FrameScanner(file, STAMP_SEARCH_BYTES);
       long stamp = 0;
@@ -66,7 +83,7 @@ public final class FrameScanner {
           stamp = Math.max(stamp, scanner.window.getLong(start + FrameEncoder.STAMP_POSITION));
         }
       }
-      return stamp;
+      return new FileStart(stamp, scanner.isUnreadable(0));
     }
   }
 
@@ -78,6 +95,7 @@ public final class FrameScanner {
     while (sector < sectorCount) {
       int start = loadSector(sector);
       if (!hasStamp(start, stamp) || !hasValidChecksum(start)) {
+        hasDamagedTail |= sector == endSector && isUnreadable(start);
         sector++;
         continue;
       }
@@ -115,7 +133,7 @@ public final class FrameScanner {
       int start = loadSector(sector);
       int count = Math.min(PAYLOAD_BYTES, payload.length - copied);
       if (!hasValidChecksum(start)) {
-        if (isZero(start)) {
+        if (isZero(start) && !isUnreadable(start)) {
           return Integrity.TORN;
         }
         integrity = Integrity.DAMAGED;
@@ -135,11 +153,33 @@ public final class FrameScanner {
   private int loadSector(long sector) throws IOException {
     long position = sector * SECTOR_BYTES;
     if (position < windowPosition || position + SECTOR_BYTES > windowPosition + window.limit()) {
-      file.read(position, window.clear());
+      unreadableSectors.clear();
+      try {
+        file.read(position, window.clear());
+      } catch (DamagedFileException e) {
+        LOG.warn(e.getMessage());
+        readEachSector(position);
+      }
       window.flip();
       windowPosition = position;
     }
     return (int) (position - windowPosition);
+  }
+
+  private void readEachSector(long position) throws IOException {
+    int byteCount = (int) Math.min(window.capacity(), sectorCount * SECTOR_BYTES - position);
+    for (int start = 0; start < byteCount; start += SECTOR_BYTES) {
+      try {
+        file.read(position + start, window.slice(start, SECTOR_BYTES));
+      } catch (DamagedFileException e) {
+        unreadableSectors.set(start / SECTOR_BYTES);
+      }
+    }
+    window.position(byteCount);
+  }
+
+  private boolean isUnreadable(int start) {
+    return unreadableSectors.get(start / SECTOR_BYTES);
   }
 
   private boolean hasStamp(int start, long stamp) {
@@ -147,9 +187,10 @@ public final class FrameScanner {
   }
 
   private boolean hasValidChecksum(int start) {
-    return window.getInt(start)
-        == FrameEncoder.computeSectorChecksum(
-            checksum, window.array(), start, (windowPosition + start) / SECTOR_BYTES);
+    return !isUnreadable(start)
+        && window.getInt(start)
+            == FrameEncoder.computeSectorChecksum(
+                checksum, window.array(), start, (windowPosition + start) / SECTOR_BYTES);
   }
 
   private boolean isZero(int start) {

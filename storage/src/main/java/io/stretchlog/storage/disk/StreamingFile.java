@@ -72,7 +72,8 @@ final class StreamingFile implements DiskFile {
     buffer.limit(Math.ceilDiv(skippedBytes + length, BLOCK_BYTES) * BLOCK_BYTES);
     // A read that ends inside a block has reached the end of the file.
     while (buffer.hasRemaining() && buffer.position() % BLOCK_BYTES == 0) {
-      if (directChannel.read(buffer, position - skippedBytes + buffer.position()) <= 0) {
+      long readPosition = position - skippedBytes + buffer.position();
+      if (ChannelFile.readChannel(path, directChannel, buffer, readPosition) <= 0) {
         break;
       }
     }

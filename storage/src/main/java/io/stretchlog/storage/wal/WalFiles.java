@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * The pool of WAL files. A file's name means nothing: the stamp in its sectors orders it, so that
@@ -34,8 +35,11 @@ final class WalFiles {
     this.fileBytes = fileBytes;
   }
 
-  /** Finds the existing files and returns those from {@code replayStamp} on, by stamp. */
-  SortedMap<Long, String> load(long replayStamp) throws IOException {
+  /**
+   * Finds the existing files and returns those from {@code replayStamp} on, by stamp. {@code
+   * onLoss} gets the description of each file that may have held such frames, and cannot be used.
+   */
+  SortedMap<Long, String> load(long replayStamp, Consumer<String> onLoss) throws IOException {
     disk.createDirectory(DIRECTORY);
     for (String name : disk.list(DIRECTORY)) {
       if (!name.matches("[0-9]{1,18}\\" + SUFFIX)) {
@@ -44,11 +48,14 @@ final class WalFiles {
       long number = Long.parseLong(name.substring(0, name.length() - SUFFIX.length()));
       nextFileNumber = Math.max(nextFileNumber, number + 1);
       String path = DIRECTORY + "/" + name;
-      long stamp = FrameScanner.readStamp(disk, path);
-      if (stamp > 0 && stamp >= replayStamp) {
-        usedByStamp.put(stamp, path);
+      FrameScanner.FileStart start = FrameScanner.readStart(disk, path);
+      if (start.stamp() > 0 && start.stamp() >= replayStamp) {
+        usedByStamp.put(start.stamp(), path);
       } else {
         freePaths.add(path);
+        if (start.isUnreadable()) {
+          onLoss.accept("the start of " + path + " is unreadable");
+        }
       }
     }
     // A killed process may have left writes and files that are visible but not yet durable.

@@ -55,7 +55,8 @@ public final class WalRecovery {
     this.files = new WalFiles(disk, config.walFileBytes());
     replayStart = loadCheckpoint();
     endPosition = replayStart.position();
-    SortedMap<Long, String> pathsByStamp = files.load(replayStart.stamp());
+    List<String> losses = new ArrayList<>();
+    SortedMap<Long, String> pathsByStamp = files.load(replayStart.stamp(), losses::add);
     // A backup is of a node that has run, so a count of 0 is a checkpoint that has lost its end.
     if (damage == null && bootCount > 0) {
       requireNoLaterBoot(pathsByStamp);
@@ -72,6 +73,8 @@ public final class WalRecovery {
     if (pathWithDamagedTail != null) {
       reportDamage("the last write in " + pathWithDamagedTail + " fails its checksum");
     }
+    // After the replay, which keeps all that precedes the lost frames.
+    losses.forEach(this::reportDamage);
     finishGroups();
   }
 

@@ -1,12 +1,16 @@
 package io.stretchlog.storage.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,6 +42,16 @@ class ChannelFileTest {
 
     assertThat(ChannelFile.classifyLookupError(PATH, error) instanceof DamagedFileException)
         .isEqualTo(isDamage);
+  }
+
+  @Test
+  void errorOfAnOpenFileNamesIt(@TempDir Path directory) throws IOException {
+    ChannelFile file = new ChannelFile(PATH, FileChannel.open(directory));
+    assertThatThrownBy(() -> file.read(0, ByteBuffer.allocate(1)))
+        .isNotInstanceOf(DamagedFileException.class)
+        .hasMessageContaining(PATH.toString());
+    file.close();
+    assertThatThrownBy(file::sync).hasMessageContaining(PATH.toString());
   }
 
   @Test
