@@ -8,7 +8,10 @@ import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.PartitionLog;
 import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.storage.api.StoredBatch;
+import io.stretchlog.storage.disk.Disk;
+import io.stretchlog.storage.disk.DiskFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -184,6 +187,39 @@ class ExtentTest {
     mergeAllExtents();
     node.restartAfterPowerLoss();
     assertAllLogsAreComplete();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"missing", "recreated", "truncated", "unreadable"})
+  void mergeTurnsTheExtentsThatItCannotReadIntoGaps(String damage) throws IOException {
+    appendToAllLogs(3);
+    String path = node.disk.getPaths("extents/").getLast();
+    switch (damage) {
+      case "missing" -> node.disk.delete(path);
+      case "recreated" -> {
+        long size = node.disk.getSize(path);
+        node.disk.delete(path);
+        try (DiskFile file = node.disk.open(path, Disk.Mode.WRITE)) {
+          file.write(size, ByteBuffer.allocate(1));
+        }
+      }
+      case "unreadable" -> node.disk.makeBlockUnreadable(path, node.disk.getSize(path) - 1);
+      default -> {
+        try (DiskFile file = node.disk.open(path, Disk.Mode.WRITE)) {
+          file.truncate(file.getSize() - 1);
+        }
+      }
+    }
+
+    mergeAllExtents();
+    assertThat(node.openLog(logCount - 1).isCovered(2)).isFalse();
+    long damagedRangeCount = node.storage.getStats().damagedRangeCount();
+    listLogIds().forEach(logId -> node.scrub(node.openLog(logId)));
+
+    assertThat(node.storage.getStats().damagedRangeCount()).isEqualTo(damagedRangeCount);
+    node.restartAfterPowerLoss();
+    assertThat(node.openLog(logCount - 1).isCovered(2)).isFalse();
+    assertThat(node.openLog(logCount - 1).isCovered(0)).isTrue();
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves extents into their segment files, oldest first, so that history is contiguous per log and
@@ -186,9 +187,45 @@ final class ExtentMerger {
                 .submit(
                     io.readExecutor(),
                     () -> ExtentCopier.copy(io.disk(), targets, hasNewFiles),
-                    isCopied -> finishTask(merges, isCopied));
+                    result -> removeDamage(merges, result));
     // The queued writes of these files and their extents must complete first.
     context.writeOrder.runInOrder(() -> io.background().execute(() -> {}, copy));
+  }
+
+  /** The gaps are durable before the extents are forgotten, so that no crash hides them. */
+  private void removeDamage(List<Merge> merges, ExtentCopier.Result result) {
+    for (Merge merge : merges) {
+      LogState log = merge.file().log;
+      for (Extent extent : merge.extents()) {
+        String error = result.unreadableExtents().get(extent);
+        Segment segment = error == null ? null : findSegment(merge.file(), extent);
+        if (error != null && segment != null) {
+          var damage =
+              new SegmentReader.Damage(
+                  Math.max(extent.position, segment.getStartPosition()),
+                  Math.min(extent.getEndPosition(), segment.getEndPosition()) - 1,
+                  error);
+          log.getReader()
+              .removeDamagePrecisely(
+                  segment,
+                  damage,
+                  () -> context.syncer.sync(log, () -> removeDamage(merges, result)));
+          return;
+        }
+      }
+    }
+    finishTask(merges, result.isComplete());
+  }
+
+  /** Returns a segment that still uses bytes of {@code extent}. */
+  private static @Nullable Segment findSegment(SegmentFile file, Extent extent) {
+    return file.log.getMap().getSegments().stream()
+        .filter(segment ->
+            segment.getFile().equals(file)
+                && segment.getStartPosition() < extent.getEndPosition()
+                && extent.position < segment.getEndPosition())
+        .findFirst()
+        .orElse(null);
   }
 
   private void finishTask(List<Merge> merges, boolean isCopied) {

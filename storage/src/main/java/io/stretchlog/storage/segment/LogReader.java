@@ -110,8 +110,18 @@ final class LogReader {
             });
   }
 
+  /** Loads the full index first, because a block of the summary is an eighth of the segment. */
+  void removeDamagePrecisely(Segment segment, SegmentReader.Damage damage, Runnable onRemoved) {
+    if (context.indexFiles.findIndex(segment) == null) {
+      context.indexFiles.load(segment, () -> removeDamagePrecisely(segment, damage, onRemoved));
+    } else {
+      removeDamage(segment, damage);
+      onRemoved.run();
+    }
+  }
+
   /** Cuts the damaged blocks out of {@code segment}, unless it was removed during the read. */
-  void removeDamage(Segment segment, SegmentReader.Damage damage) {
+  private void removeDamage(Segment segment, SegmentReader.Damage damage) {
     if (segment.isRemoved()) {
       return;
     }

@@ -194,17 +194,10 @@ final class SegmentCopy {
     if (damage == null) {
       deleteTarget(onDeleted);
     } else {
-      removeDamage(sources.get(sourceIndex).segment(), damage, onDeleted);
-    }
-  }
-
-  /** Loads the full index first, because a block of the summary is an eighth of the segment. */
-  private void removeDamage(Segment segment, SegmentReader.Damage found, Runnable onDeleted) {
-    if (context.indexFiles.findIndex(segment) == null) {
-      context.indexFiles.load(segment, () -> removeDamage(segment, found, onDeleted));
-    } else {
-      state.getReader().removeDamage(segment, found);
-      deleteTarget(onDeleted);
+      state
+          .getReader()
+          .removeDamagePrecisely(
+              sources.get(sourceIndex).segment(), damage, () -> deleteTarget(onDeleted));
     }
   }
 
