@@ -122,6 +122,19 @@ class DamageTest {
     assertThat(DataDirectory.readIdentity(node.disk).diskId()).isEqualTo(diskId);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsLossOfTheLastWalFile(boolean isInodeDamaged) throws IOException {
+    node.disk.restore(original);
+    if (isInodeDamaged) {
+      node.disk.damagedPaths.add("wal/0.wal");
+    } else {
+      node.disk.delete("wal/0.wal");
+    }
+
+    assertDamageHandledOnce(node.open());
+  }
+
   @Test
   void detectsMissingCheckpointFile() throws IOException {
     node.disk.restore(original);

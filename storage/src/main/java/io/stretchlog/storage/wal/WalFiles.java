@@ -1,5 +1,6 @@
 package io.stretchlog.storage.wal;
 
+import io.stretchlog.storage.disk.DamagedFileException;
 import io.stretchlog.storage.disk.Disk;
 import io.stretchlog.storage.disk.DiskFile;
 import io.stretchlog.storage.disk.DiskFullException;
@@ -9,9 +10,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The pool of WAL files. A file's name means nothing: the stamp in its sectors orders it, so that
@@ -26,6 +29,7 @@ final class WalFiles {
 
   private final Disk disk;
   private final int fileBytes;
+  private final WalFileList fileList;
   private final TreeMap<Long, String> usedByStamp = new TreeMap<>();
   private final ArrayDeque<String> freePaths = new ArrayDeque<>();
   private long nextFileNumber;
@@ -33,14 +37,17 @@ final class WalFiles {
   WalFiles(Disk disk, int fileBytes) {
     this.disk = disk;
     this.fileBytes = fileBytes;
+    fileList = new WalFileList(disk);
   }
 
   /**
    * Finds the existing files and returns those from {@code replayStamp} on, by stamp. {@code
    * onLoss} gets the description of each file that may have held such frames, and cannot be used.
    */
-  SortedMap<Long, String> load(long replayStamp, Consumer<String> onLoss) throws IOException {
+  SortedMap<Long, String> load(long replayStamp, long lastBootCount, Consumer<String> onLoss)
+      throws IOException {
     disk.createDirectory(DIRECTORY);
+    Set<String> missingPaths = fileList.loadPaths(lastBootCount);
     for (String name : disk.list(DIRECTORY)) {
       if (!name.matches("[0-9]{1,18}\\" + SUFFIX)) {
         continue;
@@ -48,7 +55,19 @@ final class WalFiles {
       long number = Long.parseLong(name.substring(0, name.length() - SUFFIX.length()));
       nextFileNumber = Math.max(nextFileNumber, number + 1);
       String path = DIRECTORY + "/" + name;
-      FrameScanner.FileStart start = FrameScanner.readStart(disk, path);
+      FrameScanner.FileStart start;
+      try {
+        start = FrameScanner.readStart(disk, path);
+      } catch (DamagedFileException e) {
+        // It cannot be deleted either, so it counts as missing while it is listed.
+        if (missingPaths == null) {
+          onLoss.accept(e.toString());
+        }
+        continue;
+      }
+      if (missingPaths != null) {
+        missingPaths.remove(path);
+      }
       if (start.stamp() > 0 && start.stamp() >= replayStamp) {
         usedByStamp.put(start.stamp(), path);
       } else {
@@ -58,10 +77,19 @@ final class WalFiles {
         }
       }
     }
+    if (missingPaths != null) {
+      missingPaths.forEach(path -> onLoss.accept(path + " is missing or cannot be opened"));
+    }
     // A killed process may have left writes and files that are visible but not yet durable.
     disk.syncFiles(usedByStamp.values());
     disk.syncDirectory(DIRECTORY);
     return new TreeMap<>(usedByStamp);
+  }
+
+  /** Call it once {@code bootCount} is durable, and before any other thread uses the pool. */
+  void startBoot(long bootCount) throws IOException {
+    fileList.startBoot(
+        bootCount, Stream.concat(usedByStamp.values().stream(), freePaths.stream()).toList());
   }
 
   /** Deletes every file, so that no stamp of an unknown boot count remains. */
@@ -80,6 +108,7 @@ final class WalFiles {
       path = allocatePath();
       disk.open(path, Disk.Mode.WRITE).close();
       disk.syncDirectory(DIRECTORY);
+      fileList.addPath(path);
     }
     synchronized (this) {
       usedByStamp.put(stamp, path);
@@ -103,6 +132,7 @@ final class WalFiles {
       return;
     }
     disk.syncDirectory(DIRECTORY);
+    fileList.addPath(path);
     synchronized (this) {
       freePaths.add(path);
     }
@@ -119,6 +149,7 @@ final class WalFiles {
         surplusPaths.add(freePaths.removeLast());
       }
     }
+    fileList.removePaths(surplusPaths);
     for (String path : surplusPaths) {
       disk.delete(path);
     }

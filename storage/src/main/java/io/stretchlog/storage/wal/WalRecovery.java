@@ -56,7 +56,7 @@ public final class WalRecovery {
     replayStart = loadCheckpoint();
     endPosition = replayStart.position();
     List<String> losses = new ArrayList<>();
-    SortedMap<Long, String> pathsByStamp = files.load(replayStart.stamp(), losses::add);
+    SortedMap<Long, String> pathsByStamp = files.load(replayStart.stamp(), bootCount, losses::add);
     // A backup is of a node that has run, so a count of 0 is a checkpoint that has lost its end.
     if (damage == null && bootCount > 0) {
       requireNoLaterBoot(pathsByStamp);
@@ -197,6 +197,7 @@ public final class WalRecovery {
       files.deleteAll();
     }
     reserve.refill();
+    files.startBoot(bootCount);
     if (files.getFreeCount() == 0) {
       files.preallocate();
     }
