@@ -222,6 +222,36 @@ class ExtentTest {
     assertThat(node.openLog(logCount - 1).isCovered(0)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {FormatVersion.INITIAL, FormatVersion.MAX_SUPPORTED})
+  void writeToAnUnreadableBlockStopsTheNodeOnlyOnce(int formatVersion) throws IOException {
+    logCount = 1;
+    node.disk.wipe();
+    node.formatVersion = formatVersion;
+    node.open();
+    appendToAllLogs(3);
+    mergeAllExtents();
+    String path = node.disk.getPaths("segments/").getFirst();
+    node.disk.makeBlockUnreadable(path, node.disk.getSize(path));
+    node.openLog(0).append(endOffset, createBatch(0, endOffset++).bytes());
+    node.openLog(0).syncBatches();
+    node.runUntilIdle();
+    node.runMaintenance();
+    assertThat(node.failures).isNotEmpty();
+
+    node.restartAfterPowerLoss();
+    node.openLog(0).append(3, createBatch(0, 3).bytes());
+    node.openLog(0).syncBatches();
+    node.runUntilIdle();
+    mergeAllExtents();
+
+    assertThat(node.failures).isEmpty();
+    node.scrub(node.openLog(0));
+    node.awaitCompletion(done -> node.openLog(0).backfill(0, 4, createBatches(0), done));
+    node.restartAfterPowerLoss();
+    assertAllLogsAreComplete();
+  }
+
   @Test
   void writesExtentsOnlyAfterTheFormatVersionIsRaised() throws IOException {
     node.disk.wipe();

@@ -48,6 +48,8 @@ final class ExtentCopier {
         copyExtents(disk, target.extents(), file, buffer, unreadableExtents);
       } catch (DiskFullException full) {
         return new Result(false, Map.of());
+      } catch (IOException e) {
+        throw DamagedFiles.recordWriteFailure(disk, target.path(), e);
       }
     }
     disk.syncFiles(targets.stream().map(Target::path).toList());

@@ -13,9 +13,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.regex.Matcher;
@@ -32,7 +34,7 @@ import org.slf4j.LoggerFactory;
 final class SegmentRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentRecovery.class);
   private static final Pattern FILE_NAME =
-      Pattern.compile("-?[0-9]+-[0-9]+\\.(log|index)|[0-9]+\\.extents");
+      Pattern.compile("-?[0-9]+-[0-9]+\\.(log|log\\.failed|index)|[0-9]+\\.extents");
   private static final Pattern SEGMENT_ID = Pattern.compile("-([0-9]+)\\.(log|index)$");
   private static final List<String> DIRECTORIES =
       List.of(SegmentFile.DIRECTORY, ExtentFile.DIRECTORY, IndexFiles.DIRECTORY);
@@ -48,6 +50,10 @@ final class SegmentRecovery {
   private final Map<Long, SegmentFile> files = new LinkedHashMap<>();
   private final Map<Long, ExtentFile> extentFiles = new HashMap<>();
   private final Map<String, ByteString> extentRecords;
+
+  /** The files that a write could not change. Their unmerged extents are lost. */
+  private final Set<SegmentFile> readOnlyFiles = new HashSet<>();
+
   private final List<Mutation> repairs = new ArrayList<>();
 
   SegmentRecovery(
@@ -87,6 +93,7 @@ final class SegmentRecovery {
         repairs.add(CheckpointKey.SEGMENT.delete(entry.getKey()));
       }
     }
+    readOnlyFiles.forEach(file -> file.extents.clear());
     queueMerges();
     if (!repairs.isEmpty()) {
       repairWriter.commitRepairs(repairs);
@@ -101,6 +108,7 @@ final class SegmentRecovery {
     if (file == null) {
       file = new SegmentFile(log, record.getFileId(), new Salt(record.getSalt()));
       loadExtents(file);
+      checkFailedWrite(file);
       files.put(file.id, file);
     }
     file.setWrittenBytes(Math.max(file.writtenBytes, record.getEndPosition()));
@@ -118,7 +126,7 @@ final class SegmentRecovery {
         .equals(List.of(new OffsetRange(fromOffset, segment.getToOffset())))) {
       return false;
     }
-    if (fromOffset > segment.getFromOffset()) {
+    if (fromOffset > segment.getFromOffset() || readOnlyFiles.contains(file)) {
       segment.seal();
     }
     // After damage to the checkpoint file, extents can be newer than the segment's record.
@@ -130,6 +138,8 @@ final class SegmentRecovery {
     }
     log.addDurable(segment);
     isUsedByPath.replace(file.getPath(), true);
+    isUsedByPath.replace(
+        file.getPath() + DamagedFiles.FAILURE_SUFFIX, readOnlyFiles.contains(file));
     if (segment.hasIndexFile()) {
       isUsedByPath.replace(IndexFiles.getPath(segment), true);
     }
@@ -152,6 +162,15 @@ final class SegmentRecovery {
       totals.damagedRangeCount.incrementAndGet();
     }
     return isDamaged;
+  }
+
+  private void checkFailedWrite(SegmentFile file) throws IOException {
+    String path = file.getPath();
+    if (isUsedByPath.containsKey(path + DamagedFiles.FAILURE_SUFFIX)
+        && isUsedByPath.containsKey(path)
+        && DamagedFiles.hasUnreadableSector(disk, path)) {
+      readOnlyFiles.add(file);
+    }
   }
 
   private void loadExtents(SegmentFile file) throws IOException {
@@ -177,11 +196,14 @@ final class SegmentRecovery {
 
   /** Returns the blocks of {@code segment} before the first that needs a missing file, or null. */
   private @Nullable Segment removeMissingBlocks(Segment segment) {
-    SegmentReader.Source source = segment.getFile().getSource();
+    SegmentFile file = segment.getFile();
+    SegmentReader.Source source = file.getSource();
     for (SegmentReader.Range range :
         source.listRanges(segment.getStartPosition(), segment.getEndPosition())) {
-      if (!isUsedByPath.containsKey(range.path())) {
-        LOG.error("File {} is missing; its offsets are now a gap", range.path());
+      if (!isUsedByPath.containsKey(range.path())
+          || (readOnlyFiles.contains(file) && !range.path().equals(file.getPath()))) {
+        LOG.error(
+            "File {} is missing or cannot be merged; its offsets are now a gap", range.path());
         totals.damagedRangeCount.incrementAndGet();
         int blockCount = segment.findBlockByPosition(range.position());
         if (blockCount == 0) {

@@ -134,6 +134,8 @@ final class WriteBuffer {
       if (shouldSync) {
         target.sync();
       }
+    } catch (IOException e) {
+      throw DamagedFiles.recordWriteFailure(io.disk(), write.file.getPath(), e);
     }
   }
 
