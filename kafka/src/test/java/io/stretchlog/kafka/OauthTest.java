@@ -182,6 +182,7 @@ class OauthTest {
       assertThat(client.isClosedByBroker()).isTrue();
       assertThat(broker.callOnLoop(broker.partitions.heldAppends::size)).isZero();
     }
+    broker.waitUntil(() -> broker.service.getListener().getProduceInFlightBytes() == 0);
   }
 
   @Test

@@ -223,6 +223,12 @@ final class ClientConnection implements Connection {
     if (!activeRequests.isEmpty() && !RequestOverlap.canOverlap(frame, activeRequests)) {
       return false;
     }
+    // Only a ClientRequest releases its share of the Produce window, so a refusal must precede it.
+    if (frame instanceof Frame.Request request
+        && !authentication.admitRequest(request.header().apiKey())) {
+      refuseUnauthenticatedRequest(request.header().apiKey());
+      return true;
+    }
     if (frame instanceof Frame.Request request
         && request.isProduce()
         && !produceGate.tryAdmitRequest(request)) {
@@ -274,19 +280,18 @@ final class ClientConnection implements Connection {
             .anyMatch(frame -> WriteOrderBarrier.matchesQuery(frame, query));
   }
 
-  private void admitRequest(Frame.Request frame) {
-    if (!authentication.admitRequest(frame.header().apiKey())) {
-      String reason =
-          frame.header().apiKey() + " request before authentication, or after its expiry";
-      if (produceGate.hasProduced()) {
-        // The earlier writes take effect anyway, and their client would resend unanswered ones.
-        connections.reportRejection(channel, reason);
-        closeWhenIdle();
-      } else {
-        close(reason);
-      }
-      return;
+  private void refuseUnauthenticatedRequest(ApiKeys api) {
+    String reason = api + " request before authentication, or after its expiry";
+    if (produceGate.hasProduced()) {
+      // The earlier writes take effect anyway, and their client would resend unanswered ones.
+      connections.reportRejection(channel, reason);
+      closeWhenIdle();
+    } else {
+      close(reason);
     }
+  }
+
+  private void admitRequest(Frame.Request frame) {
     ClientRequest request = new ClientRequest(this, frame, produceGate.getFlow());
     activeRequests.add(request);
     if (request.getOrdering() != Ordering.DEFERRED) {

@@ -199,6 +199,11 @@ public final class KafkaListener {
     return connections;
   }
 
+  /** Returns the bytes that are charged to the Produce window, which is 0 on an idle broker. */
+  public long getProduceInFlightBytes() {
+    return produceWindow.getInFlightBytes();
+  }
+
   /** Counts {@code channel} until it closes, and returns whether it is allowed. Thread-safe. */
   boolean tryCountSocket(Channel channel, int maxSocketCount) {
     channel.closeFuture().addListener(_ -> socketCount.decrementAndGet());

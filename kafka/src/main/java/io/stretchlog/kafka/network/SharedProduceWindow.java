@@ -34,6 +34,11 @@ final class SharedProduceWindow {
     return new Flow(link, onTurn, turnBytes, isOpen);
   }
 
+  /** Call it on the core loop. */
+  long getInFlightBytes() {
+    return window.getInFlightBytes() + unchargedBytes.get();
+  }
+
   private void publishOpenBytes() {
     openBytes = window.getOpenBytes();
   }
