@@ -15,6 +15,10 @@ import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -244,6 +248,20 @@ class ProducerPinTest {
     assertThat(getSecondLeaderId(requestMetadata(producer))).isOne();
     assertThat(getSecondLeaderId(requestMetadata(otherClient))).isOne();
     assertThat(produceToSecondPartition(producer)).isEqualTo(Errors.NONE);
+  }
+
+  /** ListOffsets runs on the core loop, whose view has no pins if there are client loops. */
+  @Test
+  void brokerWithoutTheReplicaAnswersListOffsets() {
+    var topic =
+        new ListOffsetsTopic()
+            .setName("t")
+            .setPartitions(
+                List.of(new ListOffsetsPartition().setPartitionIndex(1).setTimestamp(-1)));
+    ListOffsetsResponseData response =
+        otherClient.exchange(new ListOffsetsRequestData().setTopics(List.of(topic)), 5);
+
+    assertThat(response.topics().getFirst().partitions().getFirst().errorCode()).isZero();
   }
 
   /** {@code otherClient} learns of the substitute before any client has written. */

@@ -399,7 +399,6 @@ final class ClientConnection implements Connection {
     return channel.hasAttr(ProxyHeaderReader.HAS_HEADER);
   }
 
-  /** Thread-safe. */
   @Override
   public boolean isProxyFallback() {
     return channel.hasAttr(ProxyHeaderReader.IS_FALLBACK);

@@ -62,11 +62,6 @@ final class RelayedConnection implements Connection, Connection.Attachment {
   }
 
   @Override
-  public boolean isProxyFallback() {
-    return origin.isProxyFallback();
-  }
-
-  @Override
   public boolean hasBacklog() {
     return origin.hasBacklog();
   }

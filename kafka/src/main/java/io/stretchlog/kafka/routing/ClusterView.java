@@ -31,6 +31,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
@@ -433,6 +434,9 @@ public final class ClusterView implements RoutingView {
         replicaNodeId != self.id() && updateSubstitutePin(request, operation, replicaNodeId);
     boolean hasBetterGateway =
         replicaNodeId != self.id()
+            // Other requests move no records, and run on the core loop, which knows no pins.
+            && (request.getBody() instanceof ProduceRequest
+                || request.getBody() instanceof FetchRequest)
             && !SingleGatewayClients.mayUseSingleGateway(request)
             && getGatewayIds(localRegion).contains(replicaNodeId)
             && !health.getStatus(replicaNodeId).withholdsGroup(route.getGroupId(partitionIndex))
