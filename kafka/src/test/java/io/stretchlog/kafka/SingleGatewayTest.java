@@ -86,6 +86,16 @@ class SingleGatewayTest {
     assertThat(requestLeaderIds(METADATA_VERSION)).containsOnly(1, 2, 3);
   }
 
+  /** Without a refusal, kafka-python would not learn of a broker's return for five minutes. */
+  @Test
+  void connectionThatUsesAnotherMetadataVersionIsRedirected() {
+    requestLeaderIds(METADATA_VERSION);
+    assertThat(produceToOtherReplica()).isZero();
+
+    requestLeaderIds(1);
+    assertThat(produceToOtherReplica()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
   @Test
   void gatewayServesThePartitionsOfOtherBrokersUntilItDrains() {
     assertThat(produceToOtherReplica()).isZero();

@@ -82,6 +82,7 @@ public final class MetadataHandlers {
   }
 
   private void handleMetadata(KafkaRequest request) {
+    SingleGatewayClients.recordMetadataRequest(request);
     MetadataRequest body = (MetadataRequest) request.getBody();
     String region = request.getClientRegion();
     MetadataResponseData response =

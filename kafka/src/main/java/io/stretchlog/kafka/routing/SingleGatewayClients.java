@@ -1,6 +1,7 @@
 package io.stretchlog.kafka.routing;
 
 import io.stretchlog.kafka.api.ClientSoftware;
+import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import java.util.Objects;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -15,7 +16,20 @@ final class SingleGatewayClients {
   /** The highest version that KafkaJS supports. It sends no software name. */
   private static final short METADATA_VERSION = 6;
 
+  private static final class State implements Connection.Attachment {
+    boolean usesOtherVersion;
+  }
+
   private SingleGatewayClients() {}
+
+  /** Call it for each Metadata request, before its response is built. */
+  static void recordMetadataRequest(KafkaRequest request) {
+    getState(request).usesOtherVersion = request.getVersion() != METADATA_VERSION;
+  }
+
+  private static State getState(KafkaRequest request) {
+    return request.getConnection().getAttachment(State.class, State::new);
+  }
 
   /** Returns whether the response to {@code request} must name one leader for all partitions. */
   static boolean needsSingleGateway(KafkaRequest request) {
@@ -26,10 +40,11 @@ final class SingleGatewayClients {
 
   /**
    * Returns whether the client of {@code request} may have received such a response, possibly on
-   * another connection. Other libraries use that version too, so it includes all of their requests.
+   * another connection. Other libraries use that version too, so it includes all of their requests,
+   * unless this connection has asked for Metadata in another version.
    */
   static boolean mayUseSingleGateway(KafkaRequest request) {
-    return ClientSoftware.isLegacyRequest(request);
+    return ClientSoftware.isLegacyRequest(request) && !getState(request).usesOtherVersion;
   }
 
   /** Returns a hash that is equal for all connections of a client, on every broker. */
