@@ -69,7 +69,11 @@ final class ObjectUploader implements RemotePartition.PartitionJob {
 
   @Override
   public void start(Consumer<Boolean> callback) {
-    OffsetRange range = findNextRange().orElseThrow();
+    OffsetRange range = findNextRange().orElse(null);
+    if (range == null) {
+      callback.accept(false);
+      return;
+    }
     addBatches(new ObjectBuilder(range.fromOffset(), limits.blockBytes()), range, callback);
   }
 

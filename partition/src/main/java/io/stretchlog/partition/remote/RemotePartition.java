@@ -40,7 +40,10 @@ public final class RemotePartition implements TieredLog.ObjectSource {
   interface PartitionJob {
     boolean isDue();
 
-    /** Passes whether it has made progress, so that it may run again before the next sweep. */
+    /**
+     * Passes whether it has made progress, so that it may run again before the next sweep. The job
+     * may no longer be due, because another thread measures the free space.
+     */
     void start(Consumer<Boolean> callback);
   }
 

@@ -67,7 +67,11 @@ final class SegmentEvictor implements RemotePartition.PartitionJob {
 
   @Override
   public void start(Consumer<Boolean> callback) {
-    OffsetRange segment = findNextSegment().orElseThrow();
+    OffsetRange segment = findNextSegment().orElse(null);
+    if (segment == null) {
+      callback.accept(false);
+      return;
+    }
     List<RemoteObject> objects =
         log.getCatalog().getObjectsFrom(segment.fromOffset()).stream()
             .takeWhile(object -> object.fromOffset() < segment.toOffset())
