@@ -34,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /**
  * Connects a broker to the controllers: it keeps the metadata image, makes the local replicas match
@@ -164,6 +165,11 @@ public final class BrokerAgent {
   /** Sets the host of {@link Topic#CONSUMER_OFFSETS}. Call it before {@link #start}. */
   public void setOffsetsHost(ReplicaHost host) {
     replicas.setOffsetsHost(host);
+  }
+
+  /** See {@link NodeAgent#setObjectCheck}. */
+  public void setObjectCheck(LongFunction<Wire.ObjectAvailability> check) {
+    nodeAgent.setObjectCheck(check);
   }
 
   /** See {@link NodeAgent#addReportSource}. */

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +63,7 @@ public final class NodeAgent {
   private final Node self;
   private final PeerDirectory peers;
   private final DrainCoordinator drain;
+  private final ProbeRouter probes;
 
   /** By loop index. */
   private final List<GroupScanner> scanners = new ArrayList<>();
@@ -132,7 +134,7 @@ public final class NodeAgent {
             Service.BROKER_AGENT,
             Wire.AgentRequest.parser(),
             Wire.AgentResponse.parser());
-    ProbeRouter probes = new ProbeRouter(groups, this::createProbeResponse);
+    probes = new ProbeRouter(groups, this::createProbeResponse);
     agentRpc.setHandler((peer, request, responder) -> {
       if (request.getAwaitsStop()) {
         stopResponders.add(responder);
@@ -141,6 +143,11 @@ public final class NodeAgent {
         probes.onRequest(peer, request, responder);
       }
     });
+  }
+
+  /** Has probes ask {@code check} about a group's objects, on the loop that owns the group. */
+  void setObjectCheck(LongFunction<Wire.ObjectAvailability> check) {
+    probes.setObjectCheck(check);
   }
 
   /** Has {@code source} add its fields to every report. */

@@ -10,11 +10,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Executes group commands and collects fresh evidence, on the loop that owns the groups. */
 final class ProbeResponder {
-  /** How long followers have to acknowledge what was committed when the probe arrived. */
+  /** How long followers have to acknowledge what is committed, and the bucket to answer. */
   private static final long CATCH_UP_TIMEOUT_MILLIS = 500;
 
   private static final long POLL_INTERVAL_MILLIS = 50;
@@ -41,8 +42,10 @@ final class ProbeResponder {
 
   private final EventLoop loop;
   private final Groups groups;
+  private final LongFunction<Wire.ObjectAvailability> objectCheck;
 
-  ProbeResponder(EventLoop loop, Groups groups) {
+  ProbeResponder(EventLoop loop, Groups groups, LongFunction<Wire.ObjectAvailability> objectCheck) {
+    this.objectCheck = objectCheck;
     this.loop = loop;
     this.groups = groups;
   }
@@ -121,13 +124,17 @@ final class ProbeResponder {
             return true;
           }
           long requiredIndex = Math.max(entry.getValue(), status.configurationIndex());
-          if (remainingPollCount > 0
-              && status.replicas().stream()
-                  .anyMatch(
-                      member -> member.isConnected() && member.matchIndex() < requiredIndex)) {
+          Wire.ObjectAvailability objects = objectCheck.apply(entry.getKey());
+          boolean isPending =
+              objects == Wire.ObjectAvailability.OBJECTS_BEING_CHECKED
+                  || status.replicas().stream()
+                      .anyMatch(
+                          member -> member.isConnected() && member.matchIndex() < requiredIndex);
+          if (isPending && remainingPollCount > 0) {
             return false;
           }
-          response.addGroups(createEvidence(entry.getKey(), self, status, requiredIndex));
+          response.addGroups(
+              createEvidence(entry.getKey(), self, status, requiredIndex).setObjects(objects));
           return true;
         });
     if (requiredIndexes.isEmpty()) {
@@ -139,7 +146,7 @@ final class ProbeResponder {
     }
   }
 
-  private Wire.GroupEvidence createEvidence(
+  private Wire.GroupEvidence.Builder createEvidence(
       long groupId, ReplicaId self, GroupStatus status, long requiredIndex) {
     Wire.GroupEvidence.Builder evidence =
         Wire.GroupEvidence.newBuilder()
@@ -152,7 +159,7 @@ final class ProbeResponder {
       evidence.setGaps(OffsetRangeCodec.encodeRanges(groups.getGaps(groupId)));
     }
     if (!status.isLeader() && status.leaderNodeId() != Groups.NO_NODE) {
-      return evidence.build();
+      return evidence;
     }
     evidence
         .setLastIndex(status.lastIndex())
@@ -170,6 +177,6 @@ final class ProbeResponder {
                 .setIncarnation(member.incarnation()));
       }
     }
-    return evidence.build();
+    return evidence;
   }
 }

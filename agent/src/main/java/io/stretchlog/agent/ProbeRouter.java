@@ -7,6 +7,7 @@ import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.RpcHandler;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 
 /**
@@ -16,12 +17,19 @@ import java.util.function.LongPredicate;
 final class ProbeRouter implements RpcHandler<Wire.AgentRequest, Wire.AgentResponse> {
   private final NodeGroups groups;
   private final Function<Wire.AgentRequest, Wire.AgentResponse.Builder> responseFactory;
+  private LongFunction<Wire.ObjectAvailability> objectCheck =
+      _ -> Wire.ObjectAvailability.OBJECTS_READABLE;
 
   /** {@code responseFactory} sets the fields that concern the whole node. */
   ProbeRouter(
       NodeGroups groups, Function<Wire.AgentRequest, Wire.AgentResponse.Builder> responseFactory) {
     this.groups = groups;
     this.responseFactory = responseFactory;
+  }
+
+  /** Call it before the first request. */
+  void setObjectCheck(LongFunction<Wire.ObjectAvailability> check) {
+    objectCheck = check;
   }
 
   @Override
@@ -42,7 +50,7 @@ final class ProbeRouter implements RpcHandler<Wire.AgentRequest, Wire.AgentRespo
       int loopIndex, Wire.AgentRequest request, Consumer<Wire.AgentResponse> responder) {
     OwnerLoops loops = groups.getLoops();
     LongPredicate isOwned = groupId -> loops.getTable().getLoopIndex(groupId) == loopIndex;
-    new ProbeResponder(loops.getLoop(loopIndex), groups.getGroups(loopIndex))
+    new ProbeResponder(loops.getLoop(loopIndex), groups.getGroups(loopIndex), objectCheck)
         .answerProbe(
             request.getCommandsList().stream()
                 .filter(command -> isOwned.test(command.getGroupId()))

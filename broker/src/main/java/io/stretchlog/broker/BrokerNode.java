@@ -104,6 +104,8 @@ public final class BrokerNode {
     FeatureLevelTracker featureLevel = new FeatureLevelTracker(transport, storage);
     featureLevel.subscribeTo(agent.getMetadata());
     agent.addReportSource(featureLevel::extendReport);
+    agent.setObjectCheck(
+        groupId -> getPartitions(loops.getTable().getLoopIndex(groupId)).checkObjects(groupId));
     agent.addCounterSource(
         counters -> addCounters(counters, storage.getStats(), transport.getStats()));
   }

@@ -1,5 +1,6 @@
 package io.stretchlog.partition;
 
+import io.stretchlog.metadata.wire.Wire.ObjectAvailability;
 import io.stretchlog.partition.backfill.Backfill;
 import io.stretchlog.partition.backfill.BackfillReplica;
 import io.stretchlog.partition.backfill.SourceGenerations;
@@ -190,6 +191,13 @@ public final class PartitionHost implements Partitions {
         sweep.getTransactionMaintenance().measureAgesMillis(),
         services.backfill().getStats(),
         remoteTier == null ? RemoteStats.NONE : remoteTier.getStats());
+  }
+
+  /** See {@link RemoteTier#checkObjects}. */
+  public ObjectAvailability checkObjects(long groupId) {
+    return remoteTier == null
+        ? ObjectAvailability.OBJECTS_READABLE
+        : remoteTier.checkObjects(groupId);
   }
 
   /** Call it before any partition is opened. */

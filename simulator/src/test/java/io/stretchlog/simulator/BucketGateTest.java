@@ -8,6 +8,8 @@ import io.stretchlog.metadata.Permit;
 import io.stretchlog.simulator.SimulatedObjectStore.Fault;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A region counts as a copy of the evicted records only while its bucket provably has them. */
 class BucketGateTest extends TieredFixture {
@@ -63,6 +65,64 @@ class BucketGateTest extends TieredFixture {
     awaitEviction(1);
     assertThat(bucket.listDataKeys()).isEqualTo(keys);
     assertRecords(1);
+  }
+
+  @Test
+  void lastCheckFailsSoonAfterABucketHas() {
+    startWithEvictedHistory();
+    long permitId = admin.requestPermit(2);
+    waitUntil(
+        "the permit is granted", () -> admin.getPermit(permitId).state() == Permit.State.GRANTED);
+
+    getBucket(1).faults = _ -> Fault.TIMEOUT;
+    cluster.scheduler.runForMillis(1_000);
+
+    assertThat(admin.confirmPermit(permitId).result().message()).contains("its region's bucket");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void moveWaitsForEveryRegionsBucket(int brokerIdWithoutBucket) {
+    startMoveToBroker4();
+    waitUntil("the target has adopted the objects", () -> getStats(4).objectCount() > 0);
+    getBucket(brokerIdWithoutBucket).faults = _ -> Fault.REFUSAL;
+    cluster.scheduler.runForMillis(2_000);
+    cluster.getProcess(3).node().resume();
+    cluster.scheduler.runForMillis(60_000);
+
+    assertThat(admin.listMoves()).singleElement().asString().contains("cannot read its region's");
+    assertThat(getLocalBytes(1)).isGreaterThan(90_000);
+    getBucket(brokerIdWithoutBucket).faults = _ -> Fault.NONE;
+    cluster.awaitInSync();
+    assertRecords(4);
+  }
+
+  @Test
+  void deadBrokerIsDecommissionedWhileAnotherRegionLacksItsBucket() {
+    startWithEvictedHistory();
+    cluster.start(4);
+    cluster.awaitInSync();
+    getBucket(2).faults = _ -> Fault.REFUSAL;
+    cluster.kill(1);
+
+    admin.call("POST", "/v1/brokers/1/decommission", null);
+
+    waitUntil("the replica has moved", () -> !cluster.getPartition(TOPIC, 0).hasMemberOn(1));
+  }
+
+  /** The source has the history on its disk. Broker 3 is paused, so that the move cannot end. */
+  private void startMoveToBroker4() {
+    startCluster();
+    alterTopic("local.retention.ms", -1);
+    appendRecords(1, 300);
+    cluster.start(4);
+    cluster.scheduler.runForMillis(120_000);
+    admin.startMove(TOPIC, 0, 4);
+    cluster.scheduler.runUntil(
+        () ->
+            cluster.getProcess(4).findLog(groupId) != null && getHost(4).getEndOffset(groupId) > 0,
+        30_000);
+    cluster.getProcess(3).node().pause();
   }
 
   private List<String> listLosableRegions() {

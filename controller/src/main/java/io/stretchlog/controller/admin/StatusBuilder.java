@@ -324,7 +324,8 @@ public final class StatusBuilder {
           .forEach(excludedNodeIds::add);
       image.getNodes().stream()
           .map(Node::nodeId)
-          .filter(reports::mayLackObjects)
+          .filter(nodeId ->
+              reports.getObjectAvailability(nodeId) != Wire.ObjectAvailability.OBJECTS_READABLE)
           .forEach(nodeIdsWithoutObjects::add);
     }
 

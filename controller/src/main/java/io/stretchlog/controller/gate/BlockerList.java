@@ -6,6 +6,7 @@ import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
+import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.api.Groups;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +101,42 @@ public final class BlockerList {
       }
     }
     return areAllInSync;
+  }
+
+  /**
+   * Adds a blocker for each of {@code members} that cannot show that it can read its evicted
+   * records; returns whether all can.
+   *
+   * @param reportedAvailability by node id, for a release whose answers omit it
+   */
+  public boolean requireReadableObjects(
+      Evidence evidence,
+      Partition partition,
+      Collection<ReplicaId> members,
+      IntFunction<Wire.ObjectAvailability> reportedAvailability) {
+    if (!image.usesObjectStorage(partition)) {
+      return true;
+    }
+    boolean areAllReadable = true;
+    for (ReplicaId member : members) {
+      Wire.ObjectAvailability availability =
+          evidence.getAnswers(partition.groupId()).stream()
+              .filter(answer -> answer.replica().equals(member))
+              .map(answer -> answer.group().getObjects())
+              .filter(objects -> objects != Wire.ObjectAvailability.OBJECTS_UNREPORTED)
+              .findAny()
+              .orElseGet(() -> reportedAvailability.apply(member.nodeId()));
+      if (availability != Wire.ObjectAvailability.OBJECTS_READABLE) {
+        areAllReadable = false;
+        addNode(
+            member.nodeId(),
+            availability == Wire.ObjectAvailability.OBJECTS_UNAVAILABLE
+                ? "cannot read its region's bucket"
+                : "has not verified its region's bucket",
+            partition);
+      }
+    }
+    return areAllReadable;
   }
 
   public boolean isEmpty() {

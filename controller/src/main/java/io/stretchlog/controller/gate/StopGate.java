@@ -229,7 +229,11 @@ final class StopGate {
         required.removeIf(member -> member.region().equals(permit.region()));
         if (blockers.requireInSync(evidence, partition, view, required)) {
           checkRemainingVoters(permit, partition, view, evidence, blockers);
-          checkBuckets(image, permit, partition, required, blockers);
+          // As with full disks, two regions without buckets must not block each other's repair.
+          if (permit.wipesDisk() || !reports.lacksBucket(permit.nodeId())) {
+            blockers.requireReadableObjects(
+                evidence, partition, required, reports::getObjectAvailability);
+          }
         }
       }
     }
@@ -256,27 +260,6 @@ final class StopGate {
             && evidence.lacksSession(voter.nodeId(), peer.nodeId())) {
           blockers.addNode(voter.nodeId(), "has no session with node " + peer.nodeId(), partition);
         }
-      }
-    }
-  }
-
-  /** As with full disks, two regions without their buckets must not block each other's repair. */
-  private void checkBuckets(
-      MetadataImage image,
-      Permit permit,
-      Partition partition,
-      Set<ReplicaId> members,
-      BlockerList blockers) {
-    for (ReplicaId member : members) {
-      if (reports.mayLackObjects(member.nodeId())
-          && (permit.wipesDisk() || !reports.lacksBucket(permit.nodeId()))
-          && image.usesObjectStorage(partition)) {
-        blockers.addNode(
-            member.nodeId(),
-            reports.lacksBucket(member.nodeId())
-                ? "cannot read its region's bucket"
-                : "has not verified its region's bucket",
-            partition);
       }
     }
   }

@@ -142,6 +142,7 @@ public final class MoveCoordinator {
               partition,
               evidence,
               nodeId -> reports.getStatus(nodeId).isDegraded(),
+              reports::getObjectAvailability,
               blockers);
       blockersByGroupId.put(partition.groupId(), blockers.toList());
       if (action instanceof MoveStep.UpdatePlacement update) {

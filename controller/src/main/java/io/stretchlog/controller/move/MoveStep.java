@@ -12,6 +12,7 @@ import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.api.Groups;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class MoveStep {
   private final GroupView view;
   private final Evidence evidence;
   private final IntPredicate isDegraded;
+  private final IntFunction<Wire.ObjectAvailability> reportedAvailability;
   private final BlockerList blockers;
 
   private MoveStep(
@@ -44,12 +46,14 @@ final class MoveStep {
       GroupView view,
       Evidence evidence,
       IntPredicate isDegraded,
+      IntFunction<Wire.ObjectAvailability> reportedAvailability,
       BlockerList blockers) {
     this.image = image;
     this.partition = partition;
     this.view = view;
     this.evidence = evidence;
     this.isDegraded = isDegraded;
+    this.reportedAvailability = reportedAvailability;
     this.blockers = blockers;
   }
 
@@ -62,6 +66,7 @@ final class MoveStep {
       Partition partition,
       Evidence evidence,
       IntPredicate isDegraded,
+      IntFunction<Wire.ObjectAvailability> reportedAvailability,
       BlockerList blockers) {
     GroupView view = blockers.requireView(evidence, partition);
     if (view == null) {
@@ -71,7 +76,9 @@ final class MoveStep {
       blockers.add("a configuration change is being committed", Groups.NO_NODE, partition);
       return null;
     }
-    return new MoveStep(image, partition, view, evidence, isDegraded, blockers).decideAction();
+    return new MoveStep(
+            image, partition, view, evidence, isDegraded, reportedAvailability, blockers)
+        .decideAction();
   }
 
   /**
@@ -118,7 +125,7 @@ final class MoveStep {
   private @Nullable Action decideAction() {
     Move move = partition.move();
     if (move != null && view.hasVoters(partition.getTargetVoters())) {
-      return completeMove();
+      return completeMove(move);
     }
     boolean isCancelling = move != null && move.phase() == Move.Phase.CANCELLING;
     List<ReplicaId> expectedVoters =
@@ -173,19 +180,25 @@ final class MoveStep {
       blockers.addNode(newVoter.nodeId(), "is degraded", partition);
       return null;
     }
+    List<ReplicaId> newVoters =
+        Stream.concat(remainingVoters.stream(), Stream.of(newVoter)).toList();
+    // Not earlier: the restart that repairs a region's bucket needs the learner in sync.
+    if (!replacesLostReplica
+        && !requireReadableObjects(replacesFailedReplica ? List.of(newVoter) : newVoters)) {
+      return null;
+    }
     Move move = partition.move();
     if (move != null && move.phase() == Move.Phase.COPYING && move.target().equals(newVoter)) {
       return new UpdatePlacement(partition.withMove(move.withPhase(Move.Phase.SWAPPING)));
     }
-    return changeMembership(
-        Stream.concat(remainingVoters.stream(), Stream.of(newVoter)).toList(), List.of());
+    return changeMembership(newVoters, List.of());
   }
 
   /**
    * Ending the move deletes the source, so every new voter must be gap-free past the final
    * configuration.
    */
-  private @Nullable Action completeMove() {
+  private @Nullable Action completeMove(Move move) {
     // An unusable replica may never be in sync, and needs this move to end before
     // it is replaced. It is excused as long as two voters hold everything.
     List<ReplicaId> required =
@@ -196,7 +209,17 @@ final class MoveStep {
         evidence, partition, view, required.size() > 1 ? required : view.voters())) {
       return null;
     }
+    // The region keeps its copy. The others' buckets may need restarts, which wait for this move.
+    if (!image.isLost(move.source())
+        && required.contains(move.target())
+        && !requireReadableObjects(List.of(move.target()))) {
+      return null;
+    }
     return new UpdatePlacement(partition.withReplicas(partition.getTargetVoters()));
+  }
+
+  private boolean requireReadableObjects(List<ReplicaId> members) {
+    return blockers.requireReadableObjects(evidence, partition, members, reportedAvailability);
   }
 
   private boolean requireNoPermit(List<ReplicaId> voters) {

@@ -137,12 +137,15 @@ public final class NodeReports {
     return getStatus(nodeId).reason() == NodeStatus.Reason.DISK_FULL;
   }
 
-  /** Returns whether the broker cannot show that its region's bucket has its evicted records. */
-  public boolean mayLackObjects(int nodeId) {
+  /** Returns the worst availability among the broker's replicas. */
+  public Wire.ObjectAvailability getObjectAvailability(int nodeId) {
+    if (lacksBucket(nodeId)) {
+      return Wire.ObjectAvailability.OBJECTS_UNAVAILABLE;
+    }
     Wire.NodeReport report = findReport(nodeId);
-    return lacksBucket(nodeId)
-        || (report != null
-            && report.getCountersOrDefault(BucketState.UNVERIFIED_COUNTER_NAME, 0) > 0);
+    return report != null && report.getCountersOrDefault(BucketState.UNVERIFIED_COUNTER_NAME, 0) > 0
+        ? Wire.ObjectAvailability.OBJECTS_UNVERIFIED
+        : Wire.ObjectAvailability.OBJECTS_READABLE;
   }
 
   /** Returns whether the broker finds no owner record in its region's bucket. */

@@ -157,6 +157,7 @@ class MoveStepTest {
         phase == null ? unmoved : unmoved.withMove(new Move(b, newB, phase)),
         evidence,
         nodeId -> nodeId == degradedNodeId,
+        _ -> Wire.ObjectAvailability.OBJECTS_READABLE,
         blockers);
   }
 }

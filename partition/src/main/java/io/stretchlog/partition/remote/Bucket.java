@@ -29,6 +29,8 @@ final class Bucket {
   /** A failure that no further request has repeated or refuted is reported for this long. */
   private static final long FAILURE_REPORT_NANOS = TimeUnit.MINUTES.toNanos(2);
 
+  private static final long RECENT_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** Permissions and outages can differ between these. */
   enum Operation {
     READ,
@@ -46,6 +48,7 @@ final class Bucket {
 
   private List<Runnable> waitingChecks = new ArrayList<>();
   private boolean isChecking;
+  private long checkedNanos;
 
   private long requestCount;
 
@@ -179,6 +182,17 @@ final class Bucket {
     startCheck();
   }
 
+  /** Starts a check of the owner unless one has just ended, and returns whether one has. */
+  boolean ensureRecentCheck() {
+    if (isChecked() && loop.nanoTime() - checkedNanos < RECENT_CHECK_NANOS) {
+      return true;
+    }
+    if (!isChecking) {
+      checkOwner(() -> {});
+    }
+    return false;
+  }
+
   private void pollOwner() {
     checkOwner(() -> loop.scheduleMillis(isOwned() ? POLL_MILLIS : RETRY_MILLIS, this::pollOwner));
   }
@@ -192,6 +206,7 @@ final class Bucket {
     waitingChecks = new ArrayList<>();
     ownership.checkRecord(() -> {
       isChecking = false;
+      checkedNanos = loop.nanoTime();
       callbacks.forEach(Runnable::run);
       startCheck();
     });

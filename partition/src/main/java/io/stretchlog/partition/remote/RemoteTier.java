@@ -1,10 +1,13 @@
 package io.stretchlog.partition.remote;
 
 import io.stretchlog.metadata.Partition;
+import io.stretchlog.metadata.wire.Wire.ObjectAvailability;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -42,7 +45,7 @@ public final class RemoteTier {
   private final ObjectReader reader;
   private final JobQueue uploads;
   private final JobQueue maintenanceJobs;
-  private final Set<RemotePartition> partitions = new HashSet<>();
+  private final Map<Long, RemotePartition> partitionsByGroupId = new HashMap<>();
 
   /** Those whose catalogs have not been verified since {@link #verifiedClaimId} was found. */
   private final Set<RemotePartition> unverifiedPartitions = new HashSet<>();
@@ -74,7 +77,7 @@ public final class RemoteTier {
     String prefix = placement.topicId() + "/" + placement.partitionIndex() + "/";
     RemotePartition partition = new RemotePartition(this, replica, log, prefix);
     log.setSource(partition);
-    partitions.add(partition);
+    partitionsByGroupId.put(replica.getGroupId(), partition);
     unverifiedPartitions.add(partition);
     return partition;
   }
@@ -122,17 +125,39 @@ public final class RemoteTier {
         countUnverifiedPartitions());
   }
 
-  private int countUnverifiedPartitions() {
+  /** Tells what {@link #getStats} does, for one replica and from a recent check of the bucket. */
+  public ObjectAvailability checkObjects(long groupId) {
+    RemotePartition partition = partitionsByGroupId.get(groupId);
+    if (partition == null) {
+      return ObjectAvailability.OBJECTS_READABLE;
+    }
+    if (bucket.isChecked() && !bucket.isClaimed()) {
+      return ObjectAvailability.OBJECTS_UNAVAILABLE;
+    }
+    if (!bucket.ensureRecentCheck()) {
+      return ObjectAvailability.OBJECTS_BEING_CHECKED;
+    }
+    applyNewClaim();
+    return unverifiedPartitions.contains(partition) && !partition.isCatalogVerified()
+        ? ObjectAvailability.OBJECTS_UNVERIFIED
+        : ObjectAvailability.OBJECTS_READABLE;
+  }
+
+  private void applyNewClaim() {
     if (verifiedClaimId != bucket.getClaimId()) {
       verifiedClaimId = bucket.getClaimId();
-      unverifiedPartitions.addAll(partitions);
+      unverifiedPartitions.addAll(partitionsByGroupId.values());
     }
+  }
+
+  private int countUnverifiedPartitions() {
+    applyNewClaim();
     unverifiedPartitions.removeIf(RemotePartition::isCatalogVerified);
     return unverifiedPartitions.size();
   }
 
   void removePartition(RemotePartition partition) {
-    partitions.remove(partition);
+    partitionsByGroupId.remove(partition.getReplica().getGroupId(), partition);
     unverifiedPartitions.remove(partition);
   }
 
