@@ -33,11 +33,17 @@ final class ObjectReader {
     /** The bucket has an owner record, but not the object. */
     MISSING,
     /** The bucket has an intact owner record, but the object has failed a checksum twice. */
-    CORRUPT
+    CORRUPT,
+    /** The bucket has an owner record, but the requests for the object keep failing. */
+    UNREADABLE
   }
 
-  /** An object, and the prefix of its partition's keys. */
-  record Location(String prefix, RemoteObject object) {
+  /**
+   * An object, and the prefix of its partition's keys.
+   *
+   * @param onRequestFailure receives each range of it that the bucket was asked for in vain
+   */
+  record Location(String prefix, RemoteObject object, Consumer<Range> onRequestFailure) {
     String getKey() {
       return prefix + object.formatName();
     }
@@ -115,6 +121,7 @@ final class ObjectReader {
     RemoteObject object = location.object();
     int length = object.getIndexBytes();
     readVerified(
+        location,
         new Range(location.getKey(), object.storedBytes() - length, length),
         usesCache,
         bytes -> ObjectIndex.parse(object, bytes),
@@ -153,6 +160,7 @@ final class ObjectReader {
             .takeWhile(block -> block.getEndPosition() <= range.getEndPosition())
             .toList();
     readVerified(
+        location,
         range,
         /* usesCache= */ true,
         bytes -> decodeBlocks(readableBlocks, bytes, range.position(), offsets, maxBytes),
@@ -189,6 +197,7 @@ final class ObjectReader {
 
   /** Repeats a read that fails a checksum, because the damage may have happened in transit. */
   private <T> void readVerified(
+      Location location,
       Range range,
       boolean usesCache,
       Decoder<T> decoder,
@@ -197,16 +206,18 @@ final class ObjectReader {
     Runnable readAgain =
         () ->
             readOnce(
+                location,
                 range,
                 /* usesCache= */ false,
                 decoder,
                 callback,
                 onFailure,
                 () -> confirmLoss(range, Failure.CORRUPT, onFailure));
-    readOnce(range, usesCache, decoder, callback, onFailure, readAgain);
+    readOnce(location, range, usesCache, decoder, callback, onFailure, readAgain);
   }
 
   private <T> void readOnce(
+      Location location,
       Range range,
       boolean usesCache,
       Decoder<T> decoder,
@@ -222,6 +233,7 @@ final class ObjectReader {
           } else if (result.status() == StoreResult.Status.MISSING_KEY) {
             confirmLoss(range, Failure.MISSING, onFailure);
           } else {
+            location.onRequestFailure().accept(range);
             onFailure.accept(Failure.UNAVAILABLE);
           }
         };

@@ -27,6 +27,7 @@ public final class RemotePartition implements TieredLog.ObjectSource {
   private final ObjectLister lister;
   private final ObjectUploader uploader;
   private final SegmentEvictor evictor;
+  private final ObjectRechecker rechecker;
 
   /** The jobs that are queued or running. */
   private final Set<PartitionJob> activeJobs = new HashSet<>();
@@ -55,6 +56,7 @@ public final class RemotePartition implements TieredLog.ObjectSource {
     lister = new ObjectLister(this);
     uploader = new ObjectUploader(this);
     evictor = new SegmentEvictor(this);
+    rechecker = new ObjectRechecker(this);
   }
 
   /** Call it every few seconds. */
@@ -69,6 +71,8 @@ public final class RemotePartition implements TieredLog.ObjectSource {
       replica.scheduleBackfill();
     }
     evictor.closeAgedSegment();
+    rechecker.removeObsoleteObjects();
+    submitIfDue(tier.getMaintenanceJobs(), rechecker);
     submitIfDue(tier.getMaintenanceJobs(), lister);
     submitIfDue(tier.getMaintenanceJobs(), evictor);
     submitIfDue(tier.getUploads(), uploader);
@@ -178,12 +182,17 @@ public final class RemotePartition implements TieredLog.ObjectSource {
       Runnable onFailure) {
     tier.getReader()
         .readBatches(
-            new ObjectReader.Location(prefix, object),
+            createLocation(object),
             offsets,
             minTimestamp,
             maxBytes,
             callback,
             failure -> handleFailure(object, failure, onFailure));
+  }
+
+  private ObjectReader.Location createLocation(RemoteObject object) {
+    return new ObjectReader.Location(
+        prefix, object, range -> rechecker.recordFailure(object, range));
   }
 
   void addUploadedObject(RemoteObject object) {
@@ -196,7 +205,8 @@ public final class RemotePartition implements TieredLog.ObjectSource {
 
   void adoptObjects(List<RemoteObject> objects) {
     List<OffsetRange> gaps = getSealedGaps();
-    log.getCatalog().addObjects(objects);
+    log.getCatalog()
+        .addObjects(objects.stream().filter(object -> !rechecker.isFailing(object)).toList());
     if (!getSealedGaps().equals(gaps)) {
       restartBackfill();
     }
@@ -205,9 +215,7 @@ public final class RemotePartition implements TieredLog.ObjectSource {
   void verifyObject(RemoteObject object, Runnable onIntact, Runnable onFailure) {
     tier.getReader()
         .verifyObject(
-            new ObjectReader.Location(prefix, object),
-            onIntact,
-            failure -> handleFailure(object, failure, onFailure));
+            createLocation(object), onIntact, failure -> handleFailure(object, failure, onFailure));
   }
 
   private void handleFailure(RemoteObject object, Failure failure, Runnable onFailure) {
@@ -244,11 +252,12 @@ public final class RemotePartition implements TieredLog.ObjectSource {
   }
 
   /**
-   * Returns whether a listing under the current claim has confirmed the catalog, and what it lacked
-   * has been repaired. Until then, the bucket may be one that was emptied.
+   * Returns whether a listing under the current claim has confirmed the catalog, no read has since
+   * failed, and what the bucket lacked has been repaired. Until then, it may have been emptied.
    */
   boolean isCatalogVerified() {
     return (log.getCatalog().getObjects().isEmpty() || !isListingRequired())
+        && !rechecker.hasFailingObject()
         && getSealedGaps().isEmpty();
   }
 

@@ -7,9 +7,9 @@ import io.stretchlog.metadata.BucketState;
  *
  * @param storedBytes of the objects on which the replicas rely
  * @param pendingBytes of the sealed records that wait for their upload, before compression
- * @param lostObjectCount objects that have proved missing or corrupt
+ * @param lostObjectCount objects that have proved missing, corrupt or unreadable
  * @param unverifiedReplicaCount replicas that have not listed and repaired their objects since the
- *     start, or the last claim
+ *     start, the last claim, or a failed read
  */
 public record RemoteStats(
     BucketState state,

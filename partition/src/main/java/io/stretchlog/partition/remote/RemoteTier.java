@@ -47,7 +47,7 @@ public final class RemoteTier {
   private final JobQueue maintenanceJobs;
   private final Map<Long, RemotePartition> partitionsByGroupId = new HashMap<>();
 
-  /** Those whose catalogs have not been verified since {@link #verifiedClaimId} was found. */
+  /** Those not verified since {@link #verifiedClaimId} was found, or since a read has failed. */
   private final Set<RemotePartition> unverifiedPartitions = new HashSet<>();
 
   private long verifiedClaimId;
@@ -154,6 +154,10 @@ public final class RemoteTier {
     applyNewClaim();
     unverifiedPartitions.removeIf(RemotePartition::isCatalogVerified);
     return unverifiedPartitions.size();
+  }
+
+  void markUnverified(RemotePartition partition) {
+    unverifiedPartitions.add(partition);
   }
 
   void removePartition(RemotePartition partition) {
