@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.admin.BrokerUsage;
 import io.stretchlog.admin.MoveInfo;
 import io.stretchlog.metadata.ControllerError;
+import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Broker 7 is added to region a, with space for one and a half of the topic's partitions. */
 class MoveDiskSpaceTest {
@@ -17,6 +20,7 @@ class MoveDiskSpaceTest {
 
   private final SimulatedCluster cluster = new SimulatedCluster(6, 2);
   private SimulatedAdmin admin;
+  private long partitionBytes;
 
   @BeforeEach
   void fillTopic() {
@@ -37,10 +41,8 @@ class MoveDiskSpaceTest {
     List<BrokerUsage.Entry> brokers =
         admin.call("GET", BrokerUsage.PATH, null).parse(BrokerUsage.class).brokers();
     long clusterBytes = brokers.stream().mapToLong(BrokerUsage.Entry::storedBytes).sum();
-    long partitionBytes = clusterBytes / Partition.REPLICA_COUNT / PARTITION_COUNT;
-    cluster
-        .getDisk(SMALL_BROKER_ID)
-        .setFreeBytes(cluster.storageConfig.minFreeBytes() + partitionBytes * 3 / 2);
+    partitionBytes = clusterBytes / Partition.REPLICA_COUNT / PARTITION_COUNT;
+    setSpareBytes(SMALL_BROKER_ID, partitionBytes * 3 / 2);
     cluster.scheduler.runForMillis(3_000);
   }
 
@@ -63,5 +65,16 @@ class MoveDiskSpaceTest {
         .noneMatch(voter -> voter.nodeId() == 1)
         .filteredOn(voter -> voter.nodeId() == SMALL_BROKER_ID)
         .hasSize(1);
+  }
+
+  private void awaitDecommission() {
+    cluster.waitUntil(
+        "broker 1 is decommissioned",
+        () -> cluster.getImage().getNode(1).state() == Node.State.DECOMMISSIONED,
+        60_000);
+  }
+
+  private void setSpareBytes(int brokerId, long byteCount) {
+    cluster.getDisk(brokerId).setFreeBytes(cluster.storageConfig.minFreeBytes() + byteCount);
   }
 }

@@ -79,6 +79,19 @@ public final class BrokerQueries {
     loop.execute(countDown);
   }
 
+  /** Asks each broker for the logs of its replicas. Omits the brokers that do not answer. */
+  void queryReplicaLogs(MetadataImage image, Consumer<List<Answer>> callback) {
+    Map<Integer, Inspection.LogQueries.Builder> queriesByNodeId = new TreeMap<>();
+    for (Partition partition : image.getPartitions()) {
+      for (int nodeId : partition.getReplicaNodeIds()) {
+        queriesByNodeId
+            .computeIfAbsent(nodeId, _ -> Inspection.LogQueries.newBuilder())
+            .addQueries(Inspection.LogQuery.newBuilder().setGroupId(partition.groupId()));
+      }
+    }
+    sendLogQueries(queriesByNodeId, callback);
+  }
+
   /** As {@link #queryLogs}, for every partition and without ages. */
   void queryAllLogs(MetadataImage image, Consumer<Map<Long, Inspection.Log>> callback) {
     queryLogs(
@@ -104,16 +117,21 @@ public final class BrokerQueries {
             .addQueries(
                 Inspection.LogQuery.newBuilder().setGroupId(groupId).addAllOffsets(offsets)));
     queriesByNodeId.remove(Groups.NO_NODE);
-    List<Query> queries = new ArrayList<>();
-    queriesByNodeId.forEach((nodeId, logs) ->
-        queries.add(new Query(nodeId, Inspection.Request.newBuilder().setLogs(logs).build())));
-    sendQueries(
-        queries,
-        LOG_TIMEOUT_MILLIS,
+    sendLogQueries(
+        queriesByNodeId,
         answers ->
             callback.accept(
                 answers.stream()
                     .flatMap(answer -> answer.response().getLogsList().stream())
                     .collect(Collectors.toMap(Inspection.Log::getGroupId, log -> log))));
+  }
+
+  private void sendLogQueries(
+      Map<Integer, Inspection.LogQueries.Builder> queriesByNodeId,
+      Consumer<List<Answer>> callback) {
+    List<Query> queries = new ArrayList<>();
+    queriesByNodeId.forEach((nodeId, logs) ->
+        queries.add(new Query(nodeId, Inspection.Request.newBuilder().setLogs(logs).build())));
+    sendQueries(queries, LOG_TIMEOUT_MILLIS, callback);
   }
 }

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Estimates each replica's load for rebalancing, from the leaders' logs and from samples of the
- * consumers' traffic. Needs feature level 2. See journal/balancing-by-bytes.md.
+ * Estimates each replica's load for rebalancing, from the logs and from samples of the consumers'
+ * traffic. Needs feature level 2. See journal/balancing-by-bytes.md.
  */
 public final class LoadSurvey {
   private static final double SMOOTHING_FACTOR = 0.3;
@@ -27,34 +27,51 @@ public final class LoadSurvey {
   private final Map<Long, Measurement> measurements = new HashMap<>();
   private final Map<Replica, Double> readRates = new HashMap<>();
 
+  /** By group id and region. Tiering and compression differ between the regions. */
+  private final Map<Long, Map<String, Long>> storedBytes = new HashMap<>();
+
   public LoadSurvey(EventLoop loop, BrokerQueries brokers) {
     this.loop = loop;
     this.brokers = brokers;
   }
 
-  /** Returns {@link ReplicaLoad#NONE} for a partition that has not been measured. */
+  /** What has not been measured is 0. */
   public ReplicaLoad getLoad(long groupId, String region) {
     Measurement measurement = measurements.get(groupId);
-    if (measurement == null) {
-      return ReplicaLoad.NONE;
-    }
-    double writeRate = measurement.writtenBytesPerSecond();
+    double writeRate = measurement == null ? 0 : measurement.writtenBytesPerSecond();
     return new ReplicaLoad(
         Double.isNaN(writeRate) ? 0 : writeRate,
         readRates.getOrDefault(new Replica(groupId, region), 0.0),
-        measurement.log().getStoredBytes());
+        getStoredBytes(groupId, region));
   }
 
-  /** Returns the disk space that the leader's replica used, or 0 if it has not been measured. */
-  public long getStoredBytes(long groupId) {
-    Measurement measurement = measurements.get(groupId);
-    return measurement == null ? 0 : measurement.log().getStoredBytes();
+  /**
+   * Returns the disk space that the region's replica used when it last answered, otherwise the most
+   * that another did, or 0.
+   */
+  public long getStoredBytes(long groupId, String region) {
+    Map<String, Long> bytesByRegion = storedBytes.getOrDefault(groupId, Map.of());
+    Long byteCount = bytesByRegion.get(region);
+    return byteCount != null ? byteCount : bytesByRegion.values().stream().reduce(0L, Math::max);
   }
 
   /** Updates the stored and written bytes. It adds no work to a broker's handling of a message. */
   public void measureLogs(MetadataImage image) {
     measurements.keySet().removeIf(groupId -> image.findPartition(groupId) == null);
     brokers.queryAllLogs(image, logs -> logs.values().forEach(this::addLog));
+    storedBytes.keySet().removeIf(groupId -> image.findPartition(groupId) == null);
+    brokers.queryReplicaLogs(image, answers -> addSizes(image, answers));
+  }
+
+  private void addSizes(MetadataImage image, List<Answer> answers) {
+    for (Answer answer : answers) {
+      String region = image.getNode(answer.query().nodeId()).region();
+      for (Inspection.Log log : answer.response().getLogsList()) {
+        storedBytes
+            .computeIfAbsent(log.getGroupId(), _ -> new HashMap<>())
+            .put(region, log.getStoredBytes());
+      }
+    }
   }
 
   private void addLog(Inspection.Log log) {

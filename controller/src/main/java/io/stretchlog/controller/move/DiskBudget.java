@@ -38,12 +38,12 @@ public final class DiskBudget {
     Move move = partition.move();
     if (move != null && move.phase() == Move.Phase.COPYING) {
       arrivingBytesByNodeId.merge(
-          move.target().nodeId(), survey.getStoredBytes(partition.groupId()), Long::sum);
+          move.target().nodeId(), survey.getStoredBytes(partition.groupId(), move.target().region()), Long::sum);
     }
   }
 
   boolean hasSpace(Partition partition, Node target) {
-    long storedBytes = survey.getStoredBytes(partition.groupId());
+    long storedBytes = survey.getStoredBytes(partition.groupId(), target.region());
     return storedBytes == 0
         || (double) (storedBytes + getArrivingBytes(target))
             <= USABLE_SHARE * (double) getAvailableBytes(target);
@@ -56,7 +56,7 @@ public final class DiskBudget {
           "%s has %d bytes, and other moves are copying %d to broker %d, which is full after %d;"
                   .formatted(
                       image.formatName(partition),
-                      survey.getStoredBytes(partition.groupId()),
+                      survey.getStoredBytes(partition.groupId(), target.region()),
                       getArrivingBytes(target),
                       target.nodeId(),
                       getAvailableBytes(target))

@@ -160,7 +160,6 @@ public final class Rebalancer {
   private boolean measureLogsIfDue(MetadataImage image, long delayNanos) {
     long intervalNanos = Math.min(delayNanos / SURVEYS_PER_DELAY, MAX_SURVEY_INTERVAL_NANOS);
     if (image.getFeatureLevel() < FeatureLevel.LEVEL_2
-        || image.getBrokers().size() == image.getRegions().size()
         || loop.nanoTime() - lastSurveyNanos < intervalNanos) {
       return false;
     }
