@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.admin.BrokerUsage;
 import io.stretchlog.admin.MoveInfo;
+import io.stretchlog.agent.VolumeIds;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
@@ -65,6 +66,26 @@ class MoveDiskSpaceTest {
         .noneMatch(voter -> voter.nodeId() == 1)
         .filteredOn(voter -> voter.nodeId() == SMALL_BROKER_ID)
         .hasSize(1);
+  }
+
+  @Test
+  void movesToBrokersOfOneVolumeShareItsSpace() {
+    cluster.start(10);
+    for (int brokerId : List.of(SMALL_BROKER_ID, 10)) {
+      cluster
+          .getProcess(brokerId)
+          .broker()
+          .getAgent()
+          .addCounterSource(counters -> counters.put(VolumeIds.COUNTER_NAME, 1L));
+    }
+    cluster.awaitInSync();
+    setSpareBytes(10, partitionBytes * 3 / 2);
+    cluster.scheduler.runForMillis(3_000);
+
+    assertThat(admin.startMove("bulk", 0, SMALL_BROKER_ID).error()).isEqualTo(ControllerError.NONE);
+
+    assertThat(admin.startMove("bulk", 1, 10).error())
+        .isEqualTo(ControllerError.INVALID_REPLICA_ASSIGNMENT);
   }
 
   private void awaitDecommission() {

@@ -1,8 +1,6 @@
 package io.stretchlog.controller.move;
 
-import io.stretchlog.controller.inspection.LoadSurvey;
 import io.stretchlog.controller.state.DiskSpace;
-import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.controller.state.RequestException;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.MetadataImage;
@@ -11,25 +9,29 @@ import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.ToLongBiFunction;
 
-/**
- * The disk space that the moves in progress leave for a requested move or a repair. These may use
- * the reserve that {@link RegionBytes} keeps. A partition that has not been measured counts as
- * empty.
- */
+/** The space that the moves in progress leave on each volume, which brokers can share. */
 public final class DiskBudget {
   /** Live writes need the rest while the replicas are copied. */
   private static final double USABLE_SHARE = 0.9;
 
-  private final MetadataImage image;
-  private final NodeReports reports;
-  private final LoadSurvey survey;
-  private final Map<Integer, Long> arrivingBytesByNodeId = new HashMap<>();
+  private static final double RESERVED_SHARE = 0.15;
 
-  public DiskBudget(MetadataImage image, NodeReports reports, LoadSurvey survey) {
+  private final MetadataImage image;
+  private final IntFunction<DiskSpace> disks;
+  private final ToLongBiFunction<Long, String> storedBytes;
+  private final Map<Long, Long> arrivingBytesByVolumeId = new HashMap<>();
+
+  /** {@code disks} takes a node id, and {@code storedBytes} a group id and a region. */
+  DiskBudget(
+      MetadataImage image,
+      IntFunction<DiskSpace> disks,
+      ToLongBiFunction<Long, String> storedBytes) {
     this.image = image;
-    this.reports = reports;
-    this.survey = survey;
+    this.disks = disks;
+    this.storedBytes = storedBytes;
     image.getMovingGroups().forEach(this::recordMove);
   }
 
@@ -37,15 +39,30 @@ public final class DiskBudget {
   void recordMove(Partition partition) {
     Move move = partition.move();
     if (move != null && move.phase() == Move.Phase.COPYING) {
-      arrivingBytesByNodeId.merge(
-          move.target().nodeId(), survey.getStoredBytes(partition.groupId(), move.target().region()), Long::sum);
+      Node target = image.getNode(move.target().nodeId());
+      arrivingBytesByVolumeId.merge(
+          disks.apply(target.nodeId()).volumeId(), getStoredBytes(partition, target), Long::sum);
     }
   }
 
+  /** Returns what rebalancing may still add to the broker's volume. It can be negative. */
+  double getSpareBytes(Node broker) {
+    DiskSpace disk = disks.apply(broker.nodeId());
+    double reserveBytes =
+        Math.max(RESERVED_SHARE * (double) disk.totalBytes(), 2.0 * (double) disk.minFreeBytes());
+    return (double) (disk.freeBytes() - getArrivingBytes(broker)) - reserveBytes;
+  }
+
+  /** Returns whether a rebalancing move fits. */
+  boolean keepsReserve(Partition partition, Node target) {
+    return (double) getStoredBytes(partition, target) <= getSpareBytes(target);
+  }
+
+  /** Returns whether a requested move or a repair fits. These may use the reserve. */
   boolean hasSpace(Partition partition, Node target) {
-    long storedBytes = survey.getStoredBytes(partition.groupId(), target.region());
-    return storedBytes == 0
-        || (double) (storedBytes + getArrivingBytes(target))
+    long byteCount = getStoredBytes(partition, target);
+    return byteCount == 0
+        || (double) (byteCount + getArrivingBytes(target))
             <= USABLE_SHARE * (double) getAvailableBytes(target);
   }
 
@@ -53,23 +70,27 @@ public final class DiskBudget {
     if (!hasSpace(partition, target)) {
       throw new RequestException(
           ControllerError.INVALID_REPLICA_ASSIGNMENT,
-          "%s has %d bytes, and other moves are copying %d to broker %d, which is full after %d;"
+          "%s has %d bytes, and other moves are copying %d to broker %d or its volume, which is"
                   .formatted(
                       image.formatName(partition),
-                      survey.getStoredBytes(partition.groupId(), target.region()),
+                      getStoredBytes(partition, target),
                       getArrivingBytes(target),
-                      target.nodeId(),
-                      getAvailableBytes(target))
-              + " moves may take %.0f%% of that".formatted(100 * USABLE_SHARE));
+                      target.nodeId())
+              + " full after %d; moves may take %.0f%% of that"
+                  .formatted(getAvailableBytes(target), 100 * USABLE_SHARE));
     }
   }
 
+  private long getStoredBytes(Partition partition, Node target) {
+    return storedBytes.applyAsLong(partition.groupId(), target.region());
+  }
+
   private long getAvailableBytes(Node target) {
-    DiskSpace disk = reports.getDiskSpace(target.nodeId());
+    DiskSpace disk = disks.apply(target.nodeId());
     return Math.max(0, disk.freeBytes() - disk.minFreeBytes());
   }
 
   private long getArrivingBytes(Node target) {
-    return arrivingBytesByNodeId.getOrDefault(target.nodeId(), 0L);
+    return arrivingBytesByVolumeId.getOrDefault(disks.apply(target.nodeId()).volumeId(), 0L);
   }
 }

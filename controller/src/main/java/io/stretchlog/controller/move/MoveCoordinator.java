@@ -68,7 +68,7 @@ public final class MoveCoordinator {
   }
 
   public DiskBudget createDiskBudget(MetadataImage image) {
-    return new DiskBudget(image, reports, survey);
+    return new DiskBudget(image, reports::getDiskSpace, survey::getStoredBytes);
   }
 
   private void planRepairs() {

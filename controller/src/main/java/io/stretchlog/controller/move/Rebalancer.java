@@ -117,8 +117,9 @@ public final class Rebalancer {
             .collect(Collectors.toCollection(HashSet::new));
     int maxMoveCount = tuning.get(Settings.CONTROLLER_MAX_REBALANCE_MOVES);
     cooldownEndNanos.values().removeIf(timeNanos -> loop.nanoTime() - timeNanos >= 0);
+    DiskBudget budget = new DiskBudget(image, reports::getDiskSpace, survey::getStoredBytes);
     for (String region : image.getRegions()) {
-      RegionPlanner planner = createPlanner(image, loads, region, movingGroupIds);
+      RegionPlanner planner = createPlanner(image, loads, budget, region, movingGroupIds);
       if (!isDue(region, planner, delayNanos)) {
         continue;
       }
@@ -139,14 +140,14 @@ public final class Rebalancer {
   }
 
   private RegionPlanner createPlanner(
-      MetadataImage image, BrokerLoads loads, String region, Set<Long> movingGroupIds) {
+      MetadataImage image, BrokerLoads loads, DiskBudget budget, String region, Set<Long> movingGroupIds) {
     List<Node> brokers = image.getActiveBrokers(region);
     RegionBytes bytes =
         new RegionBytes(
             brokers,
             image.getPartitions(),
             partition -> survey.getLoad(partition.groupId(), region),
-            broker -> reports.getDiskSpace(broker.nodeId()));
+            budget);
     return new RegionPlanner(
         image,
         brokers,

@@ -1,7 +1,6 @@
 package io.stretchlog.controller.move;
 
 import io.stretchlog.controller.inspection.ReplicaLoad;
-import io.stretchlog.controller.state.DiskSpace;
 import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
@@ -32,7 +31,6 @@ final class RegionBytes {
   static final double MIN_BYTES_PER_SECOND = 100e3;
 
   private static final double MIN_STORED_BYTES = 50e6;
-  private static final double MIN_FREE_SHARE = 0.15;
   private static final int TARGET_COUNT = 4;
 
   /** A move that needs a new peer session must gain this much more. */
@@ -64,9 +62,6 @@ final class RegionBytes {
     final double[] amounts = new double[RESOURCES.size()];
     final List<Replica> replicas = new ArrayList<>();
 
-    /** The bytes that further moves may add to its disk. */
-    double spareBytes;
-
     Broker(Node node) {
       this.node = node;
     }
@@ -83,6 +78,7 @@ final class RegionBytes {
   private final List<Broker> brokers;
   private final Map<Integer, Broker> brokersById = new HashMap<>();
   private final Function<Partition, ReplicaLoad> loads;
+  private final DiskBudget budget;
   private final double[] means = new double[RESOURCES.size()];
   private final double[] scales = new double[RESOURCES.size()];
 
@@ -91,16 +87,13 @@ final class RegionBytes {
       List<Node> nodes,
       Collection<Partition> partitions,
       Function<Partition, ReplicaLoad> loads,
-      Function<Node, DiskSpace> disks) {
+      DiskBudget budget) {
+    this.budget = budget;
     this.loads = loads;
     brokers = nodes.stream().map(Broker::new).toList();
     brokers.forEach(broker -> brokersById.put(broker.node.nodeId(), broker));
     partitions.forEach(this::addPartition);
     for (Broker broker : brokers) {
-      DiskSpace disk = disks.apply(broker.node);
-      double reserveBytes =
-          Math.max(MIN_FREE_SHARE * (double) disk.totalBytes(), 2.0 * (double) disk.minFreeBytes());
-      broker.spareBytes += (double) disk.freeBytes() - reserveBytes;
       for (int index = 0; index < means.length; index++) {
         means[index] += broker.amounts[index] / brokers.size();
       }
@@ -122,9 +115,7 @@ final class RegionBytes {
           createReplica(
               partition, move != null && isArriving ? move.source().nodeId() : voter.nodeId());
       broker.addAmounts(replica, 1);
-      if (isArriving) {
-        broker.spareBytes -= (double) loads.apply(partition).storedBytes();
-      } else {
+      if (!isArriving) {
         broker.replicas.add(replica);
       }
     }
@@ -156,7 +147,7 @@ final class RegionBytes {
 
   /** Returns whether {@code target} keeps a reserve on its disk with one more replica. */
   boolean hasDiskSpace(Partition partition, Node target) {
-    return (double) loads.apply(partition).storedBytes() <= getBroker(target.nodeId()).spareBytes;
+    return budget.keepsReserve(partition, target);
   }
 
   /**
@@ -202,6 +193,7 @@ final class RegionBytes {
     source.addAmounts(createReplica(partition, sourceId), -1);
     source.replicas.removeIf(replica -> replica.partition().groupId() == partition.groupId());
     addPartition(partition);
+    budget.recordMove(partition);
   }
 
   /** Returns those above {@link #STOP_EXCESS}, most important first. */
@@ -224,7 +216,7 @@ final class RegionBytes {
   private List<Broker> listTargets(int resourceIndex) {
     return brokers.stream()
         .filter(broker -> broker.amounts[resourceIndex] < means[resourceIndex])
-        .filter(broker -> broker.spareBytes >= 0)
+        .filter(broker -> budget.getSpareBytes(broker.node) >= 0)
         .sorted(Comparator.comparingDouble(broker -> broker.amounts[resourceIndex]))
         .limit(TARGET_COUNT)
         .toList();

@@ -2,6 +2,7 @@ package io.stretchlog.controller.state;
 
 import io.stretchlog.agent.BrokerAgent;
 import io.stretchlog.agent.NodeAgent;
+import io.stretchlog.agent.VolumeIds;
 import io.stretchlog.health.HealthView;
 import io.stretchlog.health.NodeStatus;
 import io.stretchlog.metadata.BucketState;
@@ -81,15 +82,19 @@ public final class NodeReports {
     return getLimit(nodeId, BrokerAgent.MAX_HEAP_BYTES);
   }
 
-  /** Returns the space that the node last reported. Release 0.2.1 reports only the free bytes. */
+  /**
+   * Returns the space that the node last reported, by default an unlimited volume of its own.
+   * Release 0.2.1 reports only the free bytes, and 0.3.0 no volume.
+   */
   public DiskSpace getDiskSpace(int nodeId) {
     Received received = reports.get(nodeId);
-    return received == null
-        ? DiskSpace.UNLIMITED
-        : new DiskSpace(
-            received.report().getCountersOrDefault("diskTotalBytes", 0),
-            getLimit(nodeId, "diskFreeBytes"),
-            received.report().getCountersOrDefault("diskMinFreeBytes", 0));
+    Wire.NodeReport report =
+        received == null ? Wire.NodeReport.getDefaultInstance() : received.report();
+    return new DiskSpace(
+        report.getCountersOrDefault(VolumeIds.COUNTER_NAME, -nodeId),
+        report.getCountersOrDefault("diskTotalBytes", 0),
+        getLimit(nodeId, "diskFreeBytes"),
+        report.getCountersOrDefault("diskMinFreeBytes", 0));
   }
 
   private long getLimit(int nodeId, String counterName) {

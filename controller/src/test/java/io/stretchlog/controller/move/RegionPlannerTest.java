@@ -36,6 +36,7 @@ class RegionPlannerTest {
   private final Map<Integer, Long> diskBytesByBrokerId = new HashMap<>();
   private long otherFileBytes;
   private long minFreeBytes;
+  private boolean isVolumeShared;
   private MetadataImage image = TestImages.createCluster(12);
 
   static IntStream listSeeds() {
@@ -83,6 +84,19 @@ class RegionPlannerTest {
 
     assertThat(listPartitions(7)).hasSize(4);
     assertThat(listPartitions(10)).hasSizeGreaterThanOrEqualTo(15);
+  }
+
+  @Test
+  void brokersOfOneVolumeShareItsReserve() {
+    isVolumeShared = true;
+    createTopic(0);
+    LongStream.rangeClosed(1, PARTITION_COUNT)
+        .forEach(groupId -> loads.put(groupId, new ReplicaLoad(0, 0, 1_000_000_000)));
+    diskBytesByBrokerId.put(7, 5_000_000_000L);
+
+    rebalance();
+
+    assertThat(listPartitions(7).size() + listPartitions(10).size()).isEqualTo(4);
   }
 
   @Test
@@ -141,16 +155,26 @@ class RegionPlannerTest {
     }
   }
 
-  private DiskSpace getDiskSpace(Node broker) {
-    long totalBytes = diskBytesByBrokerId.getOrDefault(broker.nodeId(), Long.MAX_VALUE);
-    long storedBytes = (long) sumLoads(broker.nodeId(), load -> (double) load.storedBytes());
-    return new DiskSpace(totalBytes, totalBytes - otherFileBytes - storedBytes, minFreeBytes);
+  private DiskSpace getDiskSpace(int brokerId) {
+    int volumeId = brokerId == 10 && isVolumeShared ? 7 : brokerId;
+    long totalBytes = diskBytesByBrokerId.getOrDefault(volumeId, Long.MAX_VALUE);
+    List<Integer> userIds = volumeId == 7 && isVolumeShared ? List.of(7, 10) : List.of(brokerId);
+    long storedBytes =
+        userIds.stream()
+            .mapToLong(id -> (long) sumLoads(id, load -> (double) load.storedBytes()))
+            .sum();
+    return new DiskSpace(
+        volumeId, totalBytes, totalBytes - otherFileBytes - storedBytes, minFreeBytes);
   }
 
   private RegionPlanner createPlanner(Set<Long> movingGroupIds) {
     List<Node> brokers = image.getActiveBrokers("a");
-    RegionBytes bytes =
-        new RegionBytes(brokers, image.getPartitions(), this::getLoad, this::getDiskSpace);
+    DiskBudget budget =
+        new DiskBudget(
+            image,
+            this::getDiskSpace,
+            (groupId, _) -> getLoad(image.getPartition(groupId)).storedBytes());
+    RegionBytes bytes = new RegionBytes(brokers, image.getPartitions(), this::getLoad, budget);
     return new RegionPlanner(
         image,
         brokers,
