@@ -228,7 +228,7 @@ final class ControllerLeader {
           MoveChanges.reassignPartition(
               image,
               reports,
-              moves.createDiskBudget(image),
+              moves.requireDiskBudget(image),
               delta,
               partition,
               request.getReassign().getBrokerIdsList());

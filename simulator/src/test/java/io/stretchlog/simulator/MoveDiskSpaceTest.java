@@ -68,6 +68,26 @@ class MoveDiskSpaceTest {
         .hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void decommissionWaitsForSpace(boolean hasNewControllerLeader) {
+    List.of(4, SMALL_BROKER_ID).forEach(brokerId -> setSpareBytes(brokerId, partitionBytes / 2));
+    cluster.scheduler.runForMillis(3_000);
+    cluster.scheduler.setAfterStep(() ->
+        assertThat(cluster.getImage().getMovingGroups())
+            .noneMatch(partition -> cluster.getImage().formatName(partition).startsWith("bulk")));
+
+    admin.call("POST", "/v1/brokers/1/decommission", null);
+    if (hasNewControllerLeader) {
+      cluster.kill(cluster.findLeader(Partition.CONTROLLER_GROUP_ID));
+    }
+    cluster.scheduler.runForMillis(20_000);
+
+    cluster.scheduler.setAfterStep(() -> {});
+    setSpareBytes(4, 10 * partitionBytes);
+    awaitDecommission();
+  }
+
   @Test
   void movesToBrokersOfOneVolumeShareItsSpace() {
     cluster.start(10);
@@ -86,6 +106,18 @@ class MoveDiskSpaceTest {
 
     assertThat(admin.startMove("bulk", 1, 10).error())
         .isEqualTo(ControllerError.INVALID_REPLICA_ASSIGNMENT);
+  }
+
+  @Test
+  void moveIsCancelledIfItsTargetRunsOutOfSpace() {
+    admin.startMove("bulk", 0, SMALL_BROKER_ID);
+    setSpareBytes(SMALL_BROKER_ID, partitionBytes / 4);
+
+    cluster.waitUntil("the move has ended", () -> admin.listMoves().isEmpty(), 30_000);
+
+    assertThat(cluster.getPartition("bulk", 0).hasMemberOn(SMALL_BROKER_ID)).isFalse();
+    cluster.waitUntil(
+        "the target has space", () -> admin.getStatus().collectImpairments().isEmpty(), 30_000);
   }
 
   private void awaitDecommission() {

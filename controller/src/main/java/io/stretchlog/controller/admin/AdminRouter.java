@@ -252,7 +252,7 @@ public final class AdminRouter {
                   MoveChanges.moveReplica(
                       image,
                       reports,
-                      moves.createDiskBudget(image),
+                      moves.requireDiskBudget(image),
                       delta,
                       Assignments.requirePartition(image, request.topic(), request.partition()),
                       request.targetBrokerId()));

@@ -5,6 +5,7 @@ import io.stretchlog.controller.inspection.BrokerQueries.Query;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.wire.Inspection;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,8 @@ public final class LoadSurvey {
 
   /** By group id and region. Tiering and compression differ between the regions. */
   private final Map<Long, Map<String, Long>> storedBytes = new HashMap<>();
+
+  private boolean hasSizes;
 
   public LoadSurvey(EventLoop loop, BrokerQueries brokers) {
     this.loop = loop;
@@ -63,7 +66,13 @@ public final class LoadSurvey {
     brokers.queryReplicaLogs(image, answers -> addSizes(image, answers));
   }
 
+  /** Returns whether the first survey has ended, or the cluster's level allows none. */
+  public boolean isReady(MetadataImage image) {
+    return hasSizes || image.getFeatureLevel() < FeatureLevel.LEVEL_2;
+  }
+
   private void addSizes(MetadataImage image, List<Answer> answers) {
+    hasSizes = true;
     for (Answer answer : answers) {
       String region = image.getNode(answer.query().nodeId()).region();
       for (Inspection.Log log : answer.response().getLogsList()) {

@@ -150,6 +150,12 @@ public final class MoveChanges {
             .noneMatch(replica -> reports.isUp(replica.nodeId()));
   }
 
+  /** Returns whether {@code move} is the one that can replace a voter without a leader. */
+  static boolean isFirstAfterRecovery(Partition partition, Move move) {
+    return partition.recoveryGeneration() > 0
+        && move.target().generation() == partition.recoveryGeneration() + 1;
+  }
+
   private static void putIfChanged(MetadataDelta.Builder delta, Partition before, Partition after) {
     if (!after.equals(before)) {
       delta.putPartition(after);

@@ -7,6 +7,8 @@ import io.stretchlog.controller.gate.Prober;
 import io.stretchlog.controller.inspection.LoadSurvey;
 import io.stretchlog.controller.state.MetadataWriter;
 import io.stretchlog.controller.state.NodeReports;
+import io.stretchlog.controller.state.RequestException;
+import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
@@ -43,6 +45,7 @@ public final class MoveCoordinator {
   /** Where the next round starts if the groups do not fit into one. */
   private long nextGroupId;
 
+  private final FailedTargets failedTargets;
   private long plannedVersion;
 
   public MoveCoordinator(
@@ -56,6 +59,7 @@ public final class MoveCoordinator {
     this.writer = writer;
     this.reports = reports;
     this.prober = prober;
+    failedTargets = new FailedTargets(loop);
   }
 
   public void start() {
@@ -67,7 +71,15 @@ public final class MoveCoordinator {
     return blockersByGroupId.getOrDefault(groupId, List.of());
   }
 
-  public DiskBudget createDiskBudget(MetadataImage image) {
+  /** Returns the budget for a requested move. The caller repeats a request that is too early. */
+  public DiskBudget requireDiskBudget(MetadataImage image) {
+    if (!survey.isReady(image)) {
+      throw new RequestException(ControllerError.NOT_LEADER, "the replicas are being measured");
+    }
+    return createDiskBudget(image);
+  }
+
+  private DiskBudget createDiskBudget(MetadataImage image) {
     return new DiskBudget(image, reports::getDiskSpace, survey::getStoredBytes);
   }
 
@@ -76,11 +88,13 @@ public final class MoveCoordinator {
       return;
     }
     writer.update((image, delta) -> {
-      // A decommission also depends on which brokers are up, which changes no version.
+      // Moves and decommissions also depend on the brokers' health, which changes no version.
       if (image.getVersion() != plannedVersion
+          || !image.getMovingGroups().isEmpty()
           || image.getNodes().stream()
               .anyMatch(node -> node.state() == Node.State.DECOMMISSIONING)) {
-        new RepairPlanner(image, delta, reports, createDiskBudget(image)).planRepairs();
+        DiskBudget budget = survey.isReady(image) ? createDiskBudget(image) : null;
+        new RepairPlanner(image, delta, reports, budget, failedTargets).planRepairs();
         plannedVersion =
             delta.isEmpty() && image.equals(writer.getCommittedImage()) ? image.getVersion() : 0;
       }

@@ -92,8 +92,7 @@ final class MoveStep {
     Move move = partition.move();
     boolean isFirstMove =
         move != null
-            && partition.recoveryGeneration() > 0
-            && move.target().generation() == partition.recoveryGeneration() + 1
+            && MoveChanges.isFirstAfterRecovery(partition, move)
             && move.phase() == Move.Phase.COPYING
             && RepairPlanner.isUnusable(image, move.source());
     if (!isFirstMove) {

@@ -84,12 +84,18 @@ public final class Rebalancer {
   }
 
   public void start() {
+    // Requested moves and repairs wait for the first sizes.
+    measureLogsIfDue(writer.getCommittedImage(), 0);
+    scheduleRound();
+  }
+
+  private void scheduleRound() {
     loop.scheduleMillis(
         INTERVAL_MILLIS,
         () -> {
           if (!writer.isClosed()) {
             writer.update(this::planMoves);
-            start();
+            scheduleRound();
           }
         });
   }
@@ -140,7 +146,11 @@ public final class Rebalancer {
   }
 
   private RegionPlanner createPlanner(
-      MetadataImage image, BrokerLoads loads, DiskBudget budget, String region, Set<Long> movingGroupIds) {
+      MetadataImage image,
+      BrokerLoads loads,
+      DiskBudget budget,
+      String region,
+      Set<Long> movingGroupIds) {
     List<Node> brokers = image.getActiveBrokers(region);
     RegionBytes bytes =
         new RegionBytes(
@@ -161,7 +171,7 @@ public final class Rebalancer {
   private boolean measureLogsIfDue(MetadataImage image, long delayNanos) {
     long intervalNanos = Math.min(delayNanos / SURVEYS_PER_DELAY, MAX_SURVEY_INTERVAL_NANOS);
     if (image.getFeatureLevel() < FeatureLevel.LEVEL_2
-        || loop.nanoTime() - lastSurveyNanos < intervalNanos) {
+        || (survey.isReady(image) && loop.nanoTime() - lastSurveyNanos < intervalNanos)) {
       return false;
     }
     lastSurveyNanos = loop.nanoTime();

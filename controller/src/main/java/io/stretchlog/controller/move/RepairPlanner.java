@@ -12,21 +12,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Records the moves that the node list calls for: off lost disks and off brokers that are being
- * decommissioned. A node that is merely down is never replaced.
+ * decommissioned. A node that is merely down is never replaced. Cancels the moves that cannot end.
  */
 final class RepairPlanner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RepairPlanner.class);
+
   private final MetadataImage image;
   private final MetadataDelta.Builder delta;
   private final NodeReports reports;
-  private final DiskBudget budget;
+  private final @Nullable DiskBudget budget;
+  private final FailedTargets failedTargets;
   private final Map<String, List<Node>> targetsByRegion = new HashMap<>();
   private @Nullable BrokerLoads loads;
 
+  /** {@code budget} is null until the replicas have been measured, and decommissions then wait. */
   RepairPlanner(
-      MetadataImage image, MetadataDelta.Builder delta, NodeReports reports, DiskBudget budget) {
+      MetadataImage image, MetadataDelta.Builder delta, NodeReports reports, @Nullable DiskBudget budget, FailedTargets failedTargets) {
+    this.failedTargets = failedTargets;
     this.budget = budget;
     this.image = image;
     this.delta = delta;
@@ -62,15 +69,35 @@ final class RepairPlanner {
     if (move != null) {
       // A group has one move at a time, and no swap is admitted while another replica has failed.
       boolean isPreempted = failed != null && !hasFailed(move.source());
-      if (move.phase() != Move.Phase.CANCELLING
-          && (isPreempted || isUnusable(image, move.target()))) {
-        delta.putPartition(partition.withMove(move.withPhase(Move.Phase.CANCELLING)));
+      if (move.phase() == Move.Phase.CANCELLING) {
+        return;
+      }
+      if (isPreempted || isUnusable(image, move.target())) {
+        cancelMove(partition, move);
+      } else if (hasFilledTarget(partition, move)) {
+        LOGGER.warn(
+            "Cancelling the move of {}: the disk of broker {} is full",
+            image.formatName(partition),
+            move.target().nodeId());
+        failedTargets.recordFailure(partition.groupId(), move.target().nodeId());
+        cancelMove(partition, move);
       }
     } else if (failed != null
         || (unusable != null && !MoveChanges.isAwaitingRecoveredVoters(partition, reports))) {
       ReplicaId source = Objects.requireNonNull(failed != null ? failed : unusable);
       replaceReplica(partition, image.getNode(source.nodeId()));
     }
+  }
+
+  private void cancelMove(Partition partition, Move move) {
+    delta.putPartition(partition.withMove(move.withPhase(Move.Phase.CANCELLING)));
+  }
+
+  /** A rebuild on a new disk has no other target. */
+  private boolean hasFilledTarget(Partition partition, Move move) {
+    return reports.isDiskFull(move.target().nodeId())
+        && move.source().nodeId() != move.target().nodeId()
+        && !MoveChanges.isFirstAfterRecovery(partition, move);
   }
 
   /** Returns whether only a move can bring the replica's region back in sync. */
@@ -86,32 +113,44 @@ final class RepairPlanner {
       delta.putPartition(MoveChanges.addMove(partition, node));
       return;
     }
-    List<Node> targets =
-        targetsByRegion.computeIfAbsent(
-            node.region(),
-            region ->
-                image.getActiveBrokers(region).stream()
-                    .filter(broker -> reports.canReceiveReplicas(broker.nodeId()))
-                    .toList());
-    if (loads == null) {
-      loads = new BrokerLoads(image, groupId -> 1);
-    }
-    BrokerLoads current = loads;
-    List<Node> candidates =
-        targets.stream()
-            .filter(target -> current.hasCapacity(target, reports.getMaxHeapBytes(target.nodeId())))
-            .toList();
-    if (!candidates.isEmpty()) {
-      // Without any such broker the move starts anyway, because the estimate is an upper bound.
-      List<Node> withSpace =
-          candidates.stream().filter(target -> budget.hasSpace(partition, target)).toList();
-      Partition moving =
-          MoveChanges.addMove(
-              partition,
-              current.chooseTarget(partition, withSpace.isEmpty() ? candidates : withSpace));
-      current.recordMove(moving);
+    List<Node> targets = listTargets(partition, node.region());
+    if (budget != null && !targets.isEmpty()) {
+      Partition moving = MoveChanges.addMove(partition, getLoads().chooseTarget(partition, targets));
+      getLoads().recordMove(moving);
       budget.recordMove(moving);
       delta.putPartition(moving);
     }
+  }
+
+  /** Returns the brokers that can take the partition's replica in {@code region}. */
+  private List<Node> listTargets(Partition partition, String region) {
+    List<Node> candidates =
+        targetsByRegion
+            .computeIfAbsent(
+                region,
+                _ ->
+                    image.getActiveBrokers(region).stream()
+                        .filter(broker -> reports.canReceiveReplicas(broker.nodeId()))
+                        .toList())
+            .stream()
+            .filter(target ->
+                getLoads().hasCapacity(target, reports.getMaxHeapBytes(target.nodeId()))
+                    && !failedTargets.hasFailed(partition.groupId(), target.nodeId()))
+            .toList();
+    List<Node> withSpace =
+        candidates.stream()
+            .filter(target -> budget != null && budget.hasSpace(partition, target))
+            .toList();
+    // A target with a bucket copies only what has not been uploaded, and evicts when space is low.
+    return withSpace.isEmpty() && image.usesObjectStorage(partition)
+        ? candidates.stream().filter(target -> reports.hasHealthyBucket(target.nodeId())).toList()
+        : withSpace;
+  }
+
+  private BrokerLoads getLoads() {
+    if (loads == null) {
+      loads = new BrokerLoads(image, groupId -> 1);
+    }
+    return loads;
   }
 }

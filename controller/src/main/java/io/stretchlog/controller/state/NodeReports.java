@@ -161,6 +161,13 @@ public final class NodeReports {
             >= BucketState.UNCLAIMED.ordinal();
   }
 
+  public boolean hasHealthyBucket(int nodeId) {
+    Wire.NodeReport report = findReport(nodeId);
+    return report != null
+        && report.getCountersOrDefault(BucketState.COUNTER_NAME, 0)
+            == BucketState.HEALTHY.ordinal();
+  }
+
   /** Returns whether the node may be chosen as the target of a move. */
   public boolean canReceiveReplicas(int nodeId) {
     return isUp(nodeId) && !getStatus(nodeId).isDegraded();
