@@ -120,6 +120,17 @@ class MoveDiskSpaceTest {
         "the target has space", () -> admin.getStatus().collectImpairments().isEmpty(), 30_000);
   }
 
+  @Test
+  void decommissionLeavesATargetThatHasDied() {
+    setSpareBytes(4, 10 * partitionBytes);
+    admin.call("POST", "/v1/brokers/1/decommission", null);
+    cluster.scheduler.runUntil(() -> !cluster.getImage().getMovingGroups().isEmpty(), 5_000);
+
+    cluster.kill(SMALL_BROKER_ID);
+
+    awaitDecommission();
+  }
+
   private void awaitDecommission() {
     cluster.waitUntil(
         "broker 1 is decommissioned",

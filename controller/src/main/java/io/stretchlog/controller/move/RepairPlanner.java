@@ -72,7 +72,7 @@ final class RepairPlanner {
       if (move.phase() == Move.Phase.CANCELLING) {
         return;
       }
-      if (isPreempted || isUnusable(image, move.target())) {
+      if (isPreempted || isUnusable(image, move.target()) || needsOtherTarget(partition, move)) {
         cancelMove(partition, move);
       } else if (hasFilledTarget(partition, move)) {
         LOGGER.warn(
@@ -91,6 +91,16 @@ final class RepairPlanner {
 
   private void cancelMove(Partition partition, Move move) {
     delta.putPartition(partition.withMove(move.withPhase(Move.Phase.CANCELLING)));
+  }
+
+  /** A decommission does not wait for a target that has died outside a permitted restart. */
+  private boolean needsOtherTarget(Partition partition, Move move) {
+    Node target = image.getNode(move.target().nodeId());
+    return image.getNode(move.source().nodeId()).state() != Node.State.ACTIVE
+        && reports.isDead(target)
+        && image.findOpenPermit(target.nodeId()) == null
+        && !MoveChanges.isFirstAfterRecovery(partition, move)
+        && !listTargets(partition, target.region()).isEmpty();
   }
 
   /** A rebuild on a new disk has no other target. */
