@@ -32,7 +32,11 @@ final class RepairPlanner {
 
   /** {@code budget} is null until the replicas have been measured, and decommissions then wait. */
   RepairPlanner(
-      MetadataImage image, MetadataDelta.Builder delta, NodeReports reports, @Nullable DiskBudget budget, FailedTargets failedTargets) {
+      MetadataImage image,
+      MetadataDelta.Builder delta,
+      NodeReports reports,
+      @Nullable DiskBudget budget,
+      FailedTargets failedTargets) {
     this.failedTargets = failedTargets;
     this.budget = budget;
     this.image = image;
@@ -115,7 +119,7 @@ final class RepairPlanner {
     Node node = image.getNode(replica.nodeId());
     return image.isLost(replica)
         || (node.state() != Node.State.ACTIVE
-            && (reports.isDead(node) || reports.isDiskFull(node.nodeId())));
+            && (reports.isDead(node) || reports.getStatus(node.nodeId()).isDegraded()));
   }
 
   private void replaceReplica(Partition partition, Node node) {
@@ -125,7 +129,8 @@ final class RepairPlanner {
     }
     List<Node> targets = listTargets(partition, node.region());
     if (budget != null && !targets.isEmpty()) {
-      Partition moving = MoveChanges.addMove(partition, getLoads().chooseTarget(partition, targets));
+      Partition moving =
+          MoveChanges.addMove(partition, getLoads().chooseTarget(partition, targets));
       getLoads().recordMove(moving);
       budget.recordMove(moving);
       delta.putPartition(moving);

@@ -1,0 +1,51 @@
+package io.stretchlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.admin.PermitRequest;
+import io.stretchlog.metadata.ControllerError;
+import io.stretchlog.metadata.Node;
+import io.stretchlog.metadata.Partition;
+import io.stretchlog.metadata.Permit.State;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No repair waits for something that waits for it. */
+class RepairProgressTest extends GateFixture {
+  @Test
+  void decommissionOfADegradedBrokerPreemptsAnotherRegionsMove() {
+    startCluster(2);
+    Partition partition = cluster.getPartition("orders", 0);
+    int slowId = partition.findReplicaInRegion("a").nodeId();
+    throttleProcess(cluster.getProcess(slowId));
+    cluster.scheduler.runForMillis(10_000);
+    admin.startMove("orders", 0, partition.hasMemberOn(2) ? 5 : 2);
+
+    admin.call("POST", "/v1/brokers/" + slowId + "/decommission", null);
+
+    cluster.waitUntil(
+        "the broker is decommissioned",
+        () -> cluster.getImage().getNode(slowId).state() == Node.State.DECOMMISSIONED,
+        60_000);
+  }
+
+  /** The process keeps its sessions, but never runs for long enough to complete a write. */
+  private void throttleProcess(SimulatedProcess process) {
+    process.node().pause();
+    cluster.scheduler.scheduleMillis(
+        700,
+        () -> {
+          process.node().resume();
+          process.getLoop().scheduleNanos(100_000, () -> throttleProcess(process));
+        });
+  }
+
+  private void replaceDisk(long permitId, int brokerId) {
+    assertThat(admin.confirmPermit(permitId).error()).isEqualTo(ControllerError.NONE);
+    cluster.kill(brokerId);
+    cluster.wipeDisk(brokerId);
+    cluster.start(brokerId);
+  }
+}
