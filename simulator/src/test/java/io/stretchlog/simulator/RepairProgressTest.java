@@ -31,6 +31,28 @@ class RepairProgressTest extends GateFixture {
         60_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void fullDisksAreReplacedWhileProducersRetry(int fullCount) {
+    startCluster(1);
+    List<Integer> fullIds = List.of(2, 1, 3).subList(0, fullCount);
+    load.stop();
+    cluster.scheduler.runForMillis(3_000);
+    fullIds.forEach(
+        brokerId -> cluster.getDisk(brokerId).setFreeBytes(cluster.storageConfig.minFreeBytes() / 2));
+    cluster.scheduler.runForMillis(5_000);
+    load = new SimulatedLoad(cluster, "orders");
+
+    for (int brokerId : fullIds.subList(0, fullCount - 1)) {
+      long permitId = admin.requestPermit(new PermitRequest(brokerId, true, false, "disk"));
+      awaitState(permitId, State.GRANTED);
+      replaceDisk(permitId, brokerId);
+      awaitState(permitId, State.RELEASED);
+    }
+
+    load.awaitWritesToAllPartitions(15_000);
+  }
+
   /** The process keeps its sessions, but never runs for long enough to complete a write. */
   private void throttleProcess(SimulatedProcess process) {
     process.node().pause();

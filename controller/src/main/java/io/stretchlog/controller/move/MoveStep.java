@@ -199,10 +199,15 @@ final class MoveStep {
    */
   private @Nullable Action completeMove(Move move) {
     // An unusable replica may never be in sync, and needs this move to end before
-    // it is replaced. It is excused as long as two voters hold everything.
+    // it is replaced. So does a full one, whose new disk waits for the end of this rebuild. They
+    // are excused as long as two voters hold everything.
+    IntPredicate awaitsRebuild = nodeId -> image.isLost(move.source()) && isDegraded.test(nodeId);
     List<ReplicaId> required =
         view.voters().stream()
-            .filter(voter -> view.isInSync(voter) || !RepairPlanner.isUnusable(image, voter))
+            .filter(voter ->
+                view.isInSync(voter)
+                    || !(RepairPlanner.isUnusable(image, voter)
+                        || awaitsRebuild.test(voter.nodeId())))
             .toList();
     if (!blockers.requireInSync(
         evidence, partition, view, required.size() > 1 ? required : view.voters())) {

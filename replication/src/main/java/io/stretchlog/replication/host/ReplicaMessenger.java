@@ -246,12 +246,16 @@ public final class ReplicaMessenger {
     List<ReplicaId> members = configuration.listMembers();
     for (int i = 0; i < members.size(); i++) {
       if (context.isDiskFull(members.get(i).nodeId())) {
-        return configuration.hasQuorum(voter ->
-            voter.equals(raft.getSelf())
-                || (isPeerConnected(voter.nodeId()) && !context.isDiskFull(voter.nodeId())));
+        return configuration.hasQuorum(voter -> voter.equals(raft.getSelf()) || canAppend(voter));
       }
     }
     return true;
+  }
+
+  /** A lost voter shares its node with the learner on the new disk. */
+  private boolean canAppend(ReplicaId voter) {
+    NodeInfo peer = findConnectedPeer(voter.nodeId());
+    return peer != null && isHostedBy(voter, peer) && !context.isDiskFull(voter.nodeId());
   }
 
   /**
