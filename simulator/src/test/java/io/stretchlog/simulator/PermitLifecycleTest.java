@@ -70,7 +70,8 @@ class PermitLifecycleTest extends GateFixture {
 
     assertKeepsServing(1);
     cluster.start(3);
-    awaitState(permitId, State.STOPPING);
+    cluster.waitUntil("broker 1 stops", () -> !cluster.isRunning(1), 30_000);
+    assertThat(cluster.getImage().findOpenPermit(1).state()).isEqualTo(State.STOPPING);
   }
 
   @Test
@@ -194,14 +195,17 @@ class PermitLifecycleTest extends GateFixture {
     cluster.terminate(1, () -> {});
     admin.revokePermit(permitId);
     assertKeepsServing(1);
-    assertThat(getState(permitId)).isEqualTo(State.WITHDRAWING);
+    long ownPermitId = cluster.getImage().findOpenPermit(1).permitId();
+    assertThat(List.of(permitId, ownPermitId))
+        .map(this::getState)
+        .containsExactly(State.WITHDRAWN, State.WAITING);
 
     cluster.start(3);
     cluster.waitUntil("broker 1 stops", () -> !cluster.isRunning(1), 30_000);
     cluster.scheduler.runForMillis(1_000);
 
-    assertThat(admin.revokePermit(permitId).error()).isEqualTo(ControllerError.CONFLICT);
-    assertThat(getState(permitId)).isEqualTo(State.STOPPING);
+    assertThat(admin.revokePermit(ownPermitId).error()).isEqualTo(ControllerError.CONFLICT);
+    assertThat(getState(ownPermitId)).isEqualTo(State.STOPPING);
   }
 
   @ParameterizedTest

@@ -14,6 +14,30 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** No repair waits for something that waits for it. */
 class RepairProgressTest extends GateFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void signalledBrokerDoesNotBlockTheRepairThatItWaitsFor(boolean isConfirmed) {
+    startCluster(1);
+    load.stop();
+    long permitId = admin.requestPermit(1);
+    awaitState(permitId, State.GRANTED);
+    if (isConfirmed) {
+      assertThat(admin.confirmPermit(permitId).error()).isEqualTo(ControllerError.NONE);
+    }
+    fillDisk(2);
+    cluster.terminate(1, () -> {});
+    if (isConfirmed) {
+      admin.revokePermit(permitId);
+    }
+
+    long repairId = admin.requestPermit(new PermitRequest(2, true, false, "disk"));
+    awaitState(repairId, State.GRANTED);
+
+    assertThat(cluster.isRunning(1)).isTrue();
+    replaceDisk(repairId, 2);
+    cluster.waitUntil("broker 1 stops", () -> !cluster.isRunning(1), 60_000);
+  }
+
   @Test
   void decommissionOfADegradedBrokerPreemptsAnotherRegionsMove() {
     startCluster(2);
@@ -38,8 +62,8 @@ class RepairProgressTest extends GateFixture {
     List<Integer> fullIds = List.of(2, 1, 3).subList(0, fullCount);
     load.stop();
     cluster.scheduler.runForMillis(3_000);
-    fullIds.forEach(
-        brokerId -> cluster.getDisk(brokerId).setFreeBytes(cluster.storageConfig.minFreeBytes() / 2));
+    fullIds.forEach(brokerId ->
+        cluster.getDisk(brokerId).setFreeBytes(cluster.storageConfig.minFreeBytes() / 2));
     cluster.scheduler.runForMillis(5_000);
     load = new SimulatedLoad(cluster, "orders");
 

@@ -2,6 +2,7 @@ package io.stretchlog.controller.gate;
 
 import io.stretchlog.admin.Blocker;
 import io.stretchlog.admin.PermitRequest;
+import io.stretchlog.agent.StopControl;
 import io.stretchlog.controller.state.MetadataWriter;
 import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.controller.state.RequestException;
@@ -140,7 +141,7 @@ public final class PermitCoordinator {
           && permit.incarnation() == process.incarnation()
           && permit.needsLastCheck()) {
         leases.renewLease(permit);
-        // A process that has received SIGTERM never acknowledges a withdrawal.
+        // A process that has received SIGTERM acknowledges a withdrawal only by failing this.
         runLastCheck(Actor.ofNode(process), permit, true, callback);
       } else if (!SignalledStops.needsPermit(image, process)) {
         callback.accept(result);
@@ -212,13 +213,22 @@ public final class PermitCoordinator {
                   delta.putPermit(decideLastCheck(image, permit, evidence));
                 },
                 result -> {
-                  if (result.error() == ControllerError.BLOCKED
-                      && granted.state() == Permit.State.GRANTED
-                      && leases.isLateStopGated(granted)) {
-                    requeueIfBlockedTooLong(granted);
+                  if (result.error() == ControllerError.BLOCKED) {
+                    handleFailedLastCheck(granted);
                   }
                   callback.accept(result);
                 }));
+  }
+
+  /** A permit that cannot be used must not block the repair that it waits for. */
+  private void handleFailedLastCheck(Permit permit) {
+    if (permit.state() == Permit.State.GRANTED && leases.isLateStopGated(permit)) {
+      requeueIfBlockedTooLong(permit);
+    } else if (permit.state() == Permit.State.WITHDRAWING
+        && StopControl.isEveryStopGated(writer.getPendingImage())) {
+      // Only the process itself asks in this state. It will request another permit.
+      changeState(permit, Permit.State.WITHDRAWN);
+    }
   }
 
   private static void requireGrant(Permit permit, boolean overridesWithdrawal) {
