@@ -193,7 +193,7 @@ public final class StatusBuilder {
               node.state(),
               report.getIsServing(),
               report.getIsDraining(),
-              describeImpairment(node.nodeId()),
+              describeImpairment(node),
               node.peerAddress().host() + ":" + node.peerAddress().port(),
               node.isBroker() ? node.clientHost() + ":" + node.clientPort() : "",
               node.diskId(),
@@ -217,9 +217,11 @@ public final class StatusBuilder {
     return counters;
   }
 
-  private @Nullable Impairment describeImpairment(int nodeId) {
-    var status = reports.getStatus(nodeId);
-    return status.isImpaired() && status.reason() != Reason.NO_SESSION
+  private @Nullable Impairment describeImpairment(Node node) {
+    var status = reports.getStatus(node.nodeId());
+    // A node that went silent keeps that status, and nobody expects a removed one to return.
+    boolean isRemoved = node.state() == Node.State.DECOMMISSIONED && !status.isReachable();
+    return status.isImpaired() && status.reason() != Reason.NO_SESSION && !isRemoved
         ? new Impairment(
             status.state().name().toLowerCase(Locale.ROOT),
             status.reason().name().toLowerCase(Locale.ROOT),
