@@ -199,13 +199,28 @@ final class Leadership {
       return;
     }
     if (configuration.isJoint()) {
-      appendConfiguration(
-          new Configuration(configuration.voters(), List.of(), configuration.learners()));
+      leaveJointIfGapFree(configuration);
     } else if (isRemoved()) {
       transferToMostCompleteVoter();
     } else if (!isTermTablePruned
         && replica.log.getTermTableRowCount() > replica.options.maxTermTableRows()) {
       pruneTermTable();
+    }
+  }
+
+  /**
+   * The new voters can have acknowledged the joint configuration on top of snapshots. An outgoing
+   * voter may then have the second copy of earlier entries, and only a member serves backfill.
+   */
+  private void leaveJointIfGapFree(Configuration joint) {
+    Configuration next = new Configuration(joint.voters(), List.of(), joint.learners());
+    List<ReplicaId> gapFreeMembers =
+        listMemberStatuses().stream()
+            .filter(status -> status.gapFreeIndex() >= replica.log.getConfigurationIndex())
+            .map(MemberStatus::replica)
+            .toList();
+    if (next.hasQuorum(gapFreeMembers::contains)) {
+      appendConfiguration(next);
     }
   }
 

@@ -101,6 +101,30 @@ class MembershipTest {
   }
 
   @Test
+  void outgoingVoterStaysUntilTwoNewVotersHoldTheEarlierEntries() {
+    startStep(0, 1, 5);
+    group.settle();
+    List.of(1, 5).forEach(nodeId -> group.cutLink(0, nodeId));
+    group.propose(0);
+    group.settle();
+    group.getReplica(0).checkpoint();
+    assertThat(startStep(0, 1, 5)).isNull();
+    group.settle();
+    List.of(1, 5).forEach(nodeId -> group.connect(0, nodeId));
+    group.advanceTime(10_000);
+
+    RaftNode leader = group.findLeader().node;
+    assertThat(group.getReplica(1).getGapFreeIndex()).isLessThan(leader.getCommitIndex());
+    assertThat(group.getReplica(5).getGapFreeIndex()).isLessThan(leader.getCommitIndex());
+    assertThat(leader.getConfiguration().isJoint()).isTrue();
+
+    group.getReplica(5).backfill();
+    group.settle();
+    assertThat(group.getNode(5).getConfiguration())
+        .isEqualTo(Configuration.ofVoters(group.listIds(0, 1, 5)));
+  }
+
+  @Test
   void removedLeaderHandsOverWithoutTimeout() {
     for (int step = 0; step < 2; step++) {
       assertThat(startStep(3, 1, 2)).isNull();

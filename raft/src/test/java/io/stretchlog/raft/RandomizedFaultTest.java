@@ -214,6 +214,9 @@ class RandomizedFaultTest {
       }
       group.heal();
       group.advanceTime(10_000);
+      // A joint configuration ends only when the new voters have filled their gaps.
+      group.replicas.forEach(SimulatedReplica::backfill);
+      group.advanceTime(10_000);
       SimulatedReplica leader = group.getReplica(group.getLeaderId());
       long index = group.propose(leader.id.nodeId());
       assertThat(index).as("proposal after healing").isPositive();
