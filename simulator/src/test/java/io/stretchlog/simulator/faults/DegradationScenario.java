@@ -38,7 +38,7 @@ final class DegradationScenario implements Scenario {
         return maxLocalWaitMillis;
       }
       return switch (kind) {
-        case SLOW_LOOP, ISOLATE_NODE, POWER_OFF -> MAX_PINNED_WAIT_MILLIS;
+        case ISOLATE_NODE, POWER_OFF -> MAX_PINNED_WAIT_MILLIS;
         case FLAP_PROCESS -> maxLocalWaitMillis + MAX_HANDOVER_DELAY_MILLIS;
         default -> maxLocalWaitMillis;
       };
@@ -48,6 +48,8 @@ final class DegradationScenario implements Scenario {
   /** Local and remote refer to the region of the node that has the fault. */
   enum Bound {
     LOCAL_WRITE,
+    /** Of a producer without idempotence; it is replaced by the wait of a pinned producer. */
+    LOCAL_PINNED_WRITE,
     LOCAL_DELIVERY,
     REMOTE_WRITE,
     REMOTE_DELIVERY,
@@ -134,8 +136,7 @@ final class DegradationScenario implements Scenario {
         checked.workload.addClient(
             createProducer(checked, library, library == Library.JAVA, region));
       }
-      if (region.equals(faultyNode.region)
-          && fault.getMaxLocalWriteMillis(false) != fault.maxLocalWaitMillis()) {
+      if (region.equals(faultyNode.region)) {
         checked.workload.addClient(createProducer(checked, Library.LIBRDKAFKA, true, region));
       }
       checked.workload.addClient(createConsumer(checked, region));
@@ -156,9 +157,13 @@ final class DegradationScenario implements Scenario {
     ProtocolProducer producer =
         new ProtocolProducer(
             checked, createClient(library, region), isIdempotent, MEAN_MESSAGE_INTERVAL_MILLIS);
+    long localWaitMillis =
+        !isIdempotent && failingBounds.contains(Bound.LOCAL_PINNED_WRITE)
+            ? MAX_PINNED_WAIT_MILLIS
+            : fault.getMaxLocalWriteMillis(isIdempotent);
     long maxWaitMillis =
         region.equals(faultyNode.region)
-            ? getLimitMillis(Bound.LOCAL_WRITE, fault.getMaxLocalWriteMillis(isIdempotent))
+            ? getLimitMillis(Bound.LOCAL_WRITE, localWaitMillis)
             : getLimitMillis(Bound.REMOTE_WRITE, MAX_REMOTE_WAIT_MILLIS);
     producer.setAcknowledgementListener(sendMillis -> {
       checkWait(producer, sendMillis, maxWaitMillis);

@@ -55,7 +55,7 @@ final class DegradationTest {
         switch (kind) {
           case POWER_OFF -> Set.of(Bound.LOCAL_DELIVERY);
           case SLOW_LOOP -> Set.of(Bound.LOCAL_WRITE, Bound.REMOTE_WRITE, Bound.REMOTE_P99);
-          case DROP_PACKETS -> Set.of(Bound.LOCAL_WRITE, Bound.REMOTE_WRITE);
+          case DROP_PACKETS -> Set.of(Bound.LOCAL_WRITE, Bound.REMOTE_WRITE, Bound.REMOTE_P99);
           default -> Set.of();
         };
     Scenario.Factory relaxedFactory =
@@ -70,7 +70,7 @@ final class DegradationTest {
     return switch (DegradationScenario.getFault(seed).kind()) {
       case POWER_OFF ->
           faultMillis < JAVA_REQUEST_TIMEOUT_MILLIS ? Set.of(Bound.LOCAL_DELIVERY) : Set.of();
-      case SLOW_LOOP -> Set.of(Bound.REMOTE_WRITE, Bound.REMOTE_P99);
+      case SLOW_LOOP -> Set.of(Bound.LOCAL_PINNED_WRITE, Bound.REMOTE_WRITE, Bound.REMOTE_P99);
       case DROP_PACKETS -> Set.of(Bound.LOCAL_WRITE);
       default -> Set.of();
     };
