@@ -27,6 +27,8 @@ def find_violation(cluster: Cluster) -> str | None:
     time.sleep(5)
     if IS_CONTROL:
         cluster.wait_until_in_sync(90)
+    has_gap = any(broker["gapReplicaCount"] for broker in cluster.get_status()["brokers"])
+    require(has_gap != IS_CONTROL, f"has_gap is {has_gap} before the isolation")
     cluster.run_command("local", "isolate", REGIONS[failing_id])
     time.sleep(12)
     cluster.run_command("local", "heal")

@@ -3,6 +3,7 @@
 Runs in its own mount namespace, with broker 3 on a tmpfs. --control deletes them before it is full.
 """
 
+import os
 import time
 from pathlib import Path
 
@@ -14,8 +15,8 @@ TOPIC = "state"
 RECOVERY_TIMEOUT_S = 60
 
 
-def write_all_keys(cluster: Cluster, value: str) -> None:
-    text = "".join(f"{key}:{value}\n" for key in range(1000))
+def write_all_keys(cluster: Cluster, random_byte_count: int) -> None:
+    text = "".join(f"{key}:{os.urandom(random_byte_count).hex()}\n" for key in range(1000))
     result = cluster.run_kcat("a", "-P", "-t", TOPIC, "-K", ":", "-Z", text=text)
     require(result.returncode == 0, f"kcat failed: {result.stderr}")
 
@@ -37,14 +38,16 @@ def find_violation(cluster: Cluster) -> str | None:
         )
         options = [f"--set={setting}" for setting in settings]
         cluster.run_command("topic", "create", TOPIC, "--partitions", 1, *options)
-        write_all_keys(cluster, "v" * 100_000)
+        write_all_keys(cluster, 100_000)
         if IS_CONTROL:
-            write_all_keys(cluster, "")
+            write_all_keys(cluster, 0)
         cluster.wait_until_in_sync(120)
+        stored_bytes = sum(path.stat().st_size for path in (directory / "segments").iterdir())
+        require(stored_bytes > 64 << 20, f"the values take only {stored_bytes} bytes")
         set_free_bytes(directory, 480 << 20)
         wait_until(lambda: is_disk_full(cluster), 30, "the report of the full disk")
         if not IS_CONTROL:
-            write_all_keys(cluster, "")
+            write_all_keys(cluster, 0)
         cluster.run_command("topic", "alter", TOPIC, "--set", "min.compaction.lag.ms=0")
         time.sleep(RECOVERY_TIMEOUT_S)
         return "broker 3 is still full" if is_disk_full(cluster) else None
