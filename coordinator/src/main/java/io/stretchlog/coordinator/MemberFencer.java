@@ -11,8 +11,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fences the transactional producers of a member that is about to be evicted. Otherwise its
@@ -20,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * write its changelogs.
  */
 final class MemberFencer {
+  /** As a transaction number, it also fences a producer that has been initialized again. */
+  static final long ANY_INSTANCE = Long.MAX_VALUE;
+
   /** Each TxnOffsetCommit rewrites them. A forgotten producer's transaction has to time out. */
   private static final int MAX_EARLIER_PRODUCER_BYTES = 2_048;
 
@@ -70,14 +71,11 @@ final class MemberFencer {
    * @param isPermanent whether a producer without an open transaction is fenced too
    */
   void fenceMembers(
-      List<MemberKey> keys,
-      Function<MemberKey, @Nullable MemberRecord> memberFinder,
-      boolean isPermanent,
-      Consumer<List<String>> evictor) {
+      List<MemberRecord> members, boolean isPermanent, Consumer<List<String>> evictor) {
     List<String> unfencedIds = new ArrayList<>();
-    for (MemberKey key : keys) {
-      MemberRecord member = memberFinder.apply(key);
-      if (member == null || member.getTransactionalId().isEmpty()) {
+    for (MemberRecord member : members) {
+      MemberKey key = MemberKey.of(member);
+      if (member.getTransactionalId().isEmpty()) {
         unfencedIds.add(key.memberId());
       } else if (fencingMembers.add(key)) {
         fenceProducers(

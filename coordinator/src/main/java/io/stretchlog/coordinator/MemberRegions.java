@@ -325,12 +325,27 @@ final class MemberRegions {
     return member != null && isPresent(member) ? member : null;
   }
 
-  private void evictFromGroup(String groupId, List<String> memberIds, String reason) {
+  /** Returns false, and evicts nobody, if one of the members has a writer that is unknown. */
+  private boolean evictFromGroup(String groupId, List<String> memberIds, String reason) {
+    boolean isStreams = storedMembers.isStreamsGroup(groupId);
+    List<MemberRecord> groupMembers = isStreams ? listPresentMembers(groupId) : List.of();
+    List<MemberRecord> candidates = new ArrayList<>();
+    for (String memberId : memberIds) {
+      MemberKey key = new MemberKey(groupId, memberId);
+      MemberRecord member = Objects.requireNonNull(members.get(key));
+      // A member that no stored generation has cannot have tasks.
+      if (isStreams && storedMembers.findClassicMember(key) != null) {
+        String id = new StreamsProducers(storedMembers).findTransactionalId(member, groupMembers);
+        if (id == null) {
+          return false;
+        }
+        member = MemberFencer.addProducer(member, id, MemberFencer.ANY_INSTANCE);
+      }
+      candidates.add(member);
+    }
     fencer.fenceMembers(
-        memberIds.stream().map(memberId -> new MemberKey(groupId, memberId)).toList(),
-        this::findPresentMember,
-        storedMembers.isStreamsGroup(groupId),
-        fencedIds -> evictFencedMembers(groupId, fencedIds, reason));
+        candidates, isStreams, fencedIds -> evictFencedMembers(groupId, fencedIds, reason));
+    return true;
   }
 
   private void evictFencedMembers(String groupId, List<String> memberIds, String reason) {
@@ -365,10 +380,7 @@ final class MemberRegions {
         memberIds.stream()
             .filter(id -> takeoverTest.test(() -> getSubscription(new MemberKey(groupId, id))))
             .toList();
-    if (!evictedIds.isEmpty()) {
-      evictFromGroup(groupId, evictedIds, reason);
-    }
-    return !evictedIds.isEmpty();
+    return !evictedIds.isEmpty() && evictFromGroup(groupId, evictedIds, reason);
   }
 
   /**

@@ -32,6 +32,7 @@ final class ClassicTestMember extends TestMember {
 
   boolean withholdsSync;
   ByteBuffer assignmentUserData;
+  ByteBuffer subscriptionUserData;
   String protocolType = "consumer";
   String protocolName = "range";
 
@@ -45,7 +46,12 @@ final class ClassicTestMember extends TestMember {
   void join() {
     partitions = List.of();
     send(
-        createJoinRequest(groupId, memberId, instanceId, topics, protocolName)
+        createJoinRequest(
+                groupId,
+                memberId,
+                instanceId,
+                new Subscription(topics, subscriptionUserData),
+                protocolName)
             .setProtocolType(protocolType),
         getVersion(ApiKeys.JOIN_GROUP),
         this::handleJoinResponse);
@@ -53,14 +59,15 @@ final class ClassicTestMember extends TestMember {
 
   static JoinGroupRequestData createJoinRequest(
       String groupId, String memberId, String instanceId) {
-    return createJoinRequest(groupId, memberId, instanceId, List.of(GroupCluster.TOPIC), "range");
+    return createJoinRequest(
+        groupId, memberId, instanceId, new Subscription(List.of(GroupCluster.TOPIC)), "range");
   }
 
   private static JoinGroupRequestData createJoinRequest(
       String groupId,
       String memberId,
       String instanceId,
-      List<String> topics,
+      Subscription subscription,
       String protocolName) {
     JoinGroupRequestData request =
         new JoinGroupRequestData()
@@ -75,9 +82,7 @@ final class ClassicTestMember extends TestMember {
         .add(
             new JoinGroupRequestProtocol()
                 .setName(protocolName)
-                .setMetadata(
-                    Utils.toArray(
-                        ConsumerProtocol.serializeSubscription(new Subscription(topics)))));
+                .setMetadata(Utils.toArray(ConsumerProtocol.serializeSubscription(subscription))));
     return request;
   }
 

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.coordinator.TestMember.Protocol;
 import io.stretchlog.coordinator.TestProducer.Version;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.UUID;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
@@ -289,9 +291,41 @@ class TransactionalOffsetsTest {
     assertThat(measureTakeoverMillis(members)).isGreaterThan(42_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void streamsThreadIsFencedWithoutOffsetsOfItsCurrentProducer(boolean hasEarlierOffsets) {
+    List<TestMember> members = startMembers("stream");
+    TestProducer survivor = TestProducer.start(cluster, Version.V2, 0, createStreamsId(0));
+    survivor.sendOffset(members.getFirst(), 10);
+    survivor.commit();
+    if (hasEarlierOffsets) {
+      TestProducer.start(cluster, Version.V2, 2, createStreamsId(1))
+          .sendOffset(members.getLast(), 20);
+    }
+    TestProducer producer = TestProducer.start(cluster, Version.V2, 2, createStreamsId(1));
+
+    assertThat(measureTakeoverMillis(members)).isLessThan(4_000);
+
+    assertThat(producer.copyTo(1).addGroup(GROUP_ID)).isEqualTo(Errors.PRODUCER_FENCED);
+  }
+
+  @Test
+  void streamsThreadWithAnUnknownProducerIsNotEvicted() {
+    List<TestMember> members = startMembers("stream");
+    TestProducer producer = TestProducer.start(cluster, Version.V2, 0, ID);
+    producer.sendOffset(members.getFirst(), 10);
+    producer.commit();
+
+    assertThat(measureTakeoverMillis(members)).isGreaterThan(42_000);
+  }
+
+  private static String createStreamsId(int memberIndex) {
+    return GROUP_ID + "-" + new UUID(7, memberIndex) + "-3";
+  }
+
   @Test
   void evictionDoesNotFenceANewInstanceOfTheProducer() {
-    List<TestMember> members = startMembers("stream");
+    List<TestMember> members = startMembers("range");
     TestProducer.start(cluster, Version.V2, 2, ID).sendOffset(members.getLast(), 10);
     TestProducer successor = TestProducer.start(cluster, Version.V2, 1, ID);
     successor.sendOffset("other", 1);
@@ -375,7 +409,13 @@ class TransactionalOffsetsTest {
         List.of(
             TestMember.start(cluster, Protocol.CLASSIC, 0, GROUP_ID),
             TestMember.start(cluster, Protocol.CLASSIC, 2, GROUP_ID));
-    members.forEach(member -> ((ClassicTestMember) member).protocolName = protocolName);
+    for (int index = 0; index < members.size(); index++) {
+      ClassicTestMember member = (ClassicTestMember) members.get(index);
+      member.protocolName = protocolName;
+      member.connection.clientId = "application-StreamThread-3-consumer";
+      member.subscriptionUserData =
+          ByteBuffer.allocate(24).putInt(11).putInt(11).putLong(7).putLong(index).flip();
+    }
     cluster.awaitBalance(members, 15_000);
     return members;
   }
