@@ -109,6 +109,7 @@ final class GroupGateway {
         .setClientAddress(ByteString.copyFrom(client.getClientAddress().getAddress()))
         .setPrincipalType(client.getPrincipal().getPrincipalType())
         .setPrincipalName(client.getPrincipal().getName())
+        .setBackgroundJoin(RejoinFence.classifyJoin(client))
         .setMaySkipRecordsInRebalance(maySkipRecordsInRebalance(client));
   }
 

@@ -3,6 +3,7 @@ package io.stretchlog.coordinator;
 import io.stretchlog.coordinator.ImpairedRegions.Rank;
 import io.stretchlog.coordinator.proto.MemberRecord;
 import io.stretchlog.coordinator.proto.MemberState;
+import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -48,6 +49,7 @@ final class MemberRegions {
   private static final int DEFAULT_SESSION_TIMEOUT_MILLIS = 45_000;
 
   private final EventLoop loop;
+  private final ClusterClock clock;
   private final GroupCoordinatorShard shard;
   private final ShardWriter writer;
   private final ImpairedRegions regions;
@@ -77,6 +79,7 @@ final class MemberRegions {
 
   MemberRegions(
       EventLoop loop,
+      ClusterClock clock,
       GroupCoordinatorShard shard,
       ShardWriter writer,
       Consumer<CoordinatorResult<?, CoordinatorRecord>> resultWriter,
@@ -91,6 +94,7 @@ final class MemberRegions {
     this.regions = regions;
     this.watches = watches;
     this.loop = loop;
+    this.clock = clock;
     this.shard = shard;
     this.writer = writer;
     this.resultWriter = resultWriter;
@@ -111,11 +115,14 @@ final class MemberRegions {
     String clientRegion = call.getRequest().getClientRegion();
     MemberRecord known = findPresentMember(key);
     MemberKey replaced = known == null ? evictedMembers.findMember(key, clientRegion) : null;
+    MemberRecord.Builder builder =
+        known == null ? createRecord(key, MemberState.MEMBER_STATE_PRESENT) : known.toBuilder();
     if (replaced != null) {
       recordDeparture(groupId, replaced.memberId());
+      RejoinFence.markMember(builder, call.getRequest().getBackgroundJoin(), clock.getTimeMillis());
     }
     MemberRecord record =
-        (known == null ? createRecord(key, MemberState.MEMBER_STATE_PRESENT) : known.toBuilder())
+        builder
             .setRegion(region)
             .setClientRegion(clientRegion.equals(region) ? "" : clientRegion)
             .setMaySkipRecordsInRebalance(call.getRequest().getMaySkipRecordsInRebalance())
@@ -148,6 +155,15 @@ final class MemberRegions {
     if (evictedMembers.findMember(new MemberKey(groupId, ""), clientRegion) != null) {
       throw Errors.UNKNOWN_MEMBER_ID.exception(
           "an evicted member of region " + clientRegion + " has not rejoined");
+    }
+  }
+
+  void recordOffsetFetch(MemberKey key) {
+    MemberRecord known = findPresentMember(key);
+    if (known != null && known.hasRejoin() && !known.getRejoin().getHasFetchedOffsets()) {
+      MemberRecord.Builder next = known.toBuilder();
+      next.getRejoinBuilder().setHasFetchedOffsets(true);
+      putMember(next.build());
     }
   }
 
@@ -320,7 +336,7 @@ final class MemberRegions {
         .toList();
   }
 
-  private @Nullable MemberRecord findPresentMember(MemberKey key) {
+  @Nullable MemberRecord findPresentMember(MemberKey key) {
     MemberRecord member = members.get(key);
     return member != null && isPresent(member) ? member : null;
   }

@@ -69,6 +69,7 @@ final class OffsetFetchHandler implements RequestHandler {
         groups.add(
             new OffsetFetchRequestGroup()
                 .setGroupId(groupId)
+                .setMemberId(repeats.getFirst().memberId())
                 .setTopics(
                     repeats.stream().anyMatch(OffsetFetchRequest::requestAllOffsets)
                         ? null

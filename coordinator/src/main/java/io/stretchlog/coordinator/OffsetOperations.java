@@ -78,6 +78,13 @@ final class OffsetOperations {
       return;
     }
     List<Long> committedOffsets = listCommittedOffsets(runtime, request);
+    List<Integer> rewindIndexes = listRewindIndexes(request, committedOffsets);
+    if (rewindIndexes.stream()
+        .map(storedOrigins::get)
+        .anyMatch(origin -> origin == null || order.isOfAnotherMember(origin))) {
+      MemberKey key = new MemberKey(request.groupId(), request.memberId());
+      RejoinFence.checkRewind(runtime.getMemberRegions().findPresentMember(key), order.nowMillis());
+    }
     List<Long> replacedOffsets = call.getRequest().getReplacedOffsetsList();
     boolean isConfirmed =
         replacedOffsets.size() == committedOffsets.size()
@@ -85,7 +92,7 @@ final class OffsetOperations {
                 .allMatch(index ->
                     replacedOffsets.get(index).equals(committedOffsets.get(index))
                         || order.isOfAnotherMember(storedOrigins.get(index)));
-    if (isRewind(request, committedOffsets) && !isConfirmed) {
+    if (!rewindIndexes.isEmpty() && !isConfirmed) {
       boolean followsMembers =
           generation < 0
               && storedOrigins.stream()
@@ -112,6 +119,11 @@ final class OffsetOperations {
   static void fetchOffsets(ShardRuntime runtime, ShardCall call, TopicCatalog catalog) {
     OffsetFetchRequestData body = call.decodeBody(new OffsetFetchRequestData());
     OffsetFetchRequestGroup request = body.groups().getFirst();
+    if (request.memberId() != null) {
+      runtime
+          .getMemberRegions()
+          .recordOffsetFetch(new MemberKey(request.groupId(), request.memberId()));
+    }
     // A read needs no fencing, and UNKNOWN_MEMBER_ID would make an evicted consumer's poll throw.
     request.setMemberId(null).setMemberEpoch(-1);
     OffsetFetchResponseGroup response;
@@ -194,16 +206,20 @@ final class OffsetOperations {
         .toList();
   }
 
-  private static boolean isRewind(OffsetCommitRequestData commit, List<Long> committedOffsets) {
-    Iterator<Long> committed = committedOffsets.iterator();
+  /** Returns the indexes of the {@code committedOffsets} that {@code commit} lowers. */
+  private static List<Integer> listRewindIndexes(
+      OffsetCommitRequestData commit, List<Long> committedOffsets) {
+    List<Integer> indexes = new ArrayList<>();
+    int index = 0;
     for (OffsetCommitRequestTopic topic : commit.topics()) {
       for (OffsetCommitRequestPartition partition : topic.partitions()) {
-        if (partition.committedOffset() < committed.next()) {
-          return true;
+        if (partition.committedOffset() < committedOffsets.get(index)) {
+          indexes.add(index);
         }
+        index++;
       }
     }
-    return false;
+    return indexes;
   }
 
   private static OffsetFetchResponseGroup readOffsets(

@@ -110,6 +110,7 @@ final class ShardRuntime {
     memberRegions =
         new MemberRegions(
             loop,
+            clock,
             shard,
             writer,
             this::write,

@@ -57,11 +57,12 @@ final class TransactionalOffsets {
       call.respondWithStatus(ShardStatus.SHARD_STATUS_CONNECTION_SUPERSEDED);
       return;
     }
+    MemberRegions members = runtime.getMemberRegions();
+    MemberKey key = new MemberKey(request.groupId(), request.memberId());
     if (request.memberId().isEmpty()) {
-      runtime
-          .getMemberRegions()
-          .admitAnonymousProducer(request.groupId(), forwarded.getClientRegion());
+      members.admitAnonymousProducer(request.groupId(), forwarded.getClientRegion());
     }
+    RejoinFence.checkTransaction(members.findPresentMember(key), runtime.getTimeMillis());
     List<OffsetsRecord> records =
         createPendingRecords(
             runtime.getPendingOffsets(),
@@ -80,12 +81,7 @@ final class TransactionalOffsets {
                 .build()));
     runtime.checkOffsetGrowth(records);
     runtime.writeSerialized(records);
-    runtime
-        .getMemberRegions()
-        .recordTransaction(
-            new MemberKey(request.groupId(), request.memberId()),
-            request.transactionalId(),
-            transaction.number());
+    members.recordTransaction(key, request.transactionalId(), transaction.number());
     runtime.runAfterCommit(() -> call.respondWithStatus(ShardStatus.SHARD_STATUS_OK));
   }
 

@@ -1,0 +1,70 @@
+package io.stretchlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.coordinator.TestMember.Protocol;
+import io.stretchlog.coordinator.TestProducer.Version;
+import java.util.List;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A member of region c rejoins after its successor has committed offset 50 of partition 0. */
+class RejoinFenceTest {
+  private static final String GROUP_ID = GroupCluster.createGroupId(0);
+
+  private final GroupCluster cluster = new GroupCluster(1);
+
+  @ParameterizedTest
+  @CsvSource({
+    "CONSUMER, apache-kafka-java, 0, UNKNOWN_MEMBER_ID",
+    "CLASSIC, '', 0, POLICY_VIOLATION",
+    "CLASSIC, '', 300000, NONE",
+    "CLASSIC, apache-kafka-java, 0, NONE"
+  })
+  void memberThatRejoinsInTheBackgroundCannotLowerItsSuccessorsOffset(
+      Protocol protocol, String softwareName, int delayMillis, Errors expectedError) {
+    TestMember member = evictAndRejoin(protocol, softwareName);
+    cluster.scheduler.runForMillis(delayMillis);
+
+    assertThat(commitOffset(member, 40)).isEqualTo(expectedError);
+
+    assertThat(commitOffset(member, 60)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void javaMemberCommitsNoTransactionUntilItHasFetchedItsOffsets() {
+    TestMember member = evictAndRejoin(Protocol.CONSUMER, "apache-kafka-java");
+    TestProducer producer = TestProducer.start(cluster, Version.V1, 2, "producer");
+    assertThat(producer.addGroup(GROUP_ID)).isEqualTo(Errors.NONE);
+
+    assertThat(producer.commitOffset(TestProducer.createRequest(member), 60))
+        .isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+
+    var fetch = new OffsetFetchRequestGroup().setGroupId(GROUP_ID).setMemberId(member.memberId);
+    member.connection.await(member.connection.sendFetch(fetch.setTopics(null), 9));
+    producer.sendOffset(member, 60);
+  }
+
+  private TestMember evictAndRejoin(Protocol protocol, String softwareName) {
+    TestMember successor = TestMember.start(cluster, protocol, 0, GROUP_ID);
+    TestMember member = TestMember.start(cluster, protocol, 2, GROUP_ID);
+    member.reconnectAs(softwareName, "4.4.0");
+    cluster.awaitBalance(List.of(successor, member), 15_000);
+    cluster.network.isolateRegion("c");
+    cluster.awaitBalance(List.of(successor), 10_000);
+    assertThat(commitOffset(successor, 50)).isEqualTo(Errors.NONE);
+    cluster.network.heal();
+    cluster.awaitBalance(List.of(successor, member), 30_000);
+    cluster.scheduler.runForMillis(10_000);
+    return member;
+  }
+
+  /** On the member's own connection, the commit would fail its waiting heartbeat. */
+  private Errors commitOffset(TestMember member, long offset) {
+    TestConnection connection = cluster.connect(0);
+    return connection.await(connection.sendCommit(member, offset));
+  }
+}
