@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 
@@ -41,6 +43,21 @@ record GroupMember(
           new GroupMember(member.memberId(), member.clientId(), member.clientHost(), assignment));
     }
     return members;
+  }
+
+  /** Returns whether each existing partition of this member has a committed offset. */
+  boolean hasCommittedOffsets(GroupCoordinatorShard shard, String groupId, TopicCatalog catalog) {
+    return assignment.stream()
+        .filter(partition -> catalog.findTopic(partition.topic()) != null)
+        .allMatch(partition -> {
+          var topic =
+              new OffsetFetchRequestTopics()
+                  .setName(partition.topic())
+                  .setPartitionIndexes(List.of(partition.partition()));
+          var request = new OffsetFetchRequestGroup().setGroupId(groupId).setTopics(List.of(topic));
+          var offsets = shard.fetchOffsets(request, ShardRuntime.LATEST_STATE).topics().getFirst();
+          return offsets.partitions().getFirst().committedOffset() >= 0;
+        });
   }
 
   /** The bytes come from the group's leader, and are empty during a rebalance. */

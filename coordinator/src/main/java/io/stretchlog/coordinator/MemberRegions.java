@@ -3,6 +3,7 @@ package io.stretchlog.coordinator;
 import io.stretchlog.coordinator.ImpairedRegions.Rank;
 import io.stretchlog.coordinator.proto.MemberRecord;
 import io.stretchlog.coordinator.proto.MemberState;
+import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
@@ -75,6 +76,7 @@ final class MemberRegions {
   /** The last join of each present classic member, which is stored only when a rebalance ends. */
   private final Map<MemberKey, Supplier<TopicSubscription>> joinedSubscriptions = new HashMap<>();
 
+  private TopicCatalog catalog = new TopicCatalog(MetadataImage.EMPTY);
   private int evictedCount;
 
   MemberRegions(
@@ -105,6 +107,10 @@ final class MemberRegions {
     findMembers(member -> !isPresent(member))
         .forEach((groupId, memberIds) ->
             removeFromGroup(groupId, memberIds, "departed under an earlier coordinator"));
+  }
+
+  void setCatalog(TopicCatalog catalog) {
+    this.catalog = catalog;
   }
 
   /** Records the regions of a valid member's request. */
@@ -305,14 +311,17 @@ final class MemberRegions {
    * Returns whether members may be removed before their session timeout. An evicted instance of
    * Kafka Streams still writes its changelogs, over those of its successor, unless it can be
    * fenced: see journal/bugs/streams-counts-regress.md. An evicted Connect worker keeps running its
-   * tasks: see journal/bugs/isolated-connect-worker-keeps-task.md.
+   * tasks: see journal/bugs/isolated-connect-worker-keeps-task.md. A partition without a committed
+   * offset would restart at its end: see journal/bugs/eviction-skips-uncommitted-partition.md.
    */
   private boolean isEvictionSafe(String groupId) {
     return (!storedMembers.isStreamsGroup(groupId) || commitsOnlyInTransactions(groupId))
         && !storedMembers.isConnectGroup(groupId)
         && listPresentMembers(groupId).stream()
-            .noneMatch(member ->
-                member.getMaySkipRecordsInRebalance() || member.getHasAnonymousProducer());
+            .noneMatch(
+                member -> member.getMaySkipRecordsInRebalance() || member.getHasAnonymousProducer())
+        && GroupMember.listMembers(shard, groupId).stream()
+            .allMatch(member -> member.hasCommittedOffsets(shard, groupId, catalog));
   }
 
   private boolean commitsOnlyInTransactions(String groupId) {

@@ -136,6 +136,7 @@ final class ShardRuntime {
       storedMembers.applyRecords(List.of(decoded));
     }
     shard.onLoaded(catalog);
+    memberRegions.setCatalog(catalog);
     memberRegions.load(leadership.state().getMembers());
   }
 
@@ -320,6 +321,7 @@ final class ShardRuntime {
 
   void updateTopics(TopicCatalog.Delta delta, TopicCatalog catalog) {
     shard.onMetadataUpdate(delta, catalog);
+    memberRegions.setCatalog(catalog);
     deleteOffsets(delta.listDeletedTopics());
   }
 

@@ -15,6 +15,7 @@ import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +30,11 @@ class EvictionTest {
   private static final String GROUP_ID = GroupCluster.createGroupId(0);
 
   private final GroupCluster cluster = new GroupCluster(1);
+
+  @BeforeEach
+  void commitInitialOffsets() {
+    cluster.commitInitialOffsets(GROUP_ID);
+  }
 
   @ParameterizedTest
   @EnumSource(names = {"CLASSIC", "CONSUMER"})
@@ -179,6 +185,21 @@ class EvictionTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"CLASSIC", "CONSUMER"})
+  void groupWithAnUncommittedPartitionWaitsForTheSessionTimeout(Protocol protocol) {
+    String groupId = GroupCluster.createGroupId(1);
+    cluster.connect(0).commit(groupId, 0);
+    List<TestMember> members = cluster.startMembers(protocol, groupId, 0, 2);
+
+    cluster.network.isolateRegion("c");
+
+    assertThat(
+            cluster.scheduler.runUntil(
+                () -> members.getFirst().partitions.size() == GroupCluster.PARTITION_COUNT, 50_000))
+        .isGreaterThan(42_000);
+  }
+
+  @ParameterizedTest
   @CsvSource({"consumer, stream", "connect, sessioned"})
   void streamsOrConnectMemberKeepsItsTasksUntilItsSessionTimeout(
       String protocolType, String protocolName) {
@@ -217,6 +238,7 @@ class EvictionTest {
       long minMillis,
       long maxMillis) {
     String groupId = GroupCluster.createGroupId(shardIndex);
+    cluster.commitInitialOffsets(groupId);
     TestMember survivor = TestMember.start(cluster, Protocol.CLASSIC, 0, groupId);
     List<TestMember> members =
         List.of(survivor, TestMember.start(cluster, Protocol.CLASSIC, 2, groupId));

@@ -158,6 +158,15 @@ final class GroupCluster {
     return members;
   }
 
+  /** Commits offset 0 of every partition, without which no member of the group is evicted. */
+  void commitInitialOffsets(String groupId) {
+    TestConnection connection = connect(0);
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      connection.partitionIndex = index;
+      connection.commit(groupId, 0);
+    }
+  }
+
   /** Fails unless the members share all partitions within {@code timeoutMillis}. */
   void awaitBalance(List<TestMember> members, long timeoutMillis) {
     scheduler.runUntil(() -> TestMember.isBalanced(members, PARTITION_COUNT), timeoutMillis);

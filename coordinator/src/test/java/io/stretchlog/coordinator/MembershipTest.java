@@ -15,6 +15,7 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -28,6 +29,11 @@ class MembershipTest {
   private static final String GROUP_ID = GroupCluster.createGroupId(0);
 
   private final GroupCluster cluster = new GroupCluster(1);
+
+  @BeforeEach
+  void commitInitialOffsets() {
+    cluster.commitInitialOffsets(GROUP_ID);
+  }
 
   static Stream<Object[]> listOutages() {
     return Stream.of(Protocol.values())

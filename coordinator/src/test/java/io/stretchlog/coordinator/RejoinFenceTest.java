@@ -7,6 +7,7 @@ import io.stretchlog.coordinator.TestProducer.Version;
 import java.util.List;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +17,11 @@ class RejoinFenceTest {
   private static final String GROUP_ID = GroupCluster.createGroupId(0);
 
   private final GroupCluster cluster = new GroupCluster(1);
+
+  @BeforeEach
+  void commitInitialOffsets() {
+    cluster.commitInitialOffsets(GROUP_ID);
+  }
 
   @ParameterizedTest
   @CsvSource({

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -25,6 +26,11 @@ class TakeoverTest {
   private static final String GROUP_ID = GroupCluster.createGroupId(0);
 
   private final GroupCluster cluster = new GroupCluster(1);
+
+  @BeforeEach
+  void commitInitialOffsets() {
+    cluster.commitInitialOffsets(GROUP_ID);
+  }
 
   /** Region a also holds the coordinator. The delay varies the phase of the heartbeats. */
   static Stream<Arguments> listOutages() {

@@ -347,7 +347,7 @@ class TransactionalOffsetsTest {
 
     assertThat(measureTakeoverMillis(members)).isLessThan(4_000);
 
-    assertThat(awaitStableOffset()).isEqualTo(-1);
+    assertThat(awaitStableOffset()).isZero();
     assertThat(producer.copyTo(1).addGroup(GROUP_ID)).isEqualTo(expectedError);
   }
 
@@ -405,6 +405,7 @@ class TransactionalOffsetsTest {
 
   /** Starts a member in region a, and one in region c. */
   private List<TestMember> startMembers(String protocolName) {
+    cluster.commitInitialOffsets(GROUP_ID);
     List<TestMember> members =
         List.of(
             TestMember.start(cluster, Protocol.CLASSIC, 0, GROUP_ID),
