@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.partition.backfill.BackfillConfig;
 import io.stretchlog.partition.proto.PartitionProto.ProducerDescription;
+import io.stretchlog.replication.TestNode;
+import io.stretchlog.transport.Channel;
+import io.stretchlog.transport.Payload;
+import io.stretchlog.transport.Service;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,6 +124,35 @@ class ReadCommittedTest {
 
     assertThat(fixture.consumeCommittedValues(4)).isEqualTo(expected);
     assertThat(fixture.consumeCommittedValues(2)).isEqualTo(expected);
+  }
+
+  @Test
+  void readThatACongestedLinkTurnsIntoATransferIsFiltered() {
+    fixture.start(UNLIMITED).runTransaction(1, "key", "aborted", false);
+    fixture.runTransaction(2, "key", "committed", true);
+    fixture.openTransaction(3, "key", "open");
+    assertThat(fixture.consumeCommittedValues(4)).containsExactly("committed");
+    assertThat(partitions.getServedBytes(1)).isZero();
+    partitions.cluster.network.setBytesPerSecond("a", "a", 50 << 20);
+    partitions.cluster.getNode(4).transport().registerHandler(Service.METADATA, (_, _, _) -> {});
+    TestNode replica = partitions.cluster.getNode(1);
+    replica
+        .loop()
+        .execute(() -> {
+          while (replica.transport().isWritable(4, Channel.LIVE)) {
+            replica
+                .transport()
+                .send(4, Channel.LIVE, Service.METADATA, Payload.of(new byte[4 << 20]));
+          }
+        });
+
+    ReadResult result = fixture.readCommitted(4, 0, 1_000);
+
+    assertThat(partitions.getServedBytes(1)).isPositive();
+    assertThat(TestBatches.decodeRecords(result))
+        .map(record -> record.value())
+        .contains("committed")
+        .doesNotContain("aborted", "open");
   }
 
   @Test
