@@ -275,16 +275,17 @@ public final class MigrationVerifier {
                     partition,
                     new AbortedRecordFinder(originals, uncommitted, copies, MAX_KEY_COUNT));
         if (!hasAbortedRecord) {
-          findForeignRecord(partition, comparison);
+          findForeignRecord(partition, comparison, targetEnd);
         }
-      } else if (difference.startsWith(RecordComparison.MISSING_TOMBSTONE)) {
-        findings.addFinding(
-            BLOCKER,
-            "partition",
-            partition + " lacks " + difference,
-            "Stretchlog has a key that Kafka does not have: copy the topic again or, if Kafka has"
-                + " deleted its oldest records, do the same in Stretchlog with"
-                + " kafka-delete-records");
+      } else if (comparison.getExtraKeyOffset() != null) {
+        if (!reportLeadingRecords(
+            partition, comparison, comparison.getExtraKeyOffset(), targetEnd)) {
+          findings.addFinding(
+              BLOCKER,
+              "partition",
+              partition + " lacks " + difference,
+              "Stretchlog has a key that Kafka does not have: copy the topic again");
+        }
       } else if (targetStarts.getOrDefault(partition, 0L) > 0 && hasSizeLimit(partition)) {
         findings.addFinding(
             BLOCKER,
@@ -334,18 +335,37 @@ public final class MigrationVerifier {
     return offset != null;
   }
 
-  private void findForeignRecord(TopicPartition partition, RecordComparison comparison) {
+  private void findForeignRecord(
+      TopicPartition partition, RecordComparison comparison, long targetEnd) {
     Long offset = comparison.findForeignOffset();
-    if (offset != null) {
+    if (offset != null && !reportLeadingRecords(partition, comparison, offset, targetEnd)) {
       findings.addFinding(
           BLOCKER,
           "partition",
           partition + " at offset " + offset,
           "Stretchlog has a record that Kafka does not have, and that groups could skip: if a"
-              + " producer has moved too early, save its records and copy the topic again; if Kafka"
-              + " has deleted its oldest records, do the same in Stretchlog with"
-              + " kafka-delete-records");
+              + " producer has moved too early, save its records, and copy the topic again");
     }
+  }
+
+  /**
+   * Returns whether {@code extraOffset} precedes all of Kafka's records, which has deleted some.
+   */
+  private boolean reportLeadingRecords(
+      TopicPartition partition, RecordComparison comparison, long extraOffset, long targetEnd) {
+    long endOffset = Math.min(comparison.findCopyOfFirstOriginal(), targetEnd);
+    if (extraOffset >= endOffset
+        || source.consumer().beginningOffsets(List.of(partition)).getOrDefault(partition, 0L)
+            == 0) {
+      return false;
+    }
+    findings.addFinding(
+        BLOCKER,
+        "partition",
+        partition + " before offset " + endOffset,
+        "Stretchlog starts with records that Kafka does not have: if Kafka has deleted them, run"
+            + " kafka-delete-records in Stretchlog with this offset");
+    return true;
   }
 
   /** Neither MirrorMaker nor the comparison reads past the start of an open transaction. */

@@ -22,9 +22,6 @@ final class RecordComparison {
   /** The translation of an offset that no compared record follows. */
   static final long NO_LIMIT = Long.MAX_VALUE;
 
-  /** Starts the description of a key that only the copy has. */
-  static final String MISSING_TOMBSTONE = "the tombstone for Stretchlog's offset ";
-
   /**
    * What the topic's settings allow to be missing from either cluster. {@code retention.bytes}
    * allows nothing, because the same records have another size in the copy.
@@ -77,6 +74,8 @@ final class RecordComparison {
   /** From here on, no record of the copy can be one that Kafka has compacted. */
   private long contiguousCopyOffset = NO_LIMIT;
 
+  private @Nullable Long extraKeyOffset;
+
   /**
    * Reads nothing yet.
    *
@@ -117,6 +116,29 @@ final class RecordComparison {
         : new ForeignRecordFinder(
                 originals, copies, this::needsOriginal, firstRetainedCopyOffset, maxKeyCount)
             .findCopyOffset();
+  }
+
+  /** Returns the copy's offset if the difference is a key that only the copy has, or null. */
+  @Nullable Long getExtraKeyOffset() {
+    return extraKeyOffset;
+  }
+
+  /**
+   * Returns the copy's offset of Kafka's first record: {@link #NO_LIMIT} if Kafka has none, and 0
+   * if the copy lacks it.
+   */
+  long findCopyOfFirstOriginal() {
+    var iterator = originals.iterator();
+    if (!iterator.hasNext()) {
+      return NO_LIMIT;
+    }
+    Fingerprint first = computeFingerprint(iterator.next());
+    for (var copy : copies) {
+      if (first.matchesCopy(computeFingerprint(copy))) {
+        return copy.offset();
+      }
+    }
+    return 0;
   }
 
   private boolean needsOriginal(ConsumerRecord<byte[], byte[]> copy) {
@@ -294,8 +316,9 @@ final class RecordComparison {
         : null;
   }
 
-  private static String describeMissingTombstone(long copyOffset) {
-    return MISSING_TOMBSTONE + copyOffset;
+  private String describeMissingTombstone(long copyOffset) {
+    extraKeyOffset = copyOffset;
+    return "the tombstone for Stretchlog's offset " + copyOffset;
   }
 
   /** For a key of another pass, returns an object that is not stored. */

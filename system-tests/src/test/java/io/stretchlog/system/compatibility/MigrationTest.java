@@ -317,6 +317,7 @@ class MigrationTest {
       verifyDetectionOfOutdatedOffsetBeforeMarker(target);
       verifyDetectionOfDeletedKey();
       verifyDetectionOfForeignRecord();
+      verifyRemedyForRecordsThatKafkaHasDeleted(target);
       verifyDetectionOfDroppedRecord();
       verifyDetectionOfMissingPrefix(target);
       verifyDetectionOfUncommittedRecord(target);
@@ -533,6 +534,20 @@ class MigrationTest {
     createTopicWithKeys(targetAddress, "rehearsal", settings, "test");
     assertThat(runVerification(1, "rehearsal"))
         .contains("that Kafka does not have", "rehearsal-0 at offset 0\n", "Blockers: 1,");
+  }
+
+  private static void verifyRemedyForRecordsThatKafkaHasDeleted(Admin target) throws Exception {
+    var partition = new TopicPartition("trimmed", 0);
+    var settings = Map.of("retention.ms", "-1");
+    createTopicWithKeys(sourceAddress, partition.topic(), settings, "a", "b", "c", "d");
+    createTopicWithKeys(targetAddress, partition.topic(), settings, "b", "c", "d");
+    try (Admin source = Admin.create(createSettings(sourceAddress, "root"))) {
+      source.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(3))).all().get();
+    }
+    assertThat(runVerification(1, partition.topic()))
+        .contains("kafka-delete-records", "trimmed-0 before offset 2\n", "Blockers: 1,");
+    target.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(2))).all().get();
+    await().atMost(TIMEOUT).untilAsserted(() -> runVerification(0, partition.topic()));
   }
 
   private static void createTopicWithKeys(
