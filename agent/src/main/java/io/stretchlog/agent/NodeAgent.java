@@ -178,7 +178,8 @@ public final class NodeAgent {
       onSent.run();
       return;
     }
-    stopResponders.forEach(responder -> responder.accept(Wire.AgentResponse.getDefaultInstance()));
+    stopResponders.forEach(
+        responder -> responder.accept(Wire.AgentResponse.newBuilder().setHasStopped(true).build()));
     loop.scheduleMillis(CLUSTER_STOP_DELAY_MILLIS, onSent);
   }
 

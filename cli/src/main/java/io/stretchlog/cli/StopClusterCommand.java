@@ -38,13 +38,19 @@ final class StopClusterCommand extends AdminCommand {
       AdminClient controller = admin.callWithoutLeader(client -> client);
       ClusterStopInfo stop = controller.stopCluster();
       awaitExit(controller);
-      output.print(
-          stop, () -> output.printLine("Nodes " + stop.stoppingNodeIds() + " have stopped."));
+      boolean isConfirmed = stop.isConfirmed() || cluster.isLocalCluster();
+      String state = stop.isConfirmed() ? "have stopped." : "are stopping.";
+      output.print(stop, () -> output.printLine("Nodes " + stop.stoppingNodeIds() + " " + state));
       if (!stop.unreachableNodeIds().isEmpty()) {
         throw new CommandException(
             "nodes "
                 + stop.unreachableNodeIds()
                 + " did not answer, or have not ended in time. If they run, send them SIGUSR1");
+      }
+      if (!isConfirmed) {
+        throw new CommandException(
+            "releases before 0.3.1 do not confirm their end. Before you copy a data directory,"
+                + " check on every machine that its node has exited");
       }
     }
     if (!Processes.awaitExit(localProcesses, EXIT_TIMEOUT)) {

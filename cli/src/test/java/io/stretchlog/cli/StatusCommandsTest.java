@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.stretchlog.admin.ClusterStopInfo;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -60,6 +61,19 @@ class StatusCommandsTest {
         .assertFailure(1, "may have been finalized");
     assertThat(run("upgrade", "status", "--controller", url).assertSuccess().err())
         .contains("cannot reach a leader");
+  }
+
+  @Test
+  void clusterStopIsNotConfirmedByAnEarlierRelease() throws IOException {
+    String url = startController(List.of(formatStatus(false, "ACTIVE", "{}")));
+    server.createContext(
+        ClusterStopInfo.PATH,
+        exchange ->
+            sendResponse(exchange, 200, "{\"stoppingNodeIds\": [1], \"unreachableNodeIds\": []}"));
+    server.createContext("/v1/leader", HttpExchange::close);
+
+    run("stop-cluster", "--accept-outage", "--controller", url)
+        .assertFailure(1, "do not confirm their end");
   }
 
   @Test

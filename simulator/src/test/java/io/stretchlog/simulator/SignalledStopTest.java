@@ -176,7 +176,7 @@ class SignalledStopTest extends GateFixture {
     assertThat(controls).noneMatch(StopControl::isClusterStopRequested);
 
     assertThat(admin.call("POST", ClusterStopInfo.PATH, null).parse(ClusterStopInfo.class))
-        .isEqualTo(new ClusterStopInfo(nodeIds, List.of(1002, 1003)));
+        .isEqualTo(new ClusterStopInfo(nodeIds, List.of(1002, 1003), true));
     assertThat(List.of(1, 2, 3)).noneMatch(cluster::isRunning);
     cluster.scheduler.runForMillis(1_000);
     assertThat(controls).allMatch(StopControl::isClusterStopRequested);
@@ -194,7 +194,7 @@ class SignalledStopTest extends GateFixture {
         });
 
     assertThat(admin.call("POST", ClusterStopInfo.PATH, null).parse(ClusterStopInfo.class))
-        .isEqualTo(new ClusterStopInfo(List.of(1, 2, 1001, 1002, 1003), List.of(3)));
+        .isEqualTo(new ClusterStopInfo(List.of(1, 2, 1001, 1002, 1003), List.of(3), true));
     awaitExit(1001, 10_000);
   }
 
@@ -204,7 +204,7 @@ class SignalledStopTest extends GateFixture {
     cluster.scheduler.scheduleMillis(300, () -> cluster.getProcess(3).node().pause());
 
     assertThat(admin.call("POST", ClusterStopInfo.PATH, null).parse(ClusterStopInfo.class))
-        .isEqualTo(new ClusterStopInfo(List.of(1, 2, 1001, 1002, 1003), List.of(3)));
+        .isEqualTo(new ClusterStopInfo(List.of(1, 2, 1001, 1002, 1003), List.of(3), true));
   }
 
   @ParameterizedTest

@@ -48,6 +48,7 @@ public final class ClusterStop {
   private final SortedSet<Integer> unreachableNodeIds = new TreeSet<>();
   private final Set<Integer> calledNodeIds = new HashSet<>();
   private int outstandingCount;
+  private boolean isConfirmed = true;
 
   public ClusterStop(
       EventLoop loop,
@@ -114,7 +115,10 @@ public final class ClusterStop {
         nodeId,
         Wire.AgentRequest.newBuilder().setAwaitsStop(true).build(),
         Math.max(1, TimeUnit.NANOSECONDS.toMillis(exitDeadlineNanos - loop.nanoTime())),
-        _ -> awaitSessionEnd(nodeId),
+        response -> {
+          isConfirmed &= response.getHasStopped();
+          awaitSessionEnd(nodeId);
+        },
         _ -> retryUntilDeadline(nodeId, () -> awaitConfirmation(nodeId)));
   }
 
@@ -146,6 +150,7 @@ public final class ClusterStop {
 
   private void sendResponse() {
     call.respond(
-        new ClusterStopInfo(List.copyOf(stoppingNodeIds), List.copyOf(unreachableNodeIds)));
+        new ClusterStopInfo(
+            List.copyOf(stoppingNodeIds), List.copyOf(unreachableNodeIds), isConfirmed));
   }
 }
