@@ -13,8 +13,8 @@ final class RequestScheduler {
 
   private final EventLoop loop;
   private final Runnable resetTask = this::resetInlineTime;
-  private final Runnable deferredTask = this::runOldestTask;
   private final ArrayDeque<Runnable> waitingTasks = new ArrayDeque<>();
+  private boolean isSliceScheduled;
   private boolean hasRunInline;
   private long inlineStartNanos;
 
@@ -29,8 +29,8 @@ final class RequestScheduler {
       return;
     }
     waitingTasks.add(task);
-    if (waitingTasks.size() == 1) {
-      loop.execute(deferredTask);
+    if (!isSliceScheduled) {
+      scheduleSlice();
     }
   }
 
@@ -49,13 +49,21 @@ final class RequestScheduler {
   }
 
   /**
-   * Only one is in the loop's queue at a time, so that timers and disk completions pass the rest.
+   * A timer rather than a task, so that sockets, timers and other tasks pass between the slices.
    */
-  private void runOldestTask() {
-    Runnable task = waitingTasks.remove();
+  private void scheduleSlice() {
+    isSliceScheduled = true;
+    loop.scheduleNanos(1, this::runSlice);
+  }
+
+  private void runSlice() {
+    long startNanos = loop.nanoTime();
+    do {
+      waitingTasks.remove().run();
+    } while (!waitingTasks.isEmpty() && loop.nanoTime() - startNanos < MAX_INLINE_NANOS);
+    isSliceScheduled = false;
     if (!waitingTasks.isEmpty()) {
-      loop.execute(deferredTask);
+      scheduleSlice();
     }
-    task.run();
   }
 }

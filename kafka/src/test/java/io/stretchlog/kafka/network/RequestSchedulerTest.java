@@ -30,7 +30,23 @@ class RequestSchedulerTest {
       loop.execute(() -> events.add("replication"));
     });
     assertThat(result.get(1, TimeUnit.MINUTES))
-        .containsExactly("first", "second", "replication", "third", "fourth");
+        .containsExactly("first", "replication", "second", "third", "fourth");
+  }
+
+  @Test
+  void timerPassesABurstOfSlowRequests() throws Exception {
+    loop.execute(() -> {
+      scheduler.runTask(() -> runSlowRequest("first"));
+      scheduler.runTask(() -> {
+        loop.scheduleMillis(1, () -> events.add("probe"));
+        runSlowRequest("second");
+      });
+      scheduler.runTask(() -> runSlowRequest("third"));
+      scheduler.runTask(() -> result.complete(List.copyOf(events)));
+    });
+
+    assertThat(result.get(1, TimeUnit.MINUTES))
+        .containsExactly("first", "second", "probe", "third");
   }
 
   private void runSlowRequest(String name) {
