@@ -55,6 +55,11 @@ final class BatchValidator {
     recordErrors.startRequest();
   }
 
+  /** Returns the bytes of records that the request's batches have had so far. */
+  long getDecompressedBytes() {
+    return maxDecompressedBytes - remainingDecompressedBytes;
+  }
+
   /** Returns the invalid records that the last {@link #validateBatch} found. */
   List<BatchIndexAndErrorMessage> getRecordErrors() {
     return recordErrors.toList();

@@ -26,6 +26,7 @@ record ProduceContext(
     SequenceConflicts sequenceConflicts,
     HeldRequests heldRequests,
     ConversionBudget conversions,
+    DecompressionPacer pacer,
     MutableInteger refusedRecordCount,
     ProduceCounters counters) {
   static final int FIRST_TOPIC_ID_VERSION = 13;

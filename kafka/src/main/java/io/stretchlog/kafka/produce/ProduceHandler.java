@@ -90,6 +90,7 @@ public final class ProduceHandler {
             new HeldRequests(
                 tuning.get(Settings.KAFKA_REQUEST_BUFFER_BYTES) / 2, limits.heldBytes, conversions),
             conversions,
+            new DecompressionPacer(loop),
             new MutableInteger(),
             counters);
   }

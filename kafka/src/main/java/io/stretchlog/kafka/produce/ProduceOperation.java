@@ -71,6 +71,7 @@ final class ProduceOperation {
     context.counters().pendingRequestCount.add(1);
     context.validator().startRequest(body.transactionalId() != null);
     context.redirector().registerProducer(request.getConnection(), body.acks() != 0);
+    long wireBytes = 0;
     boolean usesTopicIds = request.getVersion() >= ProduceContext.FIRST_TOPIC_ID_VERSION;
     for (TopicProduceData topic : body.data().topicData()) {
       String name = usesTopicIds ? null : topic.name();
@@ -88,6 +89,7 @@ final class ProduceOperation {
         PartitionProduceResponse result =
             new PartitionProduceResponse().setIndex(partition.index());
         results.add(result);
+        wireBytes += getBytes(partition).length;
         Errors error = checkRequest(route, name, partition);
         Attempt attempt =
             failedSequences.startAttempt(topicKey, partition.index(), getBytes(partition));
@@ -102,6 +104,13 @@ final class ProduceOperation {
       }
     }
     raiseThrottleTime(context.quota().recordBytes(request, sizeBytes));
+    context
+        .pacer()
+        .recordRequest(
+            request.getConnection(),
+            wireBytes,
+            context.validator().getDecompressedBytes(),
+            startNanos);
     finishPart();
   }
 
