@@ -21,6 +21,8 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.DescribeUserScramCredentialsResponseData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.ElectLeadersResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -301,6 +303,18 @@ class RequestCostTest {
           .allMatch(result -> result.errorCode() == expected);
       assertThat(client.<ElectLeadersResponseData>exchange(election, 2).errorCode())
           .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void refusedDescriptionOfAllUsersIsAnswered() throws Exception {
+    try (var broker = new TestBroker();
+        var client = broker.connect()) {
+      broker.runOnLoop(() -> broker.controller.failsRefresh = true);
+      var request = new DescribeUserScramCredentialsRequestData().setUsers(null);
+
+      assertThat(client.<DescribeUserScramCredentialsResponseData>exchange(request, 0).errorCode())
+          .isEqualTo(Errors.REQUEST_TIMED_OUT.code());
     }
   }
 

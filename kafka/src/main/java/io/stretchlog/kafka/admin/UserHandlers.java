@@ -63,7 +63,7 @@ public final class UserHandlers {
     AuthorizedOperations.requireClusterOperation(request, AclOperation.DESCRIBE);
     List<UserName> users = ((DescribeUserScramCredentialsRequest) request.getBody()).data().users();
     Collection<String> names =
-        users == null || users.isEmpty()
+        users.isEmpty()
             ? ScramCredentials.listUserNames(view.getImage())
             : users.stream().map(UserName::name).distinct().toList();
     var response = new DescribeUserScramCredentialsResponseData().setErrorMessage(null);

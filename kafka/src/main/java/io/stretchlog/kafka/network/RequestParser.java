@@ -2,7 +2,9 @@ package io.stretchlog.kafka.network;
 
 import io.stretchlog.kafka.api.ApiRegistry;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -41,6 +43,11 @@ final class RequestParser {
     Reader reader = new Reader(bytes);
     AbstractRequest body =
         AbstractRequest.parseRequest(header.apiKey(), header.apiVersion(), reader).request;
+    if (body.data() instanceof DescribeUserScramCredentialsRequestData data
+        && data.users() == null) {
+      // Both mean all users, but Kafka's class cannot create an error response for null.
+      data.setUsers(List.of());
+    }
     int fieldCount = reader.fieldCount + header.data().unknownTaggedFields().size();
     return new Frame.Request(
         header, body, api, Math.max(chargedBytes, fieldCount * HEAP_BYTES_PER_FIELD), nowNanos);
