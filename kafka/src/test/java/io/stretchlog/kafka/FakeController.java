@@ -56,6 +56,9 @@ final class FakeController implements MetadataSource, ControllerClient {
   /** Runs once, just before the next change of settings arrives. */
   Runnable concurrentChange = () -> {};
 
+  /** The result of a change of settings, which is stored all the same. */
+  volatile ControllerResult settingsConfirmation = ControllerResult.SUCCESS;
+
   volatile ReplicaSyncState syncState;
 
   private final List<Runnable> leaseListeners = new ArrayList<>();
@@ -258,7 +261,7 @@ final class FakeController implements MetadataSource, ControllerClient {
       updates.forEach(delta::putSetting);
       removals.forEach(delta::removeSetting);
     });
-    callback.accept(ControllerResult.SUCCESS);
+    callback.accept(settingsConfirmation);
   }
 
   @Override

@@ -3,18 +3,24 @@ package io.stretchlog.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.kafka.security.ScramCredentials;
+import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.config.ClientSecurityConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialDeletion;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialUpsertion;
+import org.apache.kafka.common.message.AlterUserScramCredentialsResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.security.scram.internals.ScramCredentialUtils;
 import org.apache.kafka.common.security.scram.internals.ScramFormatter;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,5 +96,28 @@ class RevokedCredentialTest {
 
   private long getRequestCount() {
     return broker.callOnLoop(broker.service::getStats).listener().requestCount();
+  }
+
+  @Test
+  void repeatedDeletionFindsNoUserOnlyOnceAllBrokersKnow() throws Exception {
+    logIn(0);
+    var deletion =
+        new ScramCredentialDeletion()
+            .setName("bob")
+            .setMechanism(ScramMechanism.SCRAM_SHA_256.type());
+    var request = new AlterUserScramCredentialsRequestData().setDeletions(List.of(deletion));
+    Supplier<Errors> delete =
+        () ->
+            Errors.forCode(
+                client
+                    .<AlterUserScramCredentialsResponseData>exchange(request, 0)
+                    .results()
+                    .getFirst()
+                    .errorCode());
+
+    broker.controller.settingsConfirmation = new ControllerResult(ControllerError.UNAVAILABLE, "");
+    assertThat(delete.get()).isEqualTo(Errors.REQUEST_TIMED_OUT);
+    broker.controller.settingsConfirmation = ControllerResult.SUCCESS;
+    assertThat(delete.get()).isEqualTo(Errors.RESOURCE_NOT_FOUND);
   }
 }

@@ -35,6 +35,7 @@ import org.apache.kafka.common.message.DescribeUserScramCredentialsResponseData.
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AlterUserScramCredentialsRequest;
+import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.DescribeUserScramCredentialsRequest;
 import org.apache.kafka.common.security.scram.ScramCredential;
 import org.apache.kafka.common.security.scram.internals.ScramCredentialUtils;
@@ -108,17 +109,30 @@ public final class UserHandlers {
     var response = new AlterUserScramCredentialsResponseData();
     ResponseAssembler assembler = ResponseAssembler.createForController(request, response);
     for (String name : names) {
-      var result = new AlterUserScramCredentialsResult().setUser(name);
+      var result = new AlterUserScramCredentialsResult().setUser(name).setErrorMessage(null);
       response.results().add(result);
+      Consumer<ApiError> setError =
+          error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message());
       assembler.addControllerCall(
-          callback ->
+          callback -> {
+            try {
               alterUser(
                   request,
                   name,
                   upsertions.getOrDefault(name, List.of()),
                   deletions.getOrDefault(name, List.of()),
-                  callback),
-          error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
+                  callback);
+            } catch (ResourceNotFoundException e) {
+              // It may repeat a deletion that has timed out. An empty change waits for all brokers.
+              setError.accept(ApiError.fromThrowable(e));
+              controller.updateSettings(Map.of(), List.of(), callback);
+            }
+          },
+          error -> {
+            if (error.isFailure()) {
+              setError.accept(error);
+            }
+          });
     }
     assembler.startParts();
   }
