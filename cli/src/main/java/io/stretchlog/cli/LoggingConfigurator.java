@@ -18,10 +18,14 @@ import org.slf4j.Logger;
  * say. A file named by {@code -Dlogback.configurationFile} replaces this configuration.
  */
 public final class LoggingConfigurator extends ContextAwareBase implements Configurator {
-  /** Control characters in a message are replaced, so that users' text cannot forge a line. */
+  /**
+   * Control characters are replaced, so that users' text cannot forge a line. In a stack trace, a
+   * line can start only with a tab or a cause.
+   */
   private static final String TEXT_PATTERN =
       "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level [%thread] %logger{0}:"
-          + " %replace(%msg){'\\p{Cc}','?'}%n%ex";
+          + " %replace(%msg){'\\p{Cc}','?'}%n"
+          + "%replace(%ex){'[\\p{Cc}&&[^\\t\\n]]|\\n(?!\\t|Caused by: |\\z)','?'}%nopex";
 
   @Override
   public ExecutionStatus configure(LoggerContext context) {
@@ -49,7 +53,7 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
-  private static Encoder<ILoggingEvent> createTextEncoder() {
+  static Encoder<ILoggingEvent> createTextEncoder() {
     PatternLayoutEncoder encoder = new PatternLayoutEncoder();
     encoder.setPattern(TEXT_PATTERN);
     encoder.setCharset(StandardCharsets.UTF_8);
