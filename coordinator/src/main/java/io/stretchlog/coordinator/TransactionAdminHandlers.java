@@ -27,6 +27,9 @@ record TransactionAdminHandlers(TransactionGateway gateway, ListedShards listedS
   /** The request is copied for every shard, except for its producer ids. */
   private static final int MAX_LIST_REQUEST_BYTES = 64 << 10;
 
+  /** Any client may send a pattern. Each instruction can cost a step per character of every id. */
+  private static final int MAX_PATTERN_INSTRUCTION_COUNT = 256;
+
   void describeTransactions(KafkaRequest client) {
     var request = (DescribeTransactionsRequestData) client.getBody().data();
     GroupGateway groups = gateway.groups();
@@ -138,7 +141,12 @@ record TransactionAdminHandlers(TransactionGateway gateway, ListedShards listedS
   private static void checkPattern(String regex) {
     RegexLimits.checkRegex(regex, Set.of());
     try {
-      Pattern.compile(regex);
+      if (Pattern.compile(regex).programSize() > MAX_PATTERN_INSTRUCTION_COUNT) {
+        throw Errors.INVALID_REGULAR_EXPRESSION.exception(
+            "the pattern compiles to more than "
+                + MAX_PATTERN_INSTRUCTION_COUNT
+                + " instructions: shorten it, or its repetitions");
+      }
     } catch (PatternSyntaxException e) {
       throw Errors.INVALID_REGULAR_EXPRESSION.exception(e.getMessage());
     }

@@ -18,6 +18,8 @@ import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
@@ -28,6 +30,7 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One client's requests cause bounded work, and leave the other groups of their shard alone. */
@@ -221,6 +224,15 @@ class GroupRequestLimitsTest {
         .containsOnly(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
     assertThat(client.<DescribeGroupsResponseData>call(request, 5).groups().getFirst().errorCode())
         .isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"(?:.?){300}x, true", "job-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}-.*, false"})
+  void limitsThePatternThatIsMatchedAgainstEveryTransactionalId(String pattern, boolean isRefused) {
+    ListTransactionsResponseData response =
+        client.call(new ListTransactionsRequestData().setTransactionalIdPattern(pattern), 2);
+    assertThat(response.errorCode() == Errors.INVALID_REGULAR_EXPRESSION.code())
+        .isEqualTo(isRefused);
   }
 
   @Test
