@@ -30,6 +30,17 @@ class RefusalThrottleTest {
     assertThat(throttle.admitEvent(event, 0)).isPresent();
   }
 
+  @Test
+  void fullWindowAdmitsTheFirstRefusalOfAnotherPrincipal() {
+    IntStream.range(0, 500).forEach(index -> admitEvent("topic" + index, 0));
+
+    assertThat(
+            throttle.admitEvent(
+                AuditEvents.create(Category.REFUSAL, new Actor("User:ann", ""), "deny", "t", ""),
+                0))
+        .isPresent();
+  }
+
   private Optional<String> admitEvent(String subject, long nowSeconds) {
     return throttle
         .admitEvent(
