@@ -12,6 +12,7 @@ import io.stretchlog.transport.tls.PeerTls;
 import io.stretchlog.transport.tls.PemFiles;
 import io.stretchlog.transport.tls.TlsFiles;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,8 +38,12 @@ final class CredentialCheck {
   void checkNode(ClusterConfig config, NodeConfig node) {
     String region = config.getRegionOf(node.id());
     config.findPeerTls(node.id()).ifPresent(tls -> checkPeerTls(tls, region));
-    if (!(node instanceof BrokerConfig)) {
-      checkFiles(() -> config.findAdminTls(region));
+    if (!(node instanceof BrokerConfig broker)) {
+      checkFiles(() ->
+          config
+              .findAdminTls(region)
+              .ifPresent(tls ->
+                  checkHostName(tls.certificateFile(), tls.privateKeyFile(), node.host(), errors)));
       checkFiles(
           () -> config.readAdminToken(region),
           config.findAdminTokenFile(region).stream().toArray(Path[]::new));
@@ -49,7 +54,11 @@ final class CredentialCheck {
       checkToken(security.bootstrapUser().passwordFile());
     }
     if (security.tls() != null) {
-      checkClientTls(security.tls().resolve(node.id(), region));
+      ClientSecurityConfig.Tls tls = security.tls().resolve(node.id(), region);
+      checkClientTls(tls);
+      // Kafka clients can be told not to verify the name.
+      checkHostName(
+          tls.certificateFile(), tls.privateKeyFile(), broker.getClientAddress().host(), warnings);
     }
     Path clientCaFile = config.findClientCaFile(node.id()).orElse(null);
     Path peerCaFile = config.findPeerTls(node.id()).map(PeerTlsConfig::caFile).orElse(null);
@@ -98,6 +107,28 @@ final class CredentialCheck {
         },
         tls.certificateFile(),
         tls.privateKeyFile());
+  }
+
+  /** Without alternative names, a client compares the subject, which is not checked here. */
+  private void checkHostName(
+      Path certificateFile, Path privateKeyFile, String host, Set<String> findings) {
+    checkFiles(
+        () -> {
+          List<String> names = CertifiedKey.read(certificateFile, privateKeyFile).listHostNames();
+          if (!names.isEmpty() && names.stream().noneMatch(name -> matchesHost(name, host))) {
+            findings.add(
+                "%s names %s, but not its node's host %s: delete it, and run 'certificates create'"
+                    .formatted(certificateFile, names, host));
+          }
+        },
+        certificateFile,
+        privateKeyFile);
+  }
+
+  private static boolean matchesHost(String name, String host) {
+    return host.contains(":") && name.contains(":")
+        ? InetAddress.ofLiteral(name).equals(InetAddress.ofLiteral(host))
+        : name.equalsIgnoreCase(host) || name.equalsIgnoreCase(host.replaceFirst("^[^.]+", "*"));
   }
 
   private void checkAuthorities(Path file) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ConfigFile;
+import io.stretchlog.metadata.config.ControllerConfig;
 import io.stretchlog.metadata.config.PeerTlsConfig;
 import io.stretchlog.metadata.config.TransportConfigs;
 import io.stretchlog.storage.DataDirectory;
@@ -194,6 +195,23 @@ class SetupCommandsTest {
 
     run("check-config", "--config", file).assertFailure(1, "node-1.crt expired at");
     run("check-config", "--config", file, "--id", 2).assertSuccess();
+  }
+
+  @Test
+  void checkConfigRefusesTheCertificateOfAControllersFormerHost() throws IOException {
+    Path file = copyExample();
+    run("certificates", "create", "--config", file).assertSuccess();
+    ControllerConfig controller = ConfigFile.read(file).getRegion("east").controller();
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replace("host: " + controller.host() + "\r", "host: moved.invalid\r"));
+
+    run("check-config", "--config", file, "--id", controller.id())
+        .assertFailure(1, "not its node's host moved.invalid");
+    Files.delete(directory.resolve("tls/node-" + controller.id() + ".crt"));
+    run("certificates", "create", "--config", file).assertSuccess();
+    run("check-config", "--config", file, "--id", controller.id()).assertSuccess();
   }
 
   private static void issueCertificate(Path tls, Duration validity) throws IOException {

@@ -6,8 +6,10 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Objects;
 
 /** A private key and its certificate chain, the key's own certificate first. */
 public final class CertifiedKey {
@@ -57,6 +59,19 @@ public final class CertifiedKey {
 
   public PrivateKey getPrivateKey() {
     return privateKey;
+  }
+
+  /** Returns the certificate's DNS names and IP addresses. */
+  public List<String> listHostNames() throws IOException {
+    try {
+      return Objects.requireNonNullElse(
+              getCertificate().getSubjectAlternativeNames(), List.<List<?>>of())
+          .stream()
+          .map(name -> String.valueOf(name.get(1)))
+          .toList();
+    } catch (CertificateParsingException e) {
+      throw new IOException("the certificate's alternative names are malformed", e);
+    }
   }
 
   public List<X509Certificate> getChain() {
