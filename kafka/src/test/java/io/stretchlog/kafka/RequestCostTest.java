@@ -319,6 +319,20 @@ class RequestCostTest {
   }
 
   @Test
+  void requestWithTooManyNamesClosesOnlyItsConnection() throws Exception {
+    var topic = new MetadataRequestTopic().setName("t");
+    try (var broker = new TestBroker();
+        var client = broker.connect()) {
+      client.exchange(new MetadataRequestData().setTopics(Collections.nCopies(100_000, topic)), 1);
+      client.sendRequest(
+          new MetadataRequestData().setTopics(Collections.nCopies(100_001, topic)), 1);
+
+      assertThat(client.isClosedByBroker()).isTrue();
+      assertServes(broker);
+    }
+  }
+
+  @Test
   void waitingRequestsAreChargedForTheirObjects() throws Exception {
     ApiMessage metadata =
         new MetadataRequestData()

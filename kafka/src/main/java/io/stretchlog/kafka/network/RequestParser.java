@@ -18,6 +18,9 @@ final class RequestParser {
    */
   static final int MAX_FIELD_COUNT = 1_000_000;
 
+  /** Bounds a handler's time: a name costs microseconds, for its ACLs, lookups and result. */
+  private static final int MAX_STRING_COUNT = 100_000;
+
   private static final int HEAP_BYTES_PER_FIELD = 50;
 
   private RequestParser() {}
@@ -55,6 +58,7 @@ final class RequestParser {
 
   private static final class Reader extends ByteBufferAccessor {
     private int fieldCount;
+    private int stringCount;
 
     Reader(ByteBuffer bytes) {
       super(bytes);
@@ -64,6 +68,15 @@ final class RequestParser {
     @Override
     public ByteBuffer readByteBuffer(int length) {
       return ByteBuffer.wrap(readArray(length));
+    }
+
+    @Override
+    public String readString(int length) {
+      if (++stringCount > MAX_STRING_COUNT) {
+        throw new InvalidRequestException(
+            "request has more than " + MAX_STRING_COUNT + " strings: split it");
+      }
+      return super.readString(length);
     }
 
     @Override
