@@ -18,10 +18,14 @@ import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.MetricName;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
+import org.apache.kafka.common.message.DescribeClientQuotasResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
 import org.apache.kafka.common.quota.ClientQuotaFilterComponent;
+import org.apache.kafka.common.requests.DescribeClientQuotasRequest;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -223,6 +227,23 @@ class QuotaTest {
       for (int offset = 1; offset < 50; offset++) {
         assertThat(client.receiveProduceResult().baseOffset()).isEqualTo(offset);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(bytes = {DescribeClientQuotasRequest.MATCH_TYPE_EXACT, 9})
+  void malformedFilterIsAnswered(byte matchType) throws Exception {
+    var component =
+        new DescribeClientQuotasRequestData.ComponentData()
+            .setEntityType("user")
+            .setMatchType(matchType)
+            .setMatch(null);
+    try (var broker = new TestBroker();
+        var client = broker.connect()) {
+      DescribeClientQuotasResponseData response =
+          client.exchange(
+              new DescribeClientQuotasRequestData().setComponents(List.of(component)), 1);
+      assertThat(response.errorCode()).isEqualTo(Errors.INVALID_REQUEST.code());
     }
   }
 }

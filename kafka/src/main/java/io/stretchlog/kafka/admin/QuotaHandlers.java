@@ -58,7 +58,7 @@ public final class QuotaHandlers {
 
   private void handleDescribeQuotas(KafkaRequest request) {
     AuthorizedOperations.requireClusterOperation(request, AclOperation.DESCRIBE_CONFIGS);
-    ClientQuotaFilter filter = ((DescribeClientQuotasRequest) request.getBody()).filter();
+    ClientQuotaFilter filter = parseFilter((DescribeClientQuotasRequest) request.getBody());
     Map<QuotaEntity, EntryData> entries = new LinkedHashMap<>();
     for (QuotaType type : QuotaType.values()) {
       Map<QuotaEntity, Long> rates = QuotaEntity.readRates(view.getImage(), type);
@@ -80,6 +80,20 @@ public final class QuotaHandlers {
                 entries.values().stream()
                     .filter(entry -> matchesFilter(filter, entry.entity()))
                     .toList()));
+  }
+
+  /** Kafka's class throws for an unknown match type, and for an exact match without a name. */
+  private static ClientQuotaFilter parseFilter(DescribeClientQuotasRequest body) {
+    for (var component : body.data().components()) {
+      byte type = component.matchType();
+      if (type == DescribeClientQuotasRequest.MATCH_TYPE_EXACT
+          ? component.match() == null
+          : type != DescribeClientQuotasRequest.MATCH_TYPE_DEFAULT
+              && type != DescribeClientQuotasRequest.MATCH_TYPE_SPECIFIED) {
+        throw new InvalidRequestException("Match type " + type + " is unknown, or lacks its name");
+      }
+    }
+    return body.filter();
   }
 
   private static EntryData createEntry(QuotaEntity entity) {
