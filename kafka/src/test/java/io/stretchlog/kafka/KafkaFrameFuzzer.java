@@ -2,6 +2,7 @@ package io.stretchlog.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.kafka.api.ApiRegistry;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
@@ -17,6 +18,7 @@ import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.types.Struct;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -53,6 +55,13 @@ public final class KafkaFrameFuzzer {
             new MetadataRequestData().setTopics(List.of(metadata)))) {
       seeds.add(addKind(REQUEST, serializeRequest(body, 9)));
       seeds.add(addKind(RAW, addSize(serializeRequest(body, 5))));
+    }
+    try (var template = new TestBroker()) {
+      for (ApiRegistry.Api api : template.getServedApis().getApis()) {
+        short version = api.maxVersion();
+        Struct body = SchemaRequests.createExample(api.key().messageType.requestSchemas()[version]);
+        seeds.add(addKind(REQUEST, SchemaRequests.serializeRequest(api.key(), version, body)));
+      }
     }
     for (String codec : List.of("none", "gzip", "snappy", "lz4", "zstd")) {
       var record = new SimpleRecord(1, new byte[2], new byte[40]);

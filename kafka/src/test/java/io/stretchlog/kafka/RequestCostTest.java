@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,12 +37,9 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.protocol.types.BoundField;
 import org.apache.kafka.common.protocol.types.Schema;
 import org.apache.kafka.common.protocol.types.Struct;
-import org.apache.kafka.common.protocol.types.TaggedFields;
-import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.ResponseHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,7 +62,7 @@ class RequestCostTest {
   private static Struct createStruct(Schema schema, List<String> path, IntFunction<Object> keys) {
     Struct struct = new Struct(schema);
     for (BoundField field : schema.fields()) {
-      struct.set(field, createDefaultValue(field));
+      struct.set(field, SchemaRequests.createDefaultValue(field.def.type));
     }
     if (path.isEmpty()) {
       return struct;
@@ -86,35 +82,8 @@ class RequestCostTest {
     return struct.set(path.getFirst(), elements);
   }
 
-  private static Object createDefaultValue(BoundField field) {
-    if (field.def.type instanceof TaggedFields) {
-      return new TreeMap<Integer, Object>();
-    }
-    if (field.def.type instanceof Schema) {
-      return null;
-    }
-    if (field.def.type.isArray()) {
-      return new Object[0];
-    }
-    return switch (field.def.type.toString().replaceAll("COMPACT_|NULLABLE_", "")) {
-      case "STRING" -> "x";
-      case "BYTES" -> ByteBuffer.allocate(0);
-      case "BOOLEAN" -> false;
-      case "INT8" -> (byte) 0;
-      case "INT16" -> (short) 1;
-      case "INT32" -> 0;
-      case "INT64" -> 0L;
-      default -> Uuid.ZERO_UUID;
-    };
-  }
-
   private static void sendStruct(RawClient client, ApiKeys api, int version, Struct body) {
-    var header = new RequestHeader(api, (short) version, "raw", 1);
-    ByteBuffer headerBytes =
-        MessageUtil.toByteBufferAccessor(header.data(), header.headerVersion()).buffer();
-    ByteBuffer bytes = ByteBuffer.allocate(headerBytes.remaining() + body.sizeOf());
-    body.writeTo(bytes.put(headerBytes));
-    client.sendFrame(bytes.array());
+    client.sendFrame(SchemaRequests.serializeRequest(api, version, body));
   }
 
   private static Struct receiveStruct(RawClient client, ApiKeys api, int version) {
