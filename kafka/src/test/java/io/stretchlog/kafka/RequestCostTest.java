@@ -30,6 +30,9 @@ import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -152,6 +155,33 @@ class RequestCostTest {
         var client = broker.connect()) {
       sendStruct(client, api, version, request);
       assertThat(receiveStruct(client, api, version).getArray("topics")).hasSize(KEY_COUNT);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "300, true"})
+  void partitionsOfARepeatedTopicCountAsOneTable(int repetitionCount, boolean isRefused)
+      throws Exception {
+    var request = new OffsetDeleteRequestData();
+    for (int index = 0; index < repetitionCount; index++) {
+      request
+          .topics()
+          .add(
+              new OffsetDeleteRequestTopic()
+                  .setName("t")
+                  .setPartitions(Collections.nCopies(16, new OffsetDeleteRequestPartition())));
+    }
+    try (var broker = new TestBroker();
+        var client = broker.connect()) {
+      broker.runOnLoop(() ->
+          broker
+              .service
+              .getRegistry()
+              .register(
+                  ApiKeys.OFFSET_DELETE, each -> each.respondWithError(Errors.NOT_COORDINATOR)));
+      client.sendRequest(request, 0);
+
+      assertThat(client.isClosedByBroker()).isEqualTo(isRefused);
     }
   }
 

@@ -1,11 +1,13 @@
 package io.stretchlog.kafka.network;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.IntArrayList;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.types.BoundField;
@@ -34,6 +36,12 @@ final class KeyCollisionGuard {
   private final Map<String, Integer> hashCodesByField = new HashMap<>();
 
   private final Int2IntCounterMap partitionCountsByHashCode = new Int2IntCounterMap(0);
+
+  /**
+   * The response to OffsetDelete has one table for all entries of a topic. By its name's hash code.
+   */
+  private final Map<Integer, IntArrayList> mergedHashCodes = new HashMap<>();
+
   private long elementCount;
   private long stepCount;
   private boolean isFinished;
@@ -53,8 +61,9 @@ final class KeyCollisionGuard {
   static void checkRequest(ApiKeys api, short version, ByteBuffer bytes) {
     Map<String, List<String>> keyFieldsByArray = KeyedArrays.getKeyFieldsByArray(api);
     if (!keyFieldsByArray.isEmpty() || api == ApiKeys.LIST_OFFSETS) {
-      new KeyCollisionGuard(api, keyFieldsByArray, bytes.duplicate())
-          .readValue("", api.messageType.requestSchemas()[version]);
+      var guard = new KeyCollisionGuard(api, keyFieldsByArray, bytes.duplicate());
+      guard.readValue("", api.messageType.requestSchemas()[version]);
+      guard.mergedHashCodes.values().forEach(merged -> guard.countTable(merged.toIntArray()));
     }
   }
 
@@ -117,6 +126,17 @@ final class KeyCollisionGuard {
       }
       readValue(fieldName, elementType);
     }
+    if (api == ApiKeys.OFFSET_DELETE && fieldName.equals("partitions")) {
+      IntArrayList merged =
+          mergedHashCodes.computeIfAbsent(
+              computeHashCode(List.of("name")), _ -> new IntArrayList());
+      Arrays.stream(hashCodes).forEach(merged::addInt);
+    } else {
+      countTable(hashCodes);
+    }
+  }
+
+  private void countTable(int[] hashCodes) {
     if (hashCodes.length > SMALL_KEY_COUNT) {
       countSteps(ProbingCost.estimateSteps(hashCodes));
     }
