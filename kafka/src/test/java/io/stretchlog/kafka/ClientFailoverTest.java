@@ -11,9 +11,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -55,6 +60,30 @@ class ClientFailoverTest {
 
   private Errors produceBatch() {
     return Errors.forCode(client.produceBatch("t", 0, createBatch(1)).errorCode());
+  }
+
+  @Test
+  void transactionOfLibrdkafkaThatStallsAfterAFailoverIsDisconnected() throws Exception {
+    broker.runOnLoop(() -> {
+      broker
+          .service
+          .getRegistry()
+          .register(
+              ApiKeys.ADD_OFFSETS_TO_TXN,
+              request -> request.respond(new AddOffsetsToTxnResponseData()));
+      broker
+          .service
+          .getRegistry()
+          .register(
+              ApiKeys.ADD_PARTITIONS_TO_TXN,
+              request -> request.respond(new AddPartitionsToTxnResponseData()));
+      broker.health.setDegraded(Reason.UNRESPONSIVE, 2);
+    });
+    var addOffsets = new AddOffsetsToTxnRequestData().setTransactionalId("job").setGroupId("g");
+    client.identifyAs("librdkafka", "2.13.2");
+    client.exchange(addOffsets, 0);
+    client.exchange(new AddPartitionsToTxnRequestData().setV3AndBelowTransactionalId("job"), 0);
+    assertThat(client.isClosedByBroker()).isTrue();
   }
 
   @ParameterizedTest

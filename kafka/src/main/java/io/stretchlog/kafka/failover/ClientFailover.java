@@ -38,6 +38,7 @@ public final class ClientFailover {
   private final FailedBrokers failedBrokers;
   private final BootstrapConnections bootstrapConnections;
   private final WrongNodeConnections wrongNodeConnections;
+  private final StalledOffsetCommits stalledOffsetCommits;
   private final ProducerRebootstrap rebootstrap;
   private final MetadataRefreshTrigger refreshTrigger;
 
@@ -52,6 +53,7 @@ public final class ClientFailover {
     failedBrokers = new FailedBrokers(loop, view, health, pinnedRouting);
     bootstrapConnections = new BootstrapConnections(loop, records);
     wrongNodeConnections = new WrongNodeConnections(view);
+    stalledOffsetCommits = new StalledOffsetCommits(loop, view, health);
     rebootstrap =
         new ProducerRebootstrap(
             loop, failedBrokers, bootstrapConnections, records, view.getSelf().id());
@@ -78,9 +80,11 @@ public final class ClientFailover {
       request.getConnection().closeWhenIdle();
       request.completeWithoutResponse();
     } else {
+      stalledOffsetCommits.observeRequest(request);
       handler.handle(request);
       bootstrapConnections.observeRequest(request);
       wrongNodeConnections.observeRequest(request);
+      stalledOffsetCommits.observeReconnection(request);
     }
   }
 
