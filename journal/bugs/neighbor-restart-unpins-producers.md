@@ -12,4 +12,4 @@ A broker learned pins only from their owner, so the new process had none, and it
 `PeerPinExchangeTest` has both schedules, and fails without the relay. The script is weaker evidence: it showed the duplicates once, on saturated cores, and then
 passed three times without the fix. It passed once with the fix, and its control once without. So this gap is real, but it is not proven to have caused those duplicates.
 
-**Not covered:** no other broker of the region is running, or the new process answers Metadata before it has a session with one that knew its predecessor.
+`NeighborRestartTest` has since shown the reordering with whole brokers and without the relay. [A later fix](two-brokers-reorder-at-neighbor-restart.md) covers a region without a third broker.

@@ -46,6 +46,14 @@ public interface HealthView {
   /** Returns all results of {@link #findBrokerReport}. */
   Collection<BrokerReport> listBrokerReports();
 
+  /**
+   * Returns the client addresses that peers have last had from brokers that have just gone silent.
+   * An addition calls listeners.
+   */
+  default List<BrokerReport> listSilentBrokerAddresses() {
+    return List.of();
+  }
+
   /** Keeps sessions with {@code nodeIds} from now on, replacing the previous set. */
   void watchBrokers(List<Integer> nodeIds);
 

@@ -51,6 +51,7 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
   private final Set<Integer> startedBrokerIds = new HashSet<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private final Map<Integer, BrokerReport> brokerReports = new HashMap<>();
+  private final SilentBrokerAddresses silentBrokers = new SilentBrokerAddresses();
   private @Nullable Supplier<BrokerReport> brokerReporter;
   private Set<Integer> activePeerIds = Set.of();
   private List<Integer> watchedNodeIds = List.of();
@@ -168,6 +169,20 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
   @Override
   public Collection<BrokerReport> listBrokerReports() {
     return brokerReports.values();
+  }
+
+  @Override
+  public List<BrokerReport> listSilentBrokerAddresses() {
+    return peers.getAll().stream()
+        .flatMap(peer -> peer.report.getSilentBrokersList().stream())
+        .distinct()
+        .toList();
+  }
+
+  private void recordSilence(PeerMonitor peer, long nowNanos) {
+    if (peer.report.hasBroker() && transport.getFeatureLevel() >= FeatureLevel.LEVEL_3) {
+      silentBrokers.recordSilence(peer.nodeId, peer.report.getBroker(), nowNanos);
+    }
   }
 
   private void setBrokerReport(int nodeId, @Nullable BrokerReport report) {
@@ -401,6 +416,7 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
       report.setBroker(brokerReport);
     }
     peers.collectSuspicions(report, nowNanos);
+    silentBrokers.addToReport(report, nowNanos);
     int flags = declaredFlags | local.getFlags() | (isIsolated(nowNanos) ? PeerFlags.ISOLATED : 0);
     Condition condition =
         statuses.combineEvidence(self.nodeId(), self.region(), flags, local.getCondition(nowNanos));
@@ -419,6 +435,9 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
       hasDrainingRemotePeer |= !peers.isLocal(peer) && peer.hasFlag(PeerFlags.DRAINING);
       if (peers.isLocal(peer) && peer.hasFlag(PeerFlags.SERVING_CLIENTS)) {
         startedBrokerIds.add(peer.nodeId);
+      }
+      if (peer.report.hasBroker() && getStatus(peer.nodeId).reason() == Reason.UNRESPONSIVE) {
+        recordSilence(peer, nowNanos);
       }
     }
     hasUnreportedChange |= statuses.updateStatuses(condition, flags, nowNanos);
@@ -460,6 +479,7 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
     @Override
     public void onHeartbeatTimeout(NodeInfo peer) {
       PeerMonitor monitor = peers.getOrCreate(peer);
+      recordSilence(monitor, readClock());
       monitor.awaitsHeartbeat =
           peers.isLocal(monitor)
               && monitor.hasFlag(PeerFlags.SERVING_CLIENTS)
@@ -489,11 +509,15 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
     private void readReport(NodeInfo peer) {
       PeerMonitor monitor = peers.getOrCreate(peer);
       monitor.flags = transport.getPeerFlags(peer.nodeId());
+      List<BrokerReport> previousAddresses = monitor.report.getSilentBrokersList();
       try {
         monitor.report = HealthReport.parseFrom(transport.getPeerHealthReport(peer.nodeId()));
       } catch (InvalidProtocolBufferException e) {
         transport.endSession(peer.nodeId(), "malformed health report: " + e.getMessage());
       }
+      hasUnreportedChange |=
+          brokerReporter != null
+              && !previousAddresses.containsAll(monitor.report.getSilentBrokersList());
       setBrokerReport(
           peer.nodeId(), monitor.report.hasBroker() ? monitor.report.getBroker() : null);
     }

@@ -349,6 +349,16 @@ class ProducerPinTest {
   }
 
   @Test
+  void producerStaysAtAResumedBrokerWhosePinsHaveNotArrived() {
+    assertThat(produceBatch()).isEqualTo(Errors.NONE);
+    assertThat(produceIdempotentBatch()).isEqualTo(Errors.NONE);
+    broker.runOnLoop(() -> broker.health.setDegraded(Reason.UNRESPONSIVE, 2));
+
+    assertThat(getSecondLeaderId(requestMetadata(producer))).isEqualTo(2);
+    assertThat(getSecondLeaderId(requestMetadata(otherClient))).isOne();
+  }
+
+  @Test
   void clientOfUnknownKindIsPinnedByItsKeyAndRefreshesAtTheExpiry() {
     assertThat(produceBatch()).isEqualTo(Errors.NONE);
     failSecondBroker(Reason.UNRESPONSIVE, PinUpdate.Mode.SERVING, Duration.ZERO);

@@ -22,6 +22,7 @@ final class HealthMirror implements HealthView {
   private record Snapshot(
       Map<Integer, BrokerHealth> brokersById,
       List<BrokerReport> reports,
+      List<BrokerReport> silentAddresses,
       boolean hasLostAllSessions) {}
 
   private static final BrokerHealth UNKNOWN_BROKER =
@@ -59,7 +60,10 @@ final class HealthMirror implements HealthView {
                     source.isAssumedToServe(id),
                     source.findBrokerReport(id))));
     return new Snapshot(
-        brokersById, List.copyOf(source.listBrokerReports()), source.hasLostAllSessions());
+        brokersById,
+        List.copyOf(source.listBrokerReports()),
+        source.listSilentBrokerAddresses(),
+        source.hasLostAllSessions());
   }
 
   private BrokerHealth getBroker(int brokerId) {
@@ -84,6 +88,11 @@ final class HealthMirror implements HealthView {
   @Override
   public Collection<BrokerReport> listBrokerReports() {
     return snapshot.reports();
+  }
+
+  @Override
+  public List<BrokerReport> listSilentBrokerAddresses() {
+    return snapshot.silentAddresses();
   }
 
   @Override

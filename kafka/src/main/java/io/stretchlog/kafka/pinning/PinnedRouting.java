@@ -1,6 +1,7 @@
 package io.stretchlog.kafka.pinning;
 
 import io.stretchlog.health.HealthView;
+import io.stretchlog.health.NodeStatus;
 import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
@@ -21,6 +21,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrok
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Leaves a producer without idempotence at a broker that is no longer a gateway, while that broker
@@ -77,10 +78,18 @@ public final class PinnedRouting {
   /** Returns whether the client of {@code connection} must not abandon broker {@code nodeId}. */
   public boolean isPinnedTo(Connection connection, int nodeId) {
     BrokerPins pins = exchange.getPinsByNodeId().get(nodeId);
-    if (pins == null || !exchange.isEnabled() || pins.isExpired(loop.nanoTime())) {
+    if (!exchange.isEnabled() || (pins != null && pins.isExpired(loop.nanoTime()))) {
       return false;
     }
     ConnectionPin pin = ConnectionPin.of(connection);
+    if (pins == null) {
+      // It has resumed from a pause that began before this broker's start, and its pins follow.
+      NodeStatus status = health.getStatus(nodeId);
+      return pin.kind != Kind.UNPINNED
+          && status.isReachable()
+          && status.acceptsClients()
+          && status.reason() == NodeStatus.Reason.UNRESPONSIVE;
+    }
     // Its first write may be unread there, or may have come from another address.
     if (pin.kind == Kind.PINNED && connection.getOpenNanos() - pins.getUpdateNanos() <= 0) {
       return true;
@@ -120,18 +129,18 @@ public final class PinnedRouting {
     Connection connection = request.getConnection();
     List<Integer> gatewayIds = view.getGatewayIds(region);
     List<Integer> candidateIds = new ArrayList<>(gatewayIds);
-    for (Map.Entry<Integer, BrokerPins> entry : exchange.getPinsByNodeId().entrySet()) {
-      int nodeId = entry.getKey();
+    for (var broker : view.getImage().getBrokers(region)) {
+      int nodeId = broker.nodeId();
       if (gatewayIds.contains(nodeId) || !isPinnedTo(connection, nodeId) || isLeaving(nodeId)) {
         continue;
       }
+      BrokerPins pins = exchange.getPinsByNodeId().get(nodeId);
       boolean keepsPartitions =
-          entry
-              .getValue()
-              .keepsPartitions(ClientSoftware.of(connection).getLibrary(), loop.nanoTime());
+          pins == null
+              || pins.keepsPartitions(ClientSoftware.of(connection).getLibrary(), loop.nanoTime());
       if (keepsPartitions) {
         candidateIds.add(nodeId);
-        recordAmbiguousKey(ConnectionPin.of(connection), entry.getValue());
+        recordAmbiguousKey(ConnectionPin.of(connection), pins);
       }
       // The Java client keeps its connection to a broker that is not listed.
       if (keepsPartitions || !ClientSoftware.isJavaClient(connection)) {
@@ -192,8 +201,8 @@ public final class PinnedRouting {
         || (health.getStatus(nodeId).isDraining() && !view.isSilent(nodeId));
   }
 
-  private static void recordAmbiguousKey(ConnectionPin pin, BrokerPins pins) {
-    if (pin.kind == Kind.UNKNOWN && pin.clientKey != null) {
+  private static void recordAmbiguousKey(ConnectionPin pin, @Nullable BrokerPins pins) {
+    if (pins != null && pin.kind == Kind.UNKNOWN && pin.clientKey != null) {
       pins.addAmbiguousKey(pin.clientKey);
     }
   }

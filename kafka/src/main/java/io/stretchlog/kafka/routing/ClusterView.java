@@ -96,6 +96,7 @@ public final class ClusterView implements RoutingView {
 
   private void onHealthChanged() {
     health.listBrokerReports().forEach(addresses::recordReport);
+    health.listSilentBrokerAddresses().forEach(addresses::recordRelayedReport);
     invalidate();
   }
 

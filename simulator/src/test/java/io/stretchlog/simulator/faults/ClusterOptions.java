@@ -48,6 +48,17 @@ record ClusterOptions(
         DEFAULT.maxProducerCount);
   }
 
+  ClusterOptions withBrokersPerRegion(int brokerCount) {
+    return new ClusterOptions(
+        brokerCount,
+        retainedEntryBytes,
+        backfillBytesPerSecond,
+        rebalanceDelayMillis,
+        copysetWidth,
+        maxInlineSnapshotBytes,
+        maxProducerCount);
+  }
+
   ClusterOptions withRetainedEntryBytes(long byteCount) {
     return new ClusterOptions(
         brokersPerRegion,

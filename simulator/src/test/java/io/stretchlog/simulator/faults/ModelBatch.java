@@ -70,6 +70,10 @@ final class ModelBatch {
             bytes, Long.BYTES, bytes.length, stored.bytes(), Long.BYTES, stored.bytes().length);
   }
 
+  boolean precedesPredecessor() {
+    return predecessor != null && baseOffset < predecessor.baseOffset;
+  }
+
   @Override
   public String toString() {
     return "batch %d of group %d (baseOffset %d)".formatted(id, groupId, baseOffset);

@@ -90,16 +90,12 @@ final class PinnedProducerTest {
 
       if (!testCase.mayResend()) {
         assertThat(checked.registry.getBatches())
-            .filteredOn(batch -> !batch.duplicateOffsets.isEmpty() || precedesPredecessor(batch))
+            .filteredOn(batch -> !batch.duplicateOffsets.isEmpty() || batch.precedesPredecessor())
             .as("duplicated or reordered batches")
             .isEmpty();
       }
       assertThat(pinnedWaitMillis.getMax()).isBetween(0L, testCase.maxPinnedWaitMillis());
       assertThat(idempotentWaitMillis.getMax()).isBetween(0L, MAX_IDEMPOTENT_WAIT_MILLIS);
-    }
-
-    private static boolean precedesPredecessor(ModelBatch batch) {
-      return batch.predecessor != null && batch.baseOffset < batch.predecessor.baseOffset;
     }
 
     private void addProducer(
