@@ -12,6 +12,8 @@ import io.stretchlog.metadata.NewTopic;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
@@ -370,15 +372,28 @@ class ProducerPinTest {
     Awaitility.await().until(() -> produceIdempotentBatch() == Errors.NOT_LEADER_OR_FOLLOWER);
   }
 
+  /** Runs {@code task} on the core loop, while {@code clientLoops} wait for it. */
+  private void runWhileLoopsAreBlocked(List<? extends Executor> clientLoops, Runnable task) {
+    if (clientLoops.isEmpty()) {
+      broker.runOnLoop(task);
+    } else {
+      CompletableFuture.runAsync(
+              () -> runWhileLoopsAreBlocked(clientLoops.subList(1, clientLoops.size()), task),
+              clientLoops.getFirst())
+          .join();
+    }
+  }
+
   @Test
   void resumedBrokerDiscardsTheWritesOfAPinnedProducerThatHasDisconnected() throws Exception {
     assertThat(produceBatch()).isEqualTo(Errors.NONE);
-    // The broker's loop is busy until the connection is closed.
-    broker.runOnLoop(() -> {
-      producer.sendBatch("t", 0, createBatch(1));
-      assertThatCode(producer::close).doesNotThrowAnyException();
-      broker.health.lastAbsenceNanos = System.nanoTime();
-    });
+    runWhileLoopsAreBlocked(
+        broker.clientLoops,
+        () -> {
+          producer.sendBatch("t", 0, createBatch(1));
+          assertThatCode(producer::close).doesNotThrowAnyException();
+          broker.health.lastAbsenceNanos = System.nanoTime();
+        });
     broker.waitUntil(broker.pins.announcedKeys::isEmpty);
 
     try (RawClient successor = broker.connect()) {
