@@ -21,6 +21,6 @@ Found by an independent model tester. HAProxy closed a paused broker's connectio
 
 **Tests.** `PinnedClientPortTest`, `SetupCommandsTest` and `GatewayChangeTest`, whose limit is unchanged.
 
-**Cost.** Behind HAProxy, Java and librdkafka wait as they do without it, but at most about 11 s: [Java 3.9 producers and pinned ones](../../docs/compatibility.md#waits-at-a-gateway-change) waited 1.4 s before. The proxy's checks double. librdkafka reconnects once when the port takes effect, as at a restart of the proxy.
+**Cost.** Behind HAProxy, Java and librdkafka wait as they do without it, but at most about 11 s: [Java 3.9 producers and pinned ones](../../docs/compatibility.md#waits-at-a-gateway-change) waited 1.4 s before. The proxy's checks double.
 
-**What remains.** Other libraries keep the early close (`early-proxy-close-duplicates-records`). On Kubernetes, a broker that starts while a neighbor is paused has no report from it, and names its `client_port`.
+**What remains.** Other libraries keep the early close (`early-proxy-close-duplicates-records`).

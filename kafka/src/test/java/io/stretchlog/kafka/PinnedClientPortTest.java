@@ -63,6 +63,20 @@ class PinnedClientPortTest {
   }
 
   @Test
+  void brokerThatHasServedAtLevel2KeepsItsPort() throws Exception {
+    for (int level : List.of(FeatureLevel.LEVEL_2, FeatureLevel.LEVEL_3)) {
+      setFeatureLevel(level);
+      broker.runOnLoop(() -> broker.health.setBrokerReport(1, report -> report));
+    }
+    try (RawClient client = broker.connect()) {
+      client.identifyAs("librdkafka", "2.0.2");
+      MetadataResponseData response = client.exchange(new MetadataRequestData(), 12);
+
+      assertThat(response.brokers().find(1).port()).isEqualTo(broker.address.getPort());
+    }
+  }
+
+  @Test
   void resumedBrokerExecutesTheWritesOfOnlyThoseLibraries() throws Exception {
     setFeatureLevel(FeatureLevel.LEVEL_3);
     broker.createTopic(new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21)), Map.of()));

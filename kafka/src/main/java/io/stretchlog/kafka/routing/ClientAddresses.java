@@ -40,12 +40,6 @@ public final class ClientAddresses {
         new Address(report.getClientHost(), report.getClientPort()), report.getPinnedClientPort());
   }
 
-  /** Like {@link #recordReport}, for a copy that may be older than what is known. */
-  void recordRelayedReport(BrokerReport report) {
-    pinnedPortsByAddress.putIfAbsent(
-        new Address(report.getClientHost(), report.getClientPort()), report.getPinnedClientPort());
-  }
-
   boolean isTrusted(Node broker) {
     return pinnedPortsByAddress.containsKey(new Address(broker.host(), broker.port()));
   }

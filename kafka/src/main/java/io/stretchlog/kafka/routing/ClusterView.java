@@ -95,8 +95,8 @@ public final class ClusterView implements RoutingView {
   }
 
   private void onHealthChanged() {
+    health.listSilentBrokerAddresses().forEach(addresses::recordReport);
     health.listBrokerReports().forEach(addresses::recordReport);
-    health.listSilentBrokerAddresses().forEach(addresses::recordRelayedReport);
     invalidate();
   }
 

@@ -6,6 +6,7 @@ import io.stretchlog.metadata.LeaseVersion;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.Topic;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -23,17 +24,16 @@ final class MetadataFreshness {
   private final HealthView health;
   private final int nodeId;
   private final BrokerReport.Builder report;
+  private final int pinnedClientPort;
   private boolean isDigestOutdated = true;
+  private boolean hasServedClients;
 
   MetadataFreshness(Node self, int pinnedClientPort, MetadataSource metadata, HealthView health) {
     this.metadata = metadata;
     this.health = health;
+    this.pinnedClientPort = pinnedClientPort;
     nodeId = self.id();
-    report =
-        BrokerReport.newBuilder()
-            .setClientHost(self.host())
-            .setClientPort(self.port())
-            .setPinnedClientPort(pinnedClientPort);
+    report = BrokerReport.newBuilder().setClientHost(self.host()).setClientPort(self.port());
     metadata.addListener((_, _, delta) ->
         isDigestOutdated |=
             !delta.topics().isEmpty()
@@ -45,6 +45,13 @@ final class MetadataFreshness {
 
   private BrokerReport createReport() {
     MetadataImage image = metadata.getImage();
+    // Brokers of earlier releases would name another port. A later change would make librdkafka
+    // drop its requests in flight, and leave Java's connections at the old port.
+    if (!hasServedClients) {
+      boolean isSupported = image.getFeatureLevel() >= FeatureLevel.LEVEL_3;
+      report.setPinnedClientPort(isSupported ? pinnedClientPort : ClientAddresses.NO_PORT);
+      hasServedClients = health.getStatus(nodeId).isServingClients();
+    }
     if (isDigestOutdated || report.getHistoryId() != image.getHistoryId()) {
       isDigestOutdated = false;
       report
