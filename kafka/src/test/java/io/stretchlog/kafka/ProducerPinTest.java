@@ -291,6 +291,21 @@ class ProducerPinTest {
   }
 
   @Test
+  void idleProducerStaysAtTheSubstituteAlthoughAnotherWithItsKeyUsesTheRecoveredBroker() {
+    degradeAndRecoverSecondBroker();
+    assertThat(produceBatch()).isEqualTo(Errors.NONE);
+    publishOwnKeys();
+    broker.runOnLoop(() -> {
+      var update = PinUpdate.newBuilder().addAddedKeys(broker.pins.announcedKeys.getLast());
+      broker.pins.getPinsByNodeId().get(2).applyUpdate(update.build(), System.nanoTime());
+    });
+
+    assertThat(getSecondLeaderId(requestMetadata(producer))).isEqualTo(2);
+    assertThat(produceToSecondPartition(producer)).isEqualTo(Errors.NONE);
+    assertThat(getSecondLeaderId(requestMetadata(otherClient))).isOne();
+  }
+
+  @Test
   void clientThatRefreshesAllItsTopicsBeforeItsFirstWriteReturnsToTheRecoveredBroker() {
     degradeAndRecoverSecondBroker();
     publishOwnKeys();

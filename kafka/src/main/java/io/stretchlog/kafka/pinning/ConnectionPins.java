@@ -79,7 +79,7 @@ public final class ConnectionPins implements PinPolicy {
 
   @Override
   public boolean avoidsBroker(Connection connection, int nodeId) {
-    return substitutePins.avoidsBroker(connection, nodeId);
+    return substitutePins.mayUseSubstitutes(connection, nodeId);
   }
 
   @Override

@@ -133,21 +133,32 @@ final class SubstitutePins {
   }
 
   /** Returns whether the client of {@code connection} may use substitutes of {@code nodeId}. */
+  boolean mayUseSubstitutes(Connection connection, int nodeId) {
+    Long clientKey = ConnectionPin.of(connection).clientKey;
+    return clientKey != null
+        && isApplicable(connection)
+        && (avoidsBroker(connection, nodeId)
+            || hasEffectiveTentativeKey(connection, clientKey, nodeId));
+  }
+
+  /** Returns whether Metadata must name the substitutes of {@code nodeId} on {@code connection}. */
   boolean avoidsBroker(Connection connection, int nodeId) {
     ConnectionPin pin = ConnectionPin.of(connection);
     Long clientKey = pin.clientKey;
     if (clientKey == null || !isApplicable(connection)) {
       return false;
     }
-    if (pin.substituteWithdrawalsByNodeId.containsKey(nodeId)
-        || isAnnounced(computeKey(clientKey, nodeId))) {
-      return true;
-    }
-    boolean isTentative =
-        pin.tentativeWithdrawalsByNodeId.containsKey(nodeId)
-            || (isAnnounced(computeTentativeKey(clientKey, nodeId)) && hasWritten(pin, clientKey));
-    // A client that writes to that broker has learned of the recovery on another connection.
-    return isTentative && !hasKey(exchange.getPinsByNodeId().get(nodeId), clientKey);
+    // If that broker has the key, the tentative one may be another process's.
+    return pin.substituteWithdrawalsByNodeId.containsKey(nodeId)
+        || pin.tentativeWithdrawalsByNodeId.containsKey(nodeId)
+        || isAnnounced(computeKey(clientKey, nodeId))
+        || (hasEffectiveTentativeKey(connection, clientKey, nodeId)
+            && !hasKey(exchange.getPinsByNodeId().get(nodeId), clientKey));
+  }
+
+  private boolean hasEffectiveTentativeKey(Connection connection, long clientKey, int nodeId) {
+    return isAnnounced(computeTentativeKey(clientKey, nodeId))
+        && hasWritten(ConnectionPin.of(connection), clientKey);
   }
 
   private boolean hasWritten(ConnectionPin pin, long clientKey) {
