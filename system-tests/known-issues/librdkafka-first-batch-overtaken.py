@@ -5,8 +5,9 @@ With --control no thread stalls, and no producer may stop either.
 
 import threading
 import time
+from collections.abc import Callable
 
-from lib.acceptance import Cluster
+from lib.acceptance import Cluster, require
 from lib.overtaken_batch import TOPIC, is_late_refusal, produce_to_recreated_topic
 from lib.scenario import IS_CONTROL, run_scenario
 
@@ -35,12 +36,20 @@ class ThreadStall:
 
 
 def find_violation(cluster: Cluster) -> str | None:
+    stalls: list[ThreadStall] = []
+
+    def create_log_callback() -> Callable[[bytes], None]:
+        stalls.append(ThreadStall())
+        return stalls[-1].handle_log
+
     report_count, false_values, fatal_count = produce_to_recreated_topic(
-        cluster, lambda: ThreadStall().handle_log
+        cluster, create_log_callback
     )
+    stall_count = sum(stall.partition_label is not None for stall in stalls)
+    require(IS_CONTROL or stall_count, "no producer's thread stalled")
     summary = (
         f"{len(false_values)} of {report_count} delivered records are not at their offsets "
-        f"{false_values[:3]}, and {fatal_count} producers stopped"
+        f"{false_values[:3]}, and {fatal_count} of {stall_count} stalled producers stopped"
     )
     print(summary)
     return summary if false_values or (IS_CONTROL and fatal_count) else None
