@@ -74,6 +74,11 @@ public final class BrokerPins {
     isStale = true;
   }
 
+  /** Assumes that the broker has renewed its lease at {@code nowNanos}. */
+  synchronized void assumeRenewal(long nowNanos) {
+    expiryNanos = nowNanos + LEASE_NANOS;
+  }
+
   /** Applies {@code update}, which was received at {@code nowNanos}. */
   public synchronized void applyUpdate(PinUpdate update, long nowNanos) {
     if (update.getIsSnapshot()) {

@@ -196,6 +196,15 @@ public final class PeerPinExchange implements PinExchange {
         .build();
   }
 
+  /** Returns whether a third broker has renewed its lease for as long as broker {@code nodeId}. */
+  private boolean hasWitness(int nodeId, BrokerPins pins) {
+    int selfId = transport.getLocalNode().nodeId();
+    return pinsByNodeId.entrySet().stream()
+        .filter(entry -> entry.getKey() != nodeId && entry.getKey() != selfId)
+        .anyMatch(
+            entry -> pins.getExpiryNanos() - entry.getValue().getExpiryNanos() < RESUMPTION_NANOS);
+  }
+
   private final class SessionEvents implements SessionListener {
     private final Set<Integer> timedOutIds = new HashSet<>();
 
@@ -226,6 +235,9 @@ public final class PeerPinExchange implements PinExchange {
       } else if (loop.nanoTime() - lastAbsenceNanos.getAsLong() < RESUMPTION_NANOS) {
         // Any peer closes its session with an absent broker, so only a witness knows its state.
         pins.markStale();
+        if (!hasWitness(nodeId, pins)) {
+          pins.assumeRenewal(loop.nanoTime());
+        }
       } else if (!wasSilent) {
         // A broker with a stalled disk closes its sessions too, and may still answer its clients.
         pins.recordSessionClose(loop.nanoTime());

@@ -16,6 +16,8 @@ import io.stretchlog.transport.Transport;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Broker 1 has a pinned producer, and broker 3 is killed and starts again. */
 class PeerPinExchangeTest {
@@ -88,8 +90,13 @@ class PeerPinExchangeTest {
     assertThat(witness.keepsProducerAtBroker1()).isFalse();
   }
 
-  @Test
-  void brokerThatResumesDuringAnotherPauseKeepsThePinsUntilTheirLeaseEnds() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void brokerThatResumesDuringAnotherPauseKeepsThePinsUntilTheirLeaseEnds(boolean hasWitness) {
+    if (!hasWitness) {
+      witness.node.kill();
+      scheduler.runForMillis(2_000);
+    }
     Broker resumed = new Broker(3).startServing();
     scheduler.runForMillis(2_000);
     resumed.node.pause();
