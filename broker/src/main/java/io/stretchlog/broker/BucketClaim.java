@@ -32,7 +32,8 @@ public final class BucketClaim {
    * Returns false, and changes nothing, if the bucket has an owner and {@code replacesOwner} is
    * false.
    *
-   * @throws IOException if the bucket refuses a request, or lacks a feature that brokers need
+   * @throws IOException if the bucket has an owner with another instance id, refuses a request, or
+   *     lacks a feature that brokers need
    */
   public static boolean claimBucket(ClusterConfig config, String region, boolean replacesOwner)
       throws IOException {
@@ -62,7 +63,12 @@ public final class BucketClaim {
         awaitResult(done -> store.readObject(BucketOwner.KEY, done));
     boolean hasOwner = owner.status() != StoreResult.Status.MISSING_KEY;
     if (hasOwner) {
-      getValue(owner);
+      BucketOwner current = BucketOwner.parse(getValue(owner).content());
+      if (current != null && !current.instanceId().equals(instanceId)) {
+        throw new IOException(
+            "%s belongs to the cluster with instance id '%s', and this one has '%s'. A copy needs its own bucket or prefix. If that cluster is gone for good, delete the object '%s' there, and claim again"
+                .formatted(store, current.instanceId(), instanceId, BucketOwner.KEY));
+      }
       if (!replacesOwner) {
         return false;
       }
