@@ -21,6 +21,8 @@ record VoterSizePoll(Groups groups, ReplicaClient client, IntSupplier clusterFea
     long localOffset = leader.getLog().findRetentionOffset(-1, maxBytes);
     // From level 2 the range that waits for a failed voter no longer grows, so it fills no disk.
     boolean needsAllVoters = clusterFeatureLevel.getAsInt() >= FeatureLevel.LEVEL_2;
+    // The voter that does not answer may be the only one that has compacted its log.
+    boolean mayIgnoreVoter = !needsAllVoters && !leader.getSettings().isCompactEnabled();
     // A full disk fills no gap, so only the other replicas can count its bytes.
     boolean isStalled = leader.hasGaps() && leader.getServices().isDiskFull().getAsBoolean();
     long maxOffset = isStalled ? Long.MAX_VALUE : localOffset;
@@ -36,7 +38,7 @@ record VoterSizePoll(Groups groups, ReplicaClient client, IntSupplier clusterFea
         responses -> {
           List<ReplicaResponse> sizes = responses.stream().filter(VoterSizePoll::hasSize).toList();
           boolean hasEnoughResponses =
-              sizes.size() == nodeIds.size() || (!needsAllVoters && !responses.isEmpty());
+              sizes.size() == nodeIds.size() || (mayIgnoreVoter && !responses.isEmpty());
           if (hasEnoughResponses) {
             long offset =
                 (needsAllVoters ? sizes : selectMostComplete(sizes))

@@ -38,6 +38,24 @@ class CompactionIntentTest {
   }
 
   @Test
+  void retentionBySizeOfACompactedTopicWaitsForEveryReplicaBelowLevel2() {
+    fixture.cluster.network.setFeatureLevel(FeatureLevel.LEVEL_1);
+    compactOnlyNode1();
+    fixture.cluster.kill(1);
+
+    // The lag stands for replicas whose own pass is late.
+    updateSettings(
+        Map.of(
+            "cleanup.policy", "compact,delete",
+            "retention.bytes", "50000",
+            "min.compaction.lag.ms", "3600000"),
+        2,
+        3);
+
+    assertThat(listOffsets(2)).contains(0L, 100L);
+  }
+
+  @Test
   void restartedReplicaRepeatsAMissedPassOnlyAboveTheSizeLimit() {
     compactOnlyNode1();
     fixture.awaitResult(
