@@ -228,9 +228,7 @@ final class GroupCluster {
   void recordRecovery(int partitionIndex) {
     Partition partition = image.getPartition(image.findTopic(TOPIC).getGroupId(partitionIndex));
     applyDelta(
-        new MetadataDelta.Builder(image)
-            .putPartition(partition.withRecovery(replicas.getFirst(), replicas))
-            .build());
+        new MetadataDelta.Builder(image).putPartition(partition.withRecovery(replicas)).build());
   }
 
   void setFeatureLevel(int featureLevel) {

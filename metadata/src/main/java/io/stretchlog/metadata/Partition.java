@@ -191,14 +191,14 @@ public record Partition(
         null);
   }
 
-  /** Returns this placement after a recovery from the single copy {@code survivor}. */
-  public Partition withRecovery(ReplicaId survivor, List<ReplicaId> newReplicas) {
+  /** Returns this placement after a recovery from a single copy. The preferred region is kept. */
+  public Partition withRecovery(List<ReplicaId> newReplicas) {
     return new Partition(
         groupId,
         topicId,
         partitionIndex,
         newReplicas,
-        survivor.nodeId(),
+        withReplicas(newReplicas).preferredLeaderNodeId(),
         initialVoters,
         generation + 1,
         generation + 1,

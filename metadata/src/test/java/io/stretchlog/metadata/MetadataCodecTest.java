@@ -85,7 +85,7 @@ class MetadataCodecTest {
                   new Move(partition.replicas().get(1), target, Move.Phase.SWAPPING))
               : random.nextBoolean()
                   ? partition.withReplicas(partition.getTargetVoters())
-                  : partition.withRecovery(REPLICAS.getFirst(), partition.getTargetVoters()));
+                  : partition.withRecovery(partition.getTargetVoters()));
     }
     delta.putNode(
         new Node(

@@ -6,6 +6,7 @@ import io.stretchlog.admin.ClusterStatus;
 import io.stretchlog.admin.MoveInfo;
 import io.stretchlog.admin.RecoveryInfo;
 import io.stretchlog.metadata.ControllerError;
+import io.stretchlog.metadata.Partition;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,26 @@ class SingleCopyRecoveryTest extends GateFixture {
     cluster.scheduler.runForMillis(10_000);
     cluster.awaitInSync();
     assertThat(load.readPartition(3, groupId)).isNotEmpty().containsAllEntriesOf(records);
+  }
+
+  @Test
+  void leadersReturnToTheirRegionsAfterTheRecovery() {
+    startCluster(1);
+    load.stop();
+    List<Partition> partitions = List.copyOf(cluster.getImage().getPartitions());
+    List.of(2, 3).forEach(cluster::kill);
+    cluster.scheduler.runForMillis(5_000);
+    admin.recoverFromSingleCopy(1, true);
+
+    List.of(2, 3).forEach(cluster::start);
+
+    cluster.waitUntil(
+        "every partition has its former leader",
+        () ->
+            partitions.stream()
+                .allMatch(
+                    each -> cluster.findLeader(each.groupId()) == each.preferredLeaderNodeId()),
+        60_000);
   }
 
   @Test

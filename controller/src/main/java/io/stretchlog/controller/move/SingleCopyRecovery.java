@@ -250,7 +250,7 @@ public final class SingleCopyRecovery {
                             : chooseNode(image, loads, partition, replica)
                                 .toReplicaId(partition.generation() + 1))
                     .toList();
-            delta.putPartition(partition.withRecovery(survivor, voters));
+            delta.putPartition(partition.withRecovery(voters));
             commands.add(createForceCommand(candidate.survivor(), voters));
           }
         },
