@@ -11,6 +11,7 @@ import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.replication.api.OwnerLoops;
 import io.stretchlog.storage.DataDirectory;
 import io.stretchlog.storage.DirectoryOrigin;
+import io.stretchlog.storage.NativeLibraries;
 import io.stretchlog.storage.Storage;
 import io.stretchlog.storage.StorageThreads;
 import io.stretchlog.storage.api.Compression;
@@ -23,13 +24,16 @@ import io.stretchlog.transport.netty.NettyEventLoop;
 import io.stretchlog.transport.netty.NettyTransport;
 import io.stretchlog.transport.tls.ReloadingSslContext.Expiry;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,14 +56,15 @@ public final class NodeRuntime implements AutoCloseable {
   private final RollbackCheck rollbackCheck;
   private final NettyTransport transport;
 
-  private NodeRuntime(ClusterConfig config, int nodeId, int replicaLoopCount) throws IOException {
+  private NodeRuntime(
+      ClusterConfig config, int nodeId, int replicaLoopCount, List<Consumer<Path>> libraryLoaders)
+      throws IOException {
     this.config = config;
     disk = new FileSystemDisk(config.getNode(nodeId).dataDirectory());
     SecureRandom random = new SecureRandom();
     DataDirectory.initialize(
         disk, config.getClusterId(), nodeId, config.getRegionOf(nodeId), random);
     Tuning tuning = config.getTuning(config.getRegionOf(nodeId));
-    boolean hasCodec = Compression.loadLibrary();
     loop =
         NettyEventLoop.startPaced(
             "core-" + nodeId,
@@ -77,6 +82,14 @@ public final class NodeRuntime implements AutoCloseable {
               ownerLoops.createStorageLoops(),
               System::nanoTime,
               random);
+      boolean hasCodec =
+          NativeLibraries.loadAll(
+              Stream.<Consumer<Path>>concat(
+                      Stream.of(Compression::loadLibrary), libraryLoaders.stream())
+                  .toList(),
+              Path.of(System.getProperty("java.io.tmpdir")),
+              config.getNode(nodeId).dataDirectory(),
+              storage);
       storage.setCompressionEnabled(
           hasCodec && !tuning.get(Settings.STORAGE_COMPRESSION).equals("none"));
       DirectoryOrigin origin = new DirectoryOrigin(config.getNode(nodeId).dataDirectory(), disk);
@@ -101,13 +114,17 @@ public final class NodeRuntime implements AutoCloseable {
 
   /** Recovers the data directory, formatting it if it is empty, and binds the peer port. */
   public static NodeRuntime open(ClusterConfig config, int nodeId) throws IOException {
-    return open(config, nodeId, 0);
+    return open(config, nodeId, 0, List.of());
   }
 
-  /** Also starts replica loops, whose state {@link #constructOnLoop} must create. */
-  public static NodeRuntime open(ClusterConfig config, int nodeId, int replicaLoopCount)
+  /**
+   * Also starts replica loops, whose state {@link #constructOnLoop} must create. Each of {@code
+   * libraryLoaders} gets a directory to which it can extract a native library.
+   */
+  public static NodeRuntime open(
+      ClusterConfig config, int nodeId, int replicaLoopCount, List<Consumer<Path>> libraryLoaders)
       throws IOException {
-    return new NodeRuntime(config, nodeId, replicaLoopCount);
+    return new NodeRuntime(config, nodeId, replicaLoopCount, libraryLoaders);
   }
 
   public OwnerLoops getOwnerLoops() {

@@ -54,6 +54,7 @@ public final class Storage implements LoopStorage {
   private final SharedWal wal;
   private final StorageBacklog backlog;
   private final List<StorageShard> shards = new ArrayList<>();
+  private final SpaceReserve reserve;
   private final SmallFiles smallFiles;
   private final StorageCloser closer;
   private volatile SerialQueue.@Nullable Action copyConfirmation;
@@ -87,7 +88,7 @@ public final class Storage implements LoopStorage {
     // These values decide which replicas are deleted, so a voter must not act on older ones.
     Set<String> lostPaths = SmallFiles.findLostPaths(disk, checkpointFile);
     lostPaths.forEach(path -> walRecovery.reportDamage(path + " is missing or fails its checksum"));
-    SpaceReserve reserve = new SpaceReserve(disk, "reserve", config.walFileBytes() / 2);
+    reserve = new SpaceReserve(disk, "reserve", config.walFileBytes() / 2);
     identity = renewIfDamaged(disk, reserve, storedIdentity, walRecovery.getDamage(), random);
     formatVersion = DataDirectory.readFormatVersion(disk);
     queuedIdentity = identity;
@@ -287,6 +288,14 @@ public final class Storage implements LoopStorage {
    */
   public void setCompressionEnabled(boolean isEnabled) {
     segments.setCompressionEnabled(isEnabled);
+  }
+
+  /**
+   * Runs {@code write}, which stores about {@code byteCount} bytes in the directory, with space
+   * from the reserve if the disk is full. Blocks, so call it only before {@link #start}.
+   */
+  void runStartupWrite(long byteCount, SerialQueue.Action write) throws IOException {
+    reserve.runWrite(byteCount, write);
   }
 
   public SmallFileStore getSmallFiles() {

@@ -3,45 +3,21 @@ package io.stretchlog.storage.api;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
-import java.io.File;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The zstd codec of stored and transferred history. Thread-safe; keep it off the event loops. */
 public final class Compression {
-  private static final Logger LOG = LoggerFactory.getLogger(Compression.class);
-
   /** Higher levels gain 2% for five times the CPU; see journal/compression-at-rest.md. */
   private static final int LEVEL = 1;
 
-  private static final int MAX_LIBRARY_BYTES = 4 << 20;
-
   private Compression() {}
 
-  /**
-   * Loads the native library, so that a host that cannot run it fails at startup.
-   *
-   * @return false if there is no space to extract it, since a node must start on a full disk
-   */
-  public static boolean loadLibrary() throws IOException {
-    try {
-      Native.load();
-      return true;
-    } catch (LinkageError e) {
-      File directory = new File(System.getProperty("java.io.tmpdir"));
-      if (directory.isDirectory() && directory.getUsableSpace() < MAX_LIBRARY_BYTES) {
-        LOG.error("Cannot load the zstd library; free space in {} and restart", directory, e);
-        return false;
-      }
-      throw new IOException(
-          "Cannot load the zstd library from java.io.tmpdir="
-              + directory
-              + "; expected a writable directory without noexec",
-          e);
-    }
+  /** Extracts the native library to {@code directory}, and throws a LinkageError at a failure. */
+  public static void loadLibrary(Path directory) {
+    Native.load(directory.toFile());
   }
 
   /** Returns the first {@code length} bytes compressed, or null if that does not shrink them. */
