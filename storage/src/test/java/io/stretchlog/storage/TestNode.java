@@ -12,6 +12,7 @@ import io.stretchlog.storage.api.Recovery;
 import io.stretchlog.storage.api.SegmentStore;
 import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.storage.api.StoredBatch;
+import io.stretchlog.storage.api.VerifyResult;
 import io.stretchlog.storage.api.WalListener;
 import io.stretchlog.storage.api.WriteAheadLog;
 import java.io.IOException;
@@ -206,7 +207,8 @@ final class TestNode implements WalListener {
     long offset = 0;
     while (offset >= 0) {
       long fromOffset = offset;
-      offset = this.<Long>await(callback -> log.verify(fromOffset, 3000, callback::accept));
+      offset =
+          this.<VerifyResult>await(callback -> log.verify(fromOffset, 3000, callback)).nextOffset();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.stretchlog.partition.backfill;
 
+import io.stretchlog.storage.api.VerifyResult;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import java.util.function.BooleanSupplier;
 final class Scrubber {
   private static final int STEP_BYTES = 1 << 20;
 
-  /** The cost charged for a small log, which bounds the number of steps per second. */
+  /** The cost charged for a small step, which bounds the number of steps per second. */
   private static final int MIN_STEP_BYTES = 32 << 10;
 
   /** Leaves two days of the default retention for pauses. */
@@ -96,16 +97,15 @@ final class Scrubber {
     } else {
       if (offset == 0) {
         endOffset = replica.getLog().getEndOffset();
-        stepBytes = Math.clamp(replica.getLog().getSizeBytes(), MIN_STEP_BYTES, STEP_BYTES);
       }
       long startNanos = loop.nanoTime();
-      replica
-          .getLog()
-          .verify(offset, STEP_BYTES, next -> finishStep(next < endOffset ? next : -1, startNanos));
+      replica.getLog().verify(offset, STEP_BYTES, result -> finishStep(result, startNanos));
     }
   }
 
-  private void finishStep(long nextOffset, long startNanos) {
+  private void finishStep(VerifyResult result, long startNanos) {
+    long nextOffset = result.nextOffset() < endOffset ? result.nextOffset() : -1;
+    stepBytes = Math.max(result.byteCount(), MIN_STEP_BYTES);
     if (nextOffset < 0) {
       remainingReplicas.removeFirst();
     }

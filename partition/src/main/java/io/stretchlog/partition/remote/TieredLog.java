@@ -6,13 +6,13 @@ import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.PartitionLog;
 import io.stretchlog.storage.api.ReadResult;
 import io.stretchlog.storage.api.StoredBatch;
+import io.stretchlog.storage.api.VerifyResult;
 import io.stretchlog.storage.remote.ObjectCatalog;
 import io.stretchlog.storage.remote.RemoteObject;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -320,7 +320,7 @@ public final class TieredLog implements PartitionLog {
   }
 
   @Override
-  public void verify(long fromOffset, int maxBytes, LongConsumer callback) {
+  public void verify(long fromOffset, int maxBytes, Consumer<VerifyResult> callback) {
     local.verify(fromOffset, maxBytes, callback);
   }
 

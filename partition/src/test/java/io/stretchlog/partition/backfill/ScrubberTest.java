@@ -3,6 +3,7 @@ package io.stretchlog.partition.backfill;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.storage.api.PartitionLog;
+import io.stretchlog.storage.api.VerifyResult;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.SimulatedScheduler;
 import java.lang.reflect.InvocationHandler;
@@ -10,7 +11,7 @@ import java.lang.reflect.Proxy;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,10 +25,11 @@ final class ScrubberTest {
   private long verifiedBytes;
 
   @ParameterizedTest
-  @CsvSource({"100, 6, 7", "8000, 96, 121"})
-  void verifiesEveryByteWithinFiveDays(long gigabytes, long minHours, long maxHours) {
+  @CsvSource({"100, 6, 7, 1", "8000, 96, 121, 1", "100, 6, 7, 600000"})
+  void verifiesEveryByteWithinFiveDays(
+      long gigabytes, long minHours, long maxHours, int batchBytes) {
     long totalBytes = gigabytes * 1_000_000_000;
-    PartitionLog log = createLog(totalBytes / LOG_COUNT);
+    PartitionLog log = createLog(totalBytes / LOG_COUNT, batchBytes);
     BackfillReplica replica = createFake(BackfillReplica.class, (proxy, method, arguments) -> log);
     Scrubber scrubber =
         new Scrubber(
@@ -48,7 +50,7 @@ final class ScrubberTest {
             (proxy, method, arguments) -> {
               if (method.getName().equals("verify")) {
                 long nextOffset = (long) arguments[0] + (int) arguments[1];
-                loop.scheduleMillis(10, () -> ((LongConsumer) arguments[2]).accept(nextOffset));
+                completeLater(arguments[2], new VerifyResult(nextOffset, (int) arguments[1]));
               }
               return scheduler.getNowMillis() * 6_000;
             });
@@ -64,7 +66,7 @@ final class ScrubberTest {
 
   @Test
   void changedRateAppliesToTheRunningPass() {
-    PartitionLog log = createLog(1_000_000_000);
+    PartitionLog log = createLog(1_000_000_000, 1);
     BackfillReplica replica = createFake(BackfillReplica.class, (proxy, method, arguments) -> log);
     Scrubber scrubber =
         new Scrubber(
@@ -82,19 +84,26 @@ final class ScrubberTest {
     assertThat(verifiedBytes >> 20).isBetween(90L, 102L);
   }
 
-  private PartitionLog createLog(long sizeBytes) {
+  private PartitionLog createLog(long sizeBytes, int batchBytes) {
     return createFake(
         PartitionLog.class,
         (proxy, method, arguments) -> {
           if (method.getName().equals("verify")) {
             long fromOffset = (long) arguments[0];
-            long toOffset = Math.min(sizeBytes, fromOffset + (int) arguments[1]);
+            long toOffset =
+                Math.min(sizeBytes, fromOffset + (int) arguments[1] / batchBytes * batchBytes);
             verifiedBytes += toOffset - fromOffset;
-            LongConsumer callback = (LongConsumer) arguments[2];
-            loop.scheduleMillis(10, () -> callback.accept(toOffset < sizeBytes ? toOffset : -1));
+            completeLater(
+                arguments[2],
+                new VerifyResult(toOffset < sizeBytes ? toOffset : -1, toOffset - fromOffset));
           }
           return sizeBytes;
         });
+  }
+
+  @SuppressWarnings("unchecked") // A proxy's arguments have no types.
+  private void completeLater(Object callback, VerifyResult result) {
+    loop.scheduleMillis(10, () -> ((Consumer<VerifyResult>) callback).accept(result));
   }
 
   private static <T> T createFake(Class<T> type, InvocationHandler handler) {

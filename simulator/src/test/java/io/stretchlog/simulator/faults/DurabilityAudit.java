@@ -118,7 +118,7 @@ final class DurabilityAudit {
   /** Turns every range whose bytes did not survive into a gap. */
   private static void verifySegments(PartitionLog segments, long offset) {
     if (offset >= 0) {
-      segments.verify(offset, 1 << 20, nextOffset -> verifySegments(segments, nextOffset));
+      segments.verify(offset, 1 << 20, result -> verifySegments(segments, result.nextOffset()));
     }
   }
 }

@@ -3,7 +3,6 @@ package io.stretchlog.storage.api;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,9 +131,8 @@ public interface PartitionLog {
 
   /**
    * Verifies about {@code maxBytes} on disk from {@code fromOffset}; damaged ranges become gaps.
-   * Passes the offset to continue from, or -1 at the end of the log.
    */
-  void verify(long fromOffset, int maxBytes, LongConsumer callback);
+  void verify(long fromOffset, int maxBytes, Consumer<VerifyResult> callback);
 
   /**
    * Rewrites the segments that end at or before {@code toOffset}, each atomically, keeping their

@@ -4,11 +4,11 @@ import io.stretchlog.storage.api.CompressedBlock;
 import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.ReadResult;
 import io.stretchlog.storage.api.StoredBatch;
+import io.stretchlog.storage.api.VerifyResult;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -153,7 +153,7 @@ final class LogReader {
     }
   }
 
-  void verify(long fromOffset, int maxBytes, LongConsumer callback) {
+  void verify(long fromOffset, int maxBytes, Consumer<VerifyResult> callback) {
     SegmentMap map = state.getMap();
     long offset = map.findNextCovered(fromOffset);
     read(
@@ -162,7 +162,11 @@ final class LogReader {
         maxBytes,
         /* cache= */ null,
         /* blocks= */ null,
-        result -> callback.accept(offset < 0 ? -1 : map.findNextCovered(result.nextOffset())));
+        result ->
+            callback.accept(
+                new VerifyResult(
+                    offset < 0 ? -1 : map.findNextCovered(result.nextOffset()),
+                    BatchFormat.getStoredBytes(result.batches()))));
   }
 
   void findBatchByTimestamp(

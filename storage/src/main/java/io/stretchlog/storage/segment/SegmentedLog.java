@@ -7,6 +7,7 @@ import io.stretchlog.storage.api.LocalLog;
 import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.ReadResult;
 import io.stretchlog.storage.api.StoredBatch;
+import io.stretchlog.storage.api.VerifyResult;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link LocalLog} on segment files. Loop-owned. */
@@ -340,7 +340,7 @@ final class SegmentedLog implements LocalLog {
   }
 
   @Override
-  public void verify(long fromOffset, int maxBytes, LongConsumer callback) {
+  public void verify(long fromOffset, int maxBytes, Consumer<VerifyResult> callback) {
     reader.verify(fromOffset, maxBytes, callback);
   }
 
