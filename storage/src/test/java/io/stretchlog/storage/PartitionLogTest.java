@@ -171,6 +171,25 @@ class PartitionLogTest {
   }
 
   @Test
+  void failedRewriteDeletesItsCopyWhileOtherWritesWait() throws IOException {
+    append(0, 100);
+    restart();
+    List<String> paths = node.disk.getPaths("segments/");
+
+    log.rewrite(
+        100,
+        _ -> {
+          node.isBackgroundHeld = true;
+          throw new IllegalStateException("the filter fails");
+        },
+        _ -> {});
+    node.runUntilIdle();
+
+    assertThat(node.isBackgroundHeld).isTrue();
+    assertThat(node.disk.getPaths("segments/")).isEqualTo(paths);
+  }
+
+  @Test
   void rewriteUsesHalfOfTheReserveAndNoMore() throws IOException {
     append(0, 100);
     restart();

@@ -201,12 +201,15 @@ final class SegmentCopy {
     }
   }
 
+  /** Not on the background queue, which a full disk blocks. Only this copy knows the target. */
   private void deleteTarget(Runnable onDeleted) {
     context
         .io
-        .background()
-        .execute(
-            () -> DamagedFiles.tryDelete(context.io.disk(), target.getFile().getPath()), onDeleted);
+        .scheduler()
+        .submit(
+            context.io.readExecutor(),
+            () -> DamagedFiles.tryDelete(context.io.disk(), target.getFile().getPath()),
+            _ -> onDeleted.run());
   }
 
   private void releaseExtents() {
