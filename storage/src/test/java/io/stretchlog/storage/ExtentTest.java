@@ -141,6 +141,20 @@ class ExtentTest {
   }
 
   @Test
+  void mergeOnANearlyFullDiskCountsCompressedBytes() throws IOException {
+    node.config = new StorageConfig(64 << 10, 1 << 20, 1 << 20, 1024, 1, 1 << 20, 1 << 20);
+    node.restartAfterPowerLoss();
+    node.disk.setFreeBytes(150_000);
+    node.runMaintenance();
+    node.openLog(0).append(0, TestBatches.createCompressible(1, 0, 100_000, 0));
+    node.openLog(0).syncBatches();
+    node.runUntilIdle();
+    assertThat(node.storage.getStats().extentBytes()).isGreaterThan(100_000);
+
+    mergeAllExtents();
+  }
+
+  @Test
   void writesThatFoundTheDiskFullSkipDeletedBatches() throws IOException {
     node.disk.setFreeBytes(0);
     endOffset = 1;

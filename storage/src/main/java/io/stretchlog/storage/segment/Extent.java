@@ -43,6 +43,11 @@ final class Extent {
     return position + length;
   }
 
+  /** Returns by how much compression has shrunk it, or 0 until that is known. */
+  int getSavedBytes() {
+    return location == null ? 0 : length - location.storedBytes();
+  }
+
   Location getLocation() {
     return Objects.requireNonNull(location);
   }

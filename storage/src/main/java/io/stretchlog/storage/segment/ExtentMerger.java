@@ -45,6 +45,10 @@ final class ExtentMerger {
   private long chargedBytes;
 
   private long creditBytes;
+
+  /** By how much compression has shrunk the extents. Measured only while space is low. */
+  private long savedBytes;
+
   private int taskCount;
   private boolean isDiskFull;
 
@@ -111,10 +115,18 @@ final class ExtentMerger {
   /** Call about once a second. With little free space, merges free the extents of deleted data. */
   void runMaintenance() {
     isDiskFull = false;
+    savedBytes = io.freeSpace().isLow() ? measureSavedBytes() : 0;
     int divisor = io.freeSpace().isLow() ? 1 : IDLE_MERGE_DIVISOR;
     int fileCount = Math.ceilDiv(waitingFiles.size(), divisor);
     addCredit(fileCount * mergeBytes);
     startDueMerges();
+  }
+
+  private long measureSavedBytes() {
+    return waitingFiles.stream()
+        .flatMap(file -> file.extents.stream())
+        .mapToLong(Extent::getSavedBytes)
+        .sum();
   }
 
   /**
@@ -122,7 +134,9 @@ final class ExtentMerger {
    * extents fit into half of the free space. Merging those frees every shared file.
    */
   private long getRequiredFreeBytes() {
-    long mergedBytes = extentBytes.getValue() + (long) waitingFiles.size() * Disk.BLOCK_BYTES;
+    long mergedBytes =
+        Math.max(0, extentBytes.getValue() - savedBytes)
+            + (long) waitingFiles.size() * Disk.BLOCK_BYTES;
     return isDiskFull
         ? Long.MAX_VALUE
         : Math.min(context.config.minFreeBytes() / 2, 2 * mergedBytes);
