@@ -5,6 +5,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.stretchlog.transport.CompressionScopes;
 import io.stretchlog.transport.Payload;
@@ -66,7 +67,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (tls != null) {
       channel.pipeline().addLast(tls);
     }
-    channel.pipeline().addLast(codec, new FrameDecompressor(codec), compressor, this);
+    // The frames of one read can expand a thousandfold, so a pause must hold them compressed.
+    channel
+        .pipeline()
+        .addLast(codec, new FlowControlHandler(), new FrameDecompressor(codec), compressor, this);
   }
 
   /** The first hop has answered: queued frames may be written. Thread-safe. */
@@ -205,6 +209,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf frame = (ByteBuf) message;
+    if (isReadingPaused) {
+      // The task of setReadingPaused runs only after the frames that have been read.
+      updateReading();
+    }
     if (ownerLoop.inEventLoop()) {
       ownerLoop.runGuarded(() -> deliverFrame(frame));
       return;

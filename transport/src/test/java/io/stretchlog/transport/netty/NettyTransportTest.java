@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.stretchlog.transport.Channel;
+import io.stretchlog.transport.CompressionScopes;
+import io.stretchlog.transport.FeatureLevel;
+import io.stretchlog.transport.MessageHandler;
+import io.stretchlog.transport.Payload;
 import io.stretchlog.transport.PeerAddress;
+import io.stretchlog.transport.Service;
 import io.stretchlog.transport.Transport;
 import io.stretchlog.transport.session.ConnectionKind;
 import io.stretchlog.transport.tls.CertificateGenerator;
@@ -14,6 +19,7 @@ import io.stretchlog.transport.tls.TlsFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -103,6 +109,59 @@ class NettyTransportTest {
 
     receiver.loop.execute(() -> receiver.transport.setLiveReadingPaused(false));
     waitUntil(() -> receiver.recorder.receivedCount.get() == 60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void pauseAlsoHoldsTheCompressedFramesThatHaveBeenRead(int receiverId) throws IOException {
+    LoopbackNode sender = startNode(1, "a", false, null);
+    LoopbackNode receiver = startNode(receiverId, "b", false, null);
+    AtomicInteger receivedCount = new AtomicInteger();
+    MessageHandler handler =
+        (_, _, _) -> receiver.transport.setLiveReadingPaused(receivedCount.incrementAndGet() < 50);
+    receiver.loop.execute(() -> receiver.transport.registerHandler(Service.BACKFILL, handler));
+    sender.loop.execute(() -> sender.transport.raiseFeatureLevel(FeatureLevel.LEVEL_2));
+    sender.connectTo(receiver);
+    Supplier<Long> getSampleCount =
+        () -> sender.callOnLoop(() -> sender.transport.getRoundTripTime(receiverId).sampleCount());
+    receiver.loop.execute(() -> receiver.transport.setLiveReadingPaused(true));
+    for (int count = 0; count < 50; count++) {
+      sender.callOnLoop(() ->
+          sender.transport.send(receiverId, Channel.LIVE, Service.BACKFILL, new ZeroPayload()));
+    }
+    waitUntil(() ->
+        sender.callOnLoop(() -> sender.transport.getQueuedBytes(receiverId, Channel.LIVE)) == 0);
+
+    receiver.loop.execute(() -> receiver.transport.setLiveReadingPaused(false));
+    waitUntil(() -> receivedCount.get() > 0);
+    long sampleCount = getSampleCount.get();
+    waitUntil(() -> getSampleCount.get() > sampleCount + 5);
+
+    assertThat(receivedCount).hasValueLessThan(10);
+    waitUntil(() -> {
+      receiver.loop.execute(() -> receiver.transport.setLiveReadingPaused(false));
+      return receivedCount.get() == 50;
+    });
+  }
+
+  /** 1 MiB that takes under 100 bytes on the link. */
+  private static final class ZeroPayload implements Payload {
+    @Override
+    public int getSize() {
+      return 1 << 20;
+    }
+
+    @Override
+    public void writeTo(ByteBuffer target) {
+      target.put(new byte[getSize()]);
+    }
+
+    @Override
+    public CompressionScopes getCompressionScopes() {
+      CompressionScopes scopes = new CompressionScopes();
+      scopes.addSpan(getSize(), CompressionScopes.SHARED);
+      return scopes;
+    }
   }
 
   @Test
