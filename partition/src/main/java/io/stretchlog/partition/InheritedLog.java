@@ -1,10 +1,13 @@
 package io.stretchlog.partition;
 
+import io.stretchlog.replication.api.Groups;
+
 /**
  * Discards the records that a joining replica found on its disk or has replayed, once tombstones
  * have been marked for removal. The mark did not wait for that copy, so it may hold values whose
- * tombstones no member has any more. A replica that has never voted holds no copy that a commit
- * counted on.
+ * tombstones no member has any more. The records stay until a leader has added the replica, which
+ * needs two other complete copies. Until then they serve nobody, but a former disk id may need
+ * them.
  */
 final class InheritedLog {
   private final PartitionReplica replica;
@@ -14,6 +17,8 @@ final class InheritedLog {
 
   /** The last tombstone mark for which {@link #discardIfUnsafe} has checked the log. */
   private long checkedMarkOffset;
+
+  private boolean isDiscardDue;
 
   InheritedLog(PartitionReplica replica) {
     this.replica = replica;
@@ -35,8 +40,23 @@ final class InheritedLog {
     }
     checkedMarkOffset = markOffset;
     isUnchecked = false;
-    if (replica.getLog().getSizeBytes() > 0 && replica.isJoining()) {
-      replica.getReplicaLog().replaceLog(state.getLogStartOffset());
+    isDiscardDue = replica.getLog().getSizeBytes() > 0 && replica.isJoining();
+    discardIfDue();
+  }
+
+  /** Call it before the replica's state is published. */
+  void discardIfDue() {
+    if (isDiscardDue && hasBeenAdded()) {
+      isDiscardDue = false;
+      if (replica.isJoining()) {
+        replica.getReplicaLog().replaceLog(replica.getState().getLogStartOffset());
+      }
     }
+  }
+
+  private boolean hasBeenAdded() {
+    Groups groups = replica.getServices().groups();
+    long groupId = replica.getGroupId();
+    return groups.getLeaderNodeId(groupId) != Groups.NO_NODE || groups.hasCaughtUp(groupId);
   }
 }

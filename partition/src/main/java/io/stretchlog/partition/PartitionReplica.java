@@ -289,6 +289,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   }
 
   private void publishView() {
+    inheritedLog.discardIfDue();
     long subscriberMask =
         published.publishState(isDeleted ? null : createView(), getLog(), isLeaseRequired());
     services.published().notifySubscribers(groupId, subscriberMask);

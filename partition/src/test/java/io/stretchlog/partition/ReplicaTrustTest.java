@@ -219,6 +219,22 @@ class ReplicaTrustTest {
   }
 
   @Test
+  void inheritedLogStaysUntilALeaderHasAddedItsReplica() {
+    fixture.cluster.storageConfig = StorageConfig.DEFAULT;
+    fixture.settings = createCompactSettings();
+    fixture.start();
+    appendRecord(1, "deleted", "value");
+    deleteKey();
+    List.of(1, 2, 3).forEach(fixture.cluster::kill);
+    fixture.learnersByNodeId.put(1, createSuccessor(1));
+
+    fixture.cluster.start(1);
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(fixture.cluster.getNode(1).host().getGaps(1)).isEmpty();
+  }
+
+  @Test
   void learnerThatReplaysTwoTombstoneMarksServesNoDeletedKey() {
     fixture.cluster.storageConfig = StorageConfig.DEFAULT;
     fixture.settings = createCompactSettings();
