@@ -123,6 +123,8 @@ class IndexFileTest {
 
   private void restart() throws IOException {
     node.restartAfterPowerLoss();
+    // Otherwise the segments of the initial format would be replaced by salted ones.
+    node.storage.setCompressionEnabled(false);
     log = node.openLog(1);
   }
 

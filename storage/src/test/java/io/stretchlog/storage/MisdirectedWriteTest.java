@@ -180,6 +180,28 @@ class MisdirectedWriteTest {
     assertGapAndRepair(batches, 64 + 5);
   }
 
+  @Test
+  void rewritesIncompressibleFilesOfAnEarlierFormatWithASalt() throws IOException {
+    node.formatVersion = FormatVersion.SALTED_CHECKSUMS - 1;
+    restart();
+    List<StoredBatch> batches = List.of(new StoredBatch(0, TestBatches.create(1, 0, 4_000, 1)));
+    storeBatches(1, batches);
+    storeBatches(2, List.of(new StoredBatch(0, TestBatches.create(1, 0, 4_000, 2))));
+    node.formatVersion = FormatVersion.SALTED_CHECKSUMS;
+    node.restartAfterPowerLoss();
+    for (int step = 0; step < 5; step++) {
+      node.runMaintenance();
+    }
+    node.assertContent(node.openLog(1), batches);
+
+    String source = findPath("segments/2-");
+    int sizeBytes = (int) node.disk.getSize(source);
+    writeBytes(findPath("segments/1-"), 0, readBytes(node.disk, source, 0, sizeBytes));
+    restart();
+
+    assertThat(node.readCovered(node.openLog(1), 0)).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void rewriteDoesNotCopyMisplacedBatch(int formatVersion) throws IOException {

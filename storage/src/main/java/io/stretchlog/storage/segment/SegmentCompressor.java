@@ -122,13 +122,21 @@ final class SegmentCompressor {
     }
     SegmentMap map = log.getMap();
     for (Segment segment : map.getSegments()) {
-      if (!segment.isIncompressible()
-          && segment.getBytesFrom(map.getStartOffset()) >= context.config.indexIntervalBytes()
-          && (segment.isSealed() || map.findCovering(segment.getToOffset()) != null)) {
+      long sizeBytes = segment.getBytesFrom(map.getStartOffset());
+      boolean mayShrink =
+          !segment.isIncompressible()
+              && sizeBytes >= context.config.indexIntervalBytes()
+              && (segment.isSealed() || map.findCovering(segment.getToOffset()) != null);
+      if (mayShrink || (sizeBytes > 0 && needsSalt(segment))) {
         return segment;
       }
     }
     return null;
+  }
+
+  /** A file of an earlier format would accept another partition's batch, so it is always copied. */
+  private boolean needsSalt(Segment segment) {
+    return context.shouldSalt() && !segment.getFile().salt.isPresent();
   }
 
   private void sampleSegment(LogState log, Segment segment) {
@@ -142,8 +150,7 @@ final class SegmentCompressor {
         segment,
         sample -> {
           log.recordCompression(sample.logicalBytes(), sample.storedBytes());
-          boolean isCompressible = sample.isSmallerThan(segment);
-          if (!segment.isRemoved() && !isCompressible) {
+          if (!segment.isRemoved() && !sample.isSmallerThan(segment) && !needsSalt(segment)) {
             markIncompressible(log, segment);
           } else if (!segment.isRemoved() && context.shouldCompress()) {
             task = new Task(log, new SegmentCopy(log, List.of(segment), batch -> batch));
