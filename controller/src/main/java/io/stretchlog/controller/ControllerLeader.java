@@ -95,13 +95,13 @@ final class ControllerLeader {
     Tuning tuning = options.agent().tuning();
     this.reports = reports;
     topics = new TopicChanges(tuning, loop.getRandom(), reports::getMaxHeapBytes);
-    deletedTopics = new DeletedTopics(loop, writer, reports);
     permits = new PermitCoordinator(loop, writer, reports, prober, tuning);
     LoadSurvey loadSurvey = new LoadSurvey(loop, inspection.getBrokerQueries());
     moves = new MoveCoordinator(loop, writer, reports, prober, loadSurvey);
     rebalancer = new Rebalancer(loop, writer, reports, loadSurvey, tuning);
     elections = new LeaderElection(writer, prober);
     changes = new ChangeConfirmer(surveyor, writer::getCommittedImage);
+    deletedTopics = new DeletedTopics(loop, writer, reports, changes);
     auditor = new RequestAuditor(loop, writer);
     stateRecorder = new StateRecorder(loop, writer, reports, auditTrail);
     admin =

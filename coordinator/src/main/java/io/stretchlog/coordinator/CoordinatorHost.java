@@ -107,7 +107,7 @@ final class CoordinatorHost implements OffsetsStateMachine.Listener {
       return;
     }
     ShardRuntime runtime = runtimes.get(request.getRaftGroupId());
-    if (runtime == null || runtime.isOverloaded()) {
+    if (runtime == null || runtime.isOverloaded() || mayResolveDeletedTopic(request)) {
       ShardResponse.Builder response =
           ShardResponse.newBuilder().setStatus(ShardStatus.SHARD_STATUS_NOT_LEADER);
       int leaderNodeId = groups.getLeaderNodeId(request.getRaftGroupId());
@@ -181,6 +181,15 @@ final class CoordinatorHost implements OffsetsStateMachine.Listener {
     tickTimer.cancel();
     transactions.close();
     List.copyOf(leaderships.keySet()).forEach(this::onLeadershipLost);
+  }
+
+  /** Without its lease, this broker may have missed the deletion of a topic that exists again. */
+  private boolean mayResolveDeletedTopic(ShardRequest request) {
+    return !metadata.holdsLease()
+        && switch (ApiKeys.forId(request.getApiKey())) {
+          case OFFSET_COMMIT, OFFSET_FETCH, TXN_OFFSET_COMMIT -> true;
+          default -> false;
+        };
   }
 
   private void evictStalledMembers(ShardRuntime runtime, ShardCall call) {

@@ -273,6 +273,21 @@ class CommittedOffsetsTest {
   }
 
   @Test
+  void coordinatorWithoutItsLeaseNeitherReturnsNorStoresOffsets() {
+    TestConnection client = cluster.connect(0);
+    cluster.holdsLeases = false;
+    var fetch = cluster.connect(0).sendFetch(GROUP_ID, 9);
+    var commit = client.sendCommit(GROUP_ID, 7);
+    cluster.scheduler.runForMillis(1_000);
+    assertThat(fetch).isNotDone();
+    assertThat(commit).isNotDone();
+
+    cluster.holdsLeases = true;
+
+    assertThat(client.await(commit)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void gatewayThatMissedATopicsRecreationNeitherHidesNorReplacesItsOffsets() {
     cluster.freezeMetadata(4);
     cluster.deleteTopic(GroupCluster.TOPIC);

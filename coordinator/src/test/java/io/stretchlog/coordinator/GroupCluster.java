@@ -75,6 +75,7 @@ final class GroupCluster {
   boolean advertisesDeadBrokers;
   long workerDelayMillis;
   boolean hasControllerLeader = true;
+  boolean holdsLeases = true;
   IntFunction<Tuning> tuningByBrokerIndex;
 
   private final Broker[] brokers;
@@ -296,6 +297,11 @@ final class GroupCluster {
           @Override
           public MetadataImage getImage() {
             return frozenImages.getOrDefault(brokerIndex, image);
+          }
+
+          @Override
+          public boolean holdsLease() {
+            return holdsLeases;
           }
 
           @Override

@@ -46,6 +46,17 @@ class DeletedTopicTest {
     assertThat(createTopic(4, 5, 6)).isEqualTo(ControllerError.NONE);
   }
 
+  @Test
+  void nameStaysReservedUntilALaggingBrokerHasLostItsLease() {
+    var metadata = cluster.getProcess(3).broker().getAgent().getMetadata();
+    cluster.network.isolateNode(3);
+    deleteTopic();
+
+    assertThat(createTopic(4, 5, 6)).isEqualTo(ControllerError.NONE);
+
+    assertThat(metadata.holdsLease()).isFalse();
+  }
+
   private ControllerError createTopic(Integer... brokerIds) {
     NewTopic topic = new NewTopic("orders", -1, (short) -1, List.of(List.of(brokerIds)), Map.of());
     return cluster.callController(

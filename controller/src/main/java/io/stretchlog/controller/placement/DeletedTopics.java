@@ -1,9 +1,11 @@
 package io.stretchlog.controller.placement;
 
+import io.stretchlog.controller.lease.ChangeConfirmer;
 import io.stretchlog.controller.state.MetadataWriter;
 import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.controller.state.RequestException;
 import io.stretchlog.metadata.ControllerError;
+import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
@@ -18,14 +20,18 @@ import java.util.stream.Stream;
 
 /**
  * Reserves a deleted topic's name while its replicas in two regions may have missed the deletion.
- * They would be a quorum, and acknowledge writes that clients mean for the name's next topic.
+ * They would be a quorum, and acknowledge writes that clients mean for the name's next topic. It
+ * stays reserved until every broker has applied the deletion or lost its lease, because one alone
+ * would serve the old records and offsets under that name.
  */
 public final class DeletedTopics {
   /** A setting, because every release preserves those that it does not know. */
   private static final String KEY_PREFIX = "deleted_topic/";
 
   private static final long POLL_MILLIS = 100;
-  private static final long RELEASE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Longer than a read lease, and shorter than the timeout of a broker's request. */
+  private static final long RELEASE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
 
   /** The metadata version of a deletion, and the brokers that had replicas of the topic. */
   private record Reservation(long version, List<Integer> brokerIds) {
@@ -46,8 +52,11 @@ public final class DeletedTopics {
   private final EventLoop loop;
   private final MetadataWriter writer;
   private final NodeReports reports;
+  private final ChangeConfirmer changes;
 
-  public DeletedTopics(EventLoop loop, MetadataWriter writer, NodeReports reports) {
+  public DeletedTopics(
+      EventLoop loop, MetadataWriter writer, NodeReports reports, ChangeConfirmer changes) {
+    this.changes = changes;
     this.loop = loop;
     this.writer = writer;
     this.reports = reports;
@@ -70,7 +79,7 @@ public final class DeletedTopics {
     if (text != null) {
       throw new RequestException(
           ControllerError.UNAVAILABLE,
-          "topic '%s' is still being deleted: of its brokers %s, those of two regions must confirm the deletion first"
+          "topic '%s' is still being deleted: of its brokers %s, those of two regions must confirm the deletion first, and all others must confirm it or lose their leases"
               .formatted(name, Reservation.parse(text).brokerIds()));
     }
   }
@@ -99,16 +108,26 @@ public final class DeletedTopics {
     if (writer.isClosed()) {
       return;
     }
-    MetadataImage image = writer.getPendingImage();
-    List<String> keys =
+    MetadataImage image = writer.getCommittedImage();
+    List<Map.Entry<String, String>> settings =
         image.getSettings(KEY_PREFIX).entrySet().stream()
             .filter(entry -> !canFormQuorum(image, Reservation.parse(entry.getValue())))
-            .map(Map.Entry::getKey)
             .toList();
-    if (!keys.isEmpty()) {
-      writer.update((_, delta) -> keys.forEach(delta::removeSetting));
+    if (settings.isEmpty()) {
+      loop.scheduleAligned(POLL_MILLIS, this::releaseNames);
+      return;
     }
-    loop.scheduleAligned(POLL_MILLIS, this::releaseNames);
+    changes
+        .delaySuccess(result -> {
+          if (result.isSuccess() && !writer.isClosed()) {
+            writer.update((pending, delta) ->
+                settings.stream()
+                    .filter(entry -> pending.getSettings().entrySet().contains(entry))
+                    .forEach(entry -> delta.removeSetting(entry.getKey())));
+          }
+          loop.scheduleAligned(POLL_MILLIS, this::releaseNames);
+        })
+        .accept(ControllerResult.SUCCESS);
   }
 
   private boolean canFormQuorum(MetadataImage image, Reservation reservation) {
