@@ -4,6 +4,7 @@ import static io.stretchlog.kafka.RawClient.createBatch;
 import static io.stretchlog.kafka.RawClient.createProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.metadata.ControllerResult;
 import io.stretchlog.metadata.config.ClientSecurityConfig;
 import io.stretchlog.partition.AppendCallback;
 import io.stretchlog.partition.PartitionClient;
@@ -72,6 +73,31 @@ class LeaseBarrierTest {
     for (int index = 0; index < 3; index++) {
       assertThat(client.receiveProduceResult().baseOffset()).isEqualTo(index);
     }
+  }
+
+  @Test
+  void releasedWriteDoesNotOvertakeOneThatWaitsForMetadata() throws Exception {
+    connectTo(new TestBroker());
+    client.identifyAsJavaClient();
+    setHoldsLease(false);
+    broker.runOnLoop(() -> broker.controller.holdsRefreshes = true);
+    var request = createProduce("t", 0, createBatch(1)).setTimeoutMs(60_000);
+    request
+        .topicData()
+        .add(createProduce("deleted", 0, createBatch(1)).topicData().iterator().next().duplicate());
+    client.sendRequest(request, 9);
+    sendWriteWithLongTimeout();
+    try (RawClient other = broker.connect()) {
+      other.produceBatch("t", 0, createBatch(1));
+    }
+
+    setHoldsLease(true);
+    broker.waitUntil(() -> !broker.controller.heldRefreshes.isEmpty());
+    broker.runOnLoop(
+        () -> broker.controller.heldRefreshes.removeFirst().accept(ControllerResult.SUCCESS));
+
+    assertThat(client.receiveProduceResult().baseOffset()).isZero();
+    assertThat(client.receiveProduceResult().baseOffset()).isOne();
   }
 
   @Test

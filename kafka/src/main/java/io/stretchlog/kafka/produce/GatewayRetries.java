@@ -9,6 +9,7 @@ import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.partition.PartitionError;
 import io.stretchlog.replication.api.OutcomeQuery;
 import io.stretchlog.transport.EventLoop;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -68,6 +69,9 @@ final class GatewayRetries implements Connection.Attachment {
 
   /** Starts the request that has got its metadata, and waits for the failed batches. */
   private @Nullable Runnable deferredStart;
+
+  /** Start the requests that had passed the suspension, as in LeaseBarrier, and follow that one. */
+  private final ArrayDeque<Runnable> followingStarts = new ArrayDeque<>();
 
   GatewayRetries(
       EventLoop loop,
@@ -132,18 +136,29 @@ final class GatewayRetries implements Connection.Attachment {
           if (isStillUnknown.getAsBoolean()) {
             nextRefreshNanos = loop.nanoTime() + REFRESH_BACKOFF_NANOS;
           }
-          deferredStart =
-              () -> {
-                if (isClosing) {
-                  request.completeWithoutResponse();
-                } else {
-                  task.run();
-                }
-              };
+          deferredStart = () -> startUnlessClosing(request, task);
           if (failedBatchesByIndex.isEmpty()) {
             resumeRequests();
           }
         });
+  }
+
+  /** Returns whether a request is waiting in {@link #startAfterRefresh}. */
+  boolean awaitsMetadata() {
+    return awaitsMetadata;
+  }
+
+  /** Runs {@code task} after the requests that are waiting. {@link #awaitsMetadata} must hold. */
+  void startAfterWaitingRequests(KafkaRequest request, Runnable task) {
+    followingStarts.add(() -> startUnlessClosing(request, task));
+  }
+
+  private void startUnlessClosing(KafkaRequest request, Runnable task) {
+    if (isClosing) {
+      request.completeWithoutResponse();
+    } else {
+      task.run();
+    }
   }
 
   private void resumeRequests() {
@@ -152,6 +167,9 @@ final class GatewayRetries implements Connection.Attachment {
       deferredStart = null;
       start.run();
       awaitsMetadata = false;
+    }
+    while (!awaitsMetadata && !followingStarts.isEmpty()) {
+      followingStarts.remove().run();
     }
     connection.setSuspended(awaitsMetadata || !failedBatchesByIndex.isEmpty());
   }

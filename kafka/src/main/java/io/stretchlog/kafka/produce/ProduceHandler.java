@@ -101,19 +101,22 @@ public final class ProduceHandler {
 
   private void handleProduce(KafkaRequest request) {
     Connection connection = request.getConnection();
+    GatewayRetries retries = context.getRetries(connection);
+    if (retries.awaitsMetadata()) {
+      retries.startAfterWaitingRequests(request, () -> request.continueWith(this::handleProduce));
+      return;
+    }
     if (!ClientSoftware.of(connection).pipelinesBatches() || !hasUnknownPartition(request)) {
       startOperation(request);
       return;
     }
     // Another broker may have named this gateway before the partition has reached its metadata.
     // After a refusal, the batch's successors would be stored first.
-    context
-        .getRetries(connection)
-        .startAfterRefresh(
-            request,
-            controller,
-            () -> hasUnknownPartition(request),
-            () -> request.continueWith(this::startOperation));
+    retries.startAfterRefresh(
+        request,
+        controller,
+        () -> hasUnknownPartition(request),
+        () -> request.continueWith(this::startOperation));
   }
 
   private void startOperation(KafkaRequest request) {
