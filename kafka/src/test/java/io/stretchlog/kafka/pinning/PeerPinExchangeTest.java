@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.stretchlog.kafka.api.ClientSoftware.Library;
 import io.stretchlog.kafka.pinning.proto.PinUpdate;
+import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.PeerInterest;
@@ -99,6 +100,8 @@ class PeerPinExchangeTest {
     }
     Broker resumed = new Broker(3).startServing();
     scheduler.runForMillis(2_000);
+    // A real broker can read the end of the session first, and then drops the queued renewals.
+    network.stallChannel(1, 3, Channel.LIVE);
     resumed.node.pause();
     scheduler.runForMillis(6_700);
     owner.node.pause();
