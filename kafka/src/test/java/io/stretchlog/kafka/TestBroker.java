@@ -91,7 +91,7 @@ final class TestBroker implements AutoCloseable {
       reservation.bind(new InetSocketAddress(host, 0));
       address = (InetSocketAddress) reservation.getLocalSocketAddress();
       ClusterConfig config = customizer.apply(createConfig(nodeId));
-      security = new ClientSecurity(config.getClientSecurity(), nodeId, "a");
+      security = new ClientSecurity(config, nodeId);
       var backend =
           new KafkaService.Backend(
               loop,

@@ -294,8 +294,7 @@ public final class SimulatedCluster {
             null,
             regions,
             tuning.with(Settings.BROKER_CLIENT_LOOPS, clientLoopCounts.getAsInt()));
-    ClientSecurity security =
-        new ClientSecurity(config.getClientSecurity(), address.nodeId(), address.region());
+    ClientSecurity security = new ClientSecurity(config, address.nodeId());
     return new ClientServices(
         node.getLoop(), node.getLoop(), node.getTransport(), broker, config, security);
   }

@@ -7,10 +7,13 @@ import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.MetadataSource;
 import io.stretchlog.metadata.config.ClientSecurityConfig;
+import io.stretchlog.metadata.config.ClusterConfig;
+import io.stretchlog.metadata.config.PeerTlsConfig;
 import io.stretchlog.transport.tls.ReloadingSslContext;
 import io.stretchlog.transport.tls.ReloadingSslContext.Expiry;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,8 +61,8 @@ public final class ClientSecurity implements AutoCloseable {
   private volatile AclSet acls = new AclSet(MetadataImage.EMPTY);
 
   /** Reads the certificate and password files, so it must not run on an event loop. */
-  public ClientSecurity(ClientSecurityConfig config, int nodeId, String region) throws IOException {
-    this.config = config;
+  public ClientSecurity(ClusterConfig cluster, int nodeId) throws IOException {
+    config = cluster.getClientSecurity();
     config
         .superUsers()
         .forEach(user -> superUserNames.add(SecurityUtils.parseKafkaPrincipal(user).getName()));
@@ -76,7 +79,12 @@ public final class ClientSecurity implements AutoCloseable {
     }
     ClientSecurityConfig.Tls tlsFiles = config.tls();
     this.tls =
-        tlsFiles == null ? null : startTls(tlsFiles.resolve(nodeId, region), config.allowsSasl());
+        tlsFiles == null
+            ? null
+            : startTls(
+                tlsFiles.resolve(nodeId, cluster.getRegionOf(nodeId)),
+                cluster.findPeerTls(nodeId).map(PeerTlsConfig::caFile).orElse(null),
+                config.allowsSasl());
     addMechanisms();
   }
 
@@ -112,14 +120,19 @@ public final class ClientSecurity implements AutoCloseable {
     mechanisms.put(name, new SaslMechanism(exchangeFactory, worker));
   }
 
-  private static ReloadingSslContext startTls(ClientSecurityConfig.Tls files, boolean allowsSasl)
+  private static ReloadingSslContext startTls(
+      ClientSecurityConfig.Tls files, @Nullable Path peerCaFile, boolean allowsSasl)
       throws IOException {
     ClientAuth clientAuth = ClientAuth.NONE;
     if (files.clientCaFile() != null) {
       clientAuth = allowsSasl ? ClientAuth.OPTIONAL : ClientAuth.REQUIRE;
     }
     return ReloadingSslContext.startServer(
-        files.certificateFile(), files.privateKeyFile(), files.clientCaFile(), clientAuth);
+        files.certificateFile(),
+        files.privateKeyFile(),
+        files.clientCaFile(),
+        peerCaFile,
+        clientAuth);
   }
 
   /** Takes users and ACLs from {@code metadata} from now on. Runs on the event loop. */

@@ -185,10 +185,13 @@ public record ClusterConfig(
     return tuning.withOverrides(getRegion(region).tuning());
   }
 
-  /** Returns the file of the CAs whose certificates a broker accepts from clients. */
-  public Optional<Path> findClientCaFile(int brokerId) {
+  /**
+   * Returns the file of the CAs whose certificates a node, if it is a broker, accepts from clients.
+   */
+  public Optional<Path> findClientCaFile(int nodeId) {
     return Optional.ofNullable(getClientSecurity().tls())
-        .map(tls -> tls.resolve(brokerId, getRegionOf(brokerId)).clientCaFile());
+        .filter(_ -> getNode(nodeId) instanceof BrokerConfig)
+        .map(tls -> tls.resolve(nodeId, getRegionOf(nodeId)).clientCaFile());
   }
 
   /** Returns the TLS files of one node, or nothing if peer traffic is plaintext. */

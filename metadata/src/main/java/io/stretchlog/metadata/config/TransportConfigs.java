@@ -28,7 +28,12 @@ public final class TransportConfigs {
             .withRelayEnabled(tuning.get(Settings.TRANSPORT_RELAY)),
         config
             .findPeerTls(nodeId)
-            .map(tls -> new TlsFiles(tls.certificateFile(), tls.privateKeyFile(), tls.caFile()))
+            .map(tls ->
+                new TlsFiles(
+                    tls.certificateFile(),
+                    tls.privateKeyFile(),
+                    tls.caFile(),
+                    config.findClientCaFile(nodeId).orElse(null)))
             .orElse(null),
         proxy == null ? null : proxy.toSocketAddress(),
         congestionControl.equals("system") ? null : congestionControl,

@@ -87,6 +87,9 @@ public final class PeerTls implements AutoCloseable {
   private static SslContext createContext(TlsFiles files, String region, boolean server)
       throws IOException {
     CertifiedKey key = CertifiedKey.read(files.certificateFile(), files.privateKeyFile());
+    if (files.clientCaFile() != null) {
+      PemFiles.checkSeparateAuthorities(files.clientCaFile(), files.caFile());
+    }
     RegionTrustManager trust = new RegionTrustManager(PemFiles.readCertificates(files.caFile()));
     try {
       String certifiedRegion = RegionTrustManager.findRegion(key.getCertificate());

@@ -72,9 +72,14 @@ public final class ReloadingSslContext implements AutoCloseable {
    * Starts the context of a listener.
    *
    * @param clientCaFile the CAs of client certificates; null if {@code clientAuth} is NONE
+   * @param peerCaFile the peers' CAs, which must not trust those of {@code clientCaFile}
    */
   public static ReloadingSslContext startServer(
-      Path certificateFile, Path privateKeyFile, @Nullable Path clientCaFile, ClientAuth clientAuth)
+      Path certificateFile,
+      Path privateKeyFile,
+      @Nullable Path clientCaFile,
+      @Nullable Path peerCaFile,
+      ClientAuth clientAuth)
       throws IOException {
     if (clientCaFile == null && clientAuth != ClientAuth.NONE) {
       throw new IllegalArgumentException("clientAuth " + clientAuth + " needs a clientCaFile");
@@ -89,6 +94,9 @@ public final class ReloadingSslContext implements AutoCloseable {
               SslContextBuilder.forServer(key.getPrivateKey(), key.getChain())
                   .clientAuth(clientAuth);
           if (clientCaFile != null) {
+            if (peerCaFile != null) {
+              PemFiles.checkSeparateAuthorities(clientCaFile, peerCaFile);
+            }
             List<X509Certificate> authorities = PemFiles.readCertificates(clientCaFile);
             builder.trustManager(authorities);
           }

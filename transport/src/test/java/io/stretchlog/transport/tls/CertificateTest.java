@@ -79,6 +79,29 @@ class CertificateTest {
   }
 
   @Test
+  void authorityThatClientsAndPeersShareIsNotLoaded() throws IOException {
+    TlsFiles files = writeFiles(authorityA, "a");
+    Path clientCaFile = files.caFile().resolveSibling("clients.crt");
+    PemFiles.writeCertificates(
+        clientCaFile, CertificateGenerator.createAuthority(null, Duration.ofDays(1)).getChain());
+    try (ReloadingSslContext reloading =
+        ReloadingSslContext.startServer(
+            files.certificateFile(),
+            files.privateKeyFile(),
+            clientCaFile,
+            files.caFile(),
+            ClientAuth.REQUIRE)) {
+      SslContext original = reloading.getContext();
+      PemFiles.writeCertificates(clientCaFile, PemFiles.readCertificates(files.caFile()));
+      reloading.reloadIfChanged();
+      assertThat(reloading.getContext()).isSameAs(original);
+    }
+    var shared =
+        new TlsFiles(files.certificateFile(), files.privateKeyFile(), files.caFile(), clientCaFile);
+    assertThatThrownBy(() -> PeerTls.load(shared, "a")).hasMessageContaining("a separate CA");
+  }
+
+  @Test
   void expiredCertificateIsRefusedAtStartAndOnReload() throws IOException {
     TlsFiles files = writeFiles(authorityA, "a");
     try (ReloadingSslContext reloading = startServer(files)) {
@@ -136,7 +159,7 @@ class CertificateTest {
 
   private static ReloadingSslContext startServer(TlsFiles files) throws IOException {
     return ReloadingSslContext.startServer(
-        files.certificateFile(), files.privateKeyFile(), null, ClientAuth.NONE);
+        files.certificateFile(), files.privateKeyFile(), null, null, ClientAuth.NONE);
   }
 
   /** Returns the new expiry time. */
