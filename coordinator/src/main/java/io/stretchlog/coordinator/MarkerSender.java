@@ -149,7 +149,9 @@ final class MarkerSender {
           && isResponsible.getAsBoolean()
           && record != null
           && record.getPendingDecisionsList().stream()
-              .anyMatch(pending -> pending.getNumber() == decision.getNumber());
+              .anyMatch(pending ->
+                  pending.getNumber() == decision.getNumber()
+                      && pending.getIsCommit() == decision.getIsCommit());
     }
 
     void sendMarker(long participant, long retryDelayMillis) {

@@ -8,7 +8,6 @@ import io.stretchlog.coordinator.proto.MemberState;
 import io.stretchlog.coordinator.proto.OffsetsCommand;
 import io.stretchlog.coordinator.proto.OffsetsRecord;
 import io.stretchlog.coordinator.proto.OffsetsSnapshot;
-import io.stretchlog.coordinator.proto.TransactionCommand;
 import io.stretchlog.coordinator.transaction.TransactionClient;
 import io.stretchlog.coordinator.transaction.TransactionTable;
 import io.stretchlog.replication.api.StateMachine;
@@ -159,8 +158,7 @@ final class OffsetsStateMachine implements StateMachine {
 
   @Override
   public byte[] createRecoveryCommand(long randomBits) {
-    return TransactionClient.encodeCommand(
-        TransactionCommand.newBuilder().setRecoverySeed(randomBits).build());
+    return TransactionClient.encodeCommand(transactions.createRecoveryCommand(randomBits));
   }
 
   @Override

@@ -84,6 +84,17 @@ public final class TransactionTable {
     newRecords.forEach(this::addRecord);
   }
 
+  /** Returns the command that follows the entries that are applied now, and their successors. */
+  public TransactionCommand createRecoveryCommand(long seed) {
+    TransactionCommand.Builder command = TransactionCommand.newBuilder().setRecoverySeed(seed);
+    for (TransactionalIdRecord record : activeRecords.values()) {
+      for (Decision pending : record.getPendingDecisionsList()) {
+        command.putConfirmedNumbers(record.getTransactionalId(), pending.getNumber());
+      }
+    }
+    return command.build();
+  }
+
   /** Returns the result in the encoding that {@link TransactionClient} reads. */
   public long applyCommand(TransactionCommand command) {
     if (command.hasRecoverySeed()) {

@@ -185,6 +185,14 @@ final class Transition {
    * participants of any epoch and number. So nothing of the producer id continues.
    */
   private Status replaceProducerId(long seed) {
+    // The other voters may have overwritten an unconfirmed commit, and aborted its transaction.
+    long confirmedNumber = command.getConfirmedNumbersOrDefault(state.getTransactionalId(), 0);
+    for (Decision.Builder pending : state.getPendingDecisionsBuilderList()) {
+      if (pending.getNumber() > confirmedNumber) {
+        pending.setIsCommit(false);
+        state.setLastOutcome(Outcome.OUTCOME_ABORTED);
+      }
+    }
     closeTransaction(Outcome.OUTCOME_ABORTED, state.getEpoch() + 1);
     state
         .setProducerId(ProducerIds.getReplacementId(state.getProducerId(), seed))

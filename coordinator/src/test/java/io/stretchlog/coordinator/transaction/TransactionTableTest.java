@@ -164,6 +164,21 @@ class TransactionTableTest {
   }
 
   @Test
+  void recoveryAbortsACommitWhoseEntryTheSurvivorHadNotApplied() {
+    register(0, PARTITION);
+    end(0, true);
+    register(1, PARTITION);
+    TransactionCommand recovery = table.createRecoveryCommand(0x5eed_0000L);
+    end(1, true);
+
+    table.applyCommand(recovery);
+
+    assertThat(table.findRecord(ID).getPendingDecisionsList())
+        .extracting(Decision::getIsCommit)
+        .containsExactly(true, false);
+  }
+
+  @Test
   void expirySparesAnIdThatIsActiveOrWasUsedSince() {
     register(0, PARTITION);
     apply(createCommand(0).setExpiredUpdateMillis(0));
