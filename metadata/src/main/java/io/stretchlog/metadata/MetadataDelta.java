@@ -113,11 +113,11 @@ public record MetadataDelta(
       putSetting(MetadataHistory.RECOVERY_VERSION_KEY, Long.toString(version));
     }
 
-    /** See {@link MetadataImage#findRecoverySource}. It needs feature level 3. */
+    /** See {@link MetadataHistory#findRecoverySource}. It needs feature level 3. */
     public void setRecoverySource(MetadataImage source) {
       putSetting(
           MetadataHistory.RECOVERY_SOURCE_KEY,
-          MetadataHistory.formatPosition(source.encodePosition()));
+          history.formatWithRecoverySource(source.encodePosition()));
     }
 
     /** Returns a group id that has never been used. */

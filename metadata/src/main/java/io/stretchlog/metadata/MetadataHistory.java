@@ -2,6 +2,7 @@ package io.stretchlog.metadata;
 
 import io.stretchlog.metadata.wire.Wire;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -16,7 +17,7 @@ public final class MetadataHistory {
   /** A recovery of the controllers continues at a multiple of this version, or above it. */
   public static final long VERSIONS_PER_EPOCH = 1_000_000_000_000L;
 
-  static final MetadataHistory EMPTY = new MetadataHistory(List.of(), 0, 0);
+  static final MetadataHistory EMPTY = new MetadataHistory(List.of(), 0, 0, List.of());
 
   // Settings, because every release preserves those that it does not know.
   static final String BRANCHES_KEY = "cluster/history";
@@ -61,7 +62,15 @@ public final class MetadataHistory {
   private final long recoveryVersion;
   private final long restoreVersion;
 
-  private MetadataHistory(List<Branch> branches, long recoveryVersion, long restoreVersion) {
+  /** See {@link #findRecoverySource}. In ascending order, and at most one per epoch. */
+  private final List<Wire.MetadataPosition> recoverySources;
+
+  private MetadataHistory(
+      List<Branch> branches,
+      long recoveryVersion,
+      long restoreVersion,
+      List<Wire.MetadataPosition> recoverySources) {
+    this.recoverySources = recoverySources;
     this.branches = branches;
     this.recoveryVersion = recoveryVersion;
     this.restoreVersion = restoreVersion;
@@ -70,11 +79,15 @@ public final class MetadataHistory {
   static MetadataHistory parse(
       @Nullable String branches,
       @Nullable String recoveryVersion,
-      @Nullable String restoreVersion) {
+      @Nullable String restoreVersion,
+      @Nullable String recoverySources) {
     return new MetadataHistory(
         branches == null ? List.of() : Stream.of(branches.split(",")).map(Branch::parse).toList(),
         recoveryVersion == null ? 0 : Long.parseLong(recoveryVersion),
-        restoreVersion == null ? 0 : Long.parseLong(restoreVersion));
+        restoreVersion == null ? 0 : Long.parseLong(restoreVersion),
+        recoverySources == null
+            ? List.of()
+            : Stream.of(recoverySources.split(",")).map(MetadataHistory::parsePosition).toList());
   }
 
   /**
@@ -114,7 +127,33 @@ public final class MetadataHistory {
         .build();
   }
 
-  static String formatPosition(Wire.MetadataPosition position) {
+  /**
+   * Returns the newest copy, of the epoch of {@code version} or else of an earlier one, whose
+   * placements a recovery of the controllers has taken over; or null.
+   */
+  public Wire.@Nullable MetadataPosition findRecoverySource(long version) {
+    return recoverySources.reversed().stream()
+        .filter(source -> getEpoch(source.getVersion()) <= getEpoch(version))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the setting in which {@code source} replaces the recovery source of its epoch. */
+  String formatWithRecoverySource(Wire.MetadataPosition source) {
+    return Stream.concat(
+            recoverySources.stream()
+                .filter(other -> getEpoch(other.getVersion()) != getEpoch(source.getVersion())),
+            Stream.of(source))
+        .sorted(Comparator.comparingLong(Wire.MetadataPosition::getVersion))
+        .map(MetadataHistory::formatPosition)
+        .collect(Collectors.joining(","));
+  }
+
+  private static long getEpoch(long version) {
+    return version / VERSIONS_PER_EPOCH;
+  }
+
+  private static String formatPosition(Wire.MetadataPosition position) {
     return "%d:%d:%d:%d"
         .formatted(
             position.getHistoryId(),
@@ -123,7 +162,7 @@ public final class MetadataHistory {
             position.getVersion());
   }
 
-  static Wire.MetadataPosition parsePosition(String text) {
+  private static Wire.MetadataPosition parsePosition(String text) {
     long[] fields = Stream.of(text.split(":")).mapToLong(Long::parseLong).toArray();
     return Wire.MetadataPosition.newBuilder()
         .setHistoryId(fields[0])

@@ -70,7 +70,8 @@ public final class MetadataImage {
             : MetadataHistory.parse(
                 settings.get(MetadataHistory.BRANCHES_KEY),
                 settings.get(MetadataHistory.RECOVERY_VERSION_KEY),
-                settings.get(MetadataHistory.RESTORE_VERSION_KEY));
+                settings.get(MetadataHistory.RESTORE_VERSION_KEY),
+                settings.get(MetadataHistory.RECOVERY_SOURCE_KEY));
     permits = base.permits.minusAll(delta.removedPermitIds());
     delta.nodes().forEach(node -> nodes = nodes.plus(node.nodeId(), node));
     countsByNodeId =
@@ -182,15 +183,6 @@ public final class MetadataImage {
   }
 
   /**
-   * Returns the newest copy from before the last recovery of the controllers whose placements this
-   * image includes, or null if no recovery has recorded one.
-   */
-  public Wire.@Nullable MetadataPosition findRecoverySource() {
-    String source = settings.get(MetadataHistory.RECOVERY_SOURCE_KEY);
-    return source == null ? null : MetadataHistory.parsePosition(source);
-  }
-
-  /**
    * Returns whether {@code copy} may have placements that a recovery of the controllers has missed.
    * Its broker would delete current replicas, and reopen deleted ones, if it applied this image.
    */
@@ -198,7 +190,7 @@ public final class MetadataImage {
     if (compareCopy(copy) != MetadataHistory.Relation.SUPERSEDED) {
       return false;
     }
-    Wire.MetadataPosition source = findRecoverySource();
+    Wire.MetadataPosition source = history.findRecoverySource(copy.getVersion());
     return source != null && copy.getVersion() > source.getVersion();
   }
 

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rebuilding the controller group from the brokers' copies of the metadata. */
@@ -75,8 +76,9 @@ class ControllerRecoveryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void returningBrokersRestoreTheMovesThatTheRecoveryMissed(boolean replacesDisks) {
+  @CsvSource({"false, 1", "true, 1", "false, 2"})
+  void returningBrokersRestoreTheMovesThatTheRecoveryMissed(
+      boolean replacesDisks, int recoveryCount) {
     admin.createTopic("orders", 2);
     cluster.awaitInSync();
     SimulatedLoad load = new SimulatedLoad(cluster, "orders");
@@ -97,11 +99,13 @@ class ControllerRecoveryTest {
     Partition moved = cluster.getPartition("orders", index);
     assertThat(moved.generation()).isEqualTo(replacesDisks ? 3 : 2);
     IntStream.rangeClosed(1, 5).forEach(cluster::kill);
-    replaceControllerDisks();
+    CONTROLLER_IDS.forEach(cluster::kill);
     cluster.start(6);
-    cluster.scheduler.runForMillis(3_000);
-    recoverControllers(true);
-    cluster.scheduler.runForMillis(30_000);
+    for (int count = 0; count < recoveryCount; count++) {
+      replaceControllerDisks();
+      recoverControllers(true);
+      cluster.scheduler.runForMillis(30_000);
+    }
 
     IntStream.rangeClosed(1, 5).forEach(cluster::start);
     cluster.awaitInSync();

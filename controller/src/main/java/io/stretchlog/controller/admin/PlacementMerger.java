@@ -14,7 +14,6 @@ import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.raft.ReplicaId;
 import java.util.List;
-import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,7 +109,8 @@ public final class PlacementMerger {
 
   /** The copy of a history that a restore has abandoned says nothing about the replicas. */
   private static List<Partition> listOutdatedPartitions(MetadataImage image, MetadataImage copy) {
-    if (copy.compareCopy(Objects.requireNonNull(image.findRecoverySource())) == Relation.DIVERGED) {
+    Wire.MetadataPosition source = image.getHistory().findRecoverySource(copy.getVersion());
+    if (source == null || copy.compareCopy(source) == Relation.DIVERGED) {
       return List.of();
     }
     return image.getPartitions().stream()
@@ -127,8 +127,10 @@ public final class PlacementMerger {
         move != null && move.phase() == Move.Phase.SWAPPING
             ? partition.getMembers()
             : partition.replicas();
-    boolean hasChangedSinceRecovery =
-        getMaxGeneration(possibleVoters) > getRecoveryBaseGeneration(partition);
+    // That of the first recovery that has missed the newer placement.
+    int baseGeneration =
+        Math.min(getRecoveryBaseGeneration(partition), skipGenerations(newer).generation());
+    boolean hasChangedSinceRecovery = getMaxGeneration(possibleVoters) > baseGeneration;
     return !hasChangedSinceRecovery
         && getMaxGeneration(newer.getMembers()) > getMaxGeneration(partition.replicas())
         && !newer.getMembers().equals(partition.getMembers());
