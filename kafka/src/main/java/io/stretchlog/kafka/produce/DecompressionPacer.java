@@ -13,6 +13,9 @@ final class DecompressionPacer {
   /** Up to this ratio, the Produce window bounds the time. */
   private static final int MAX_UNPACED_RATIO = 32;
 
+  /** More than gzip takes. Beyond it, the process was paused or had no processor. */
+  private static final long MAX_NANOS_PER_BYTE = 5;
+
   private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private static final class UnpacedTime implements Connection.Attachment {
@@ -37,7 +40,7 @@ final class DecompressionPacer {
     }
     long nowNanos = loop.nanoTime();
     UnpacedTime unpaced = connection.getAttachment(UnpacedTime.class, UnpacedTime::new);
-    unpaced.nanos += nowNanos - startNanos;
+    unpaced.nanos += Math.min(nowNanos - startNanos, decompressedBytes * MAX_NANOS_PER_BYTE);
     if (unpaced.nanos >= MIN_PAUSE_NANOS) {
       long pauseNanos = Math.max(0, busyUntilNanos - nowNanos) + unpaced.nanos;
       busyUntilNanos = nowNanos + pauseNanos + unpaced.nanos;
