@@ -24,6 +24,8 @@ import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsResponseData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.ElectLeadersResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -328,6 +330,32 @@ class RequestCostTest {
 
       assertThat(client.isClosedByBroker()).isTrue();
       assertServes(broker);
+    }
+  }
+
+  /** MirrorMaker sends every setting of all topics in one request. */
+  @Test
+  void settingsOfThousandsOfTopicsAreAnswered() throws Exception {
+    var request = new IncrementalAlterConfigsRequestData();
+    for (int topicIndex = 0; topicIndex < 2_000; topicIndex++) {
+      var resource =
+          new IncrementalAlterConfigsRequestData.AlterConfigsResource()
+              .setResourceType(ConfigResource.Type.TOPIC.id())
+              .setResourceName("scans-" + topicIndex);
+      for (int index = 0; index < 30; index++) {
+        resource
+            .configs()
+            .add(
+                new IncrementalAlterConfigsRequestData.AlterableConfig()
+                    .setName("setting-" + index)
+                    .setValue("1"));
+      }
+      request.resources().add(resource);
+    }
+    try (var broker = new TestBroker();
+        var client = broker.connect()) {
+      assertThat(client.<IncrementalAlterConfigsResponseData>exchange(request, 1).responses())
+          .hasSize(2_000);
     }
   }
 

@@ -2,7 +2,9 @@ package io.stretchlog.kafka.network;
 
 import io.stretchlog.kafka.api.ApiRegistry;
 import java.nio.ByteBuffer;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -20,6 +22,16 @@ final class RequestParser {
 
   /** Bounds a handler's time: a name costs microseconds, for its ACLs, lookups and result. */
   private static final int MAX_STRING_COUNT = 100_000;
+
+  /** Most of their strings are settings or parts of an entry, and MirrorMaker cannot split them. */
+  private static final Set<ApiKeys> APIS_WITHOUT_STRING_LIMIT =
+      EnumSet.of(
+          ApiKeys.CREATE_TOPICS,
+          ApiKeys.DESCRIBE_CONFIGS,
+          ApiKeys.ALTER_CONFIGS,
+          ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+          ApiKeys.CREATE_ACLS,
+          ApiKeys.DELETE_ACLS);
 
   private static final int HEAP_BYTES_PER_FIELD = 50;
 
@@ -43,7 +55,7 @@ final class RequestParser {
           "API " + header.apiKey() + " version " + header.apiVersion() + " is not advertised");
     }
     KeyCollisionGuard.checkRequest(header.apiKey(), header.apiVersion(), bytes);
-    Reader reader = new Reader(bytes);
+    Reader reader = new Reader(bytes, !APIS_WITHOUT_STRING_LIMIT.contains(header.apiKey()));
     AbstractRequest body =
         AbstractRequest.parseRequest(header.apiKey(), header.apiVersion(), reader).request;
     if (body.data() instanceof DescribeUserScramCredentialsRequestData data
@@ -57,11 +69,13 @@ final class RequestParser {
   }
 
   private static final class Reader extends ByteBufferAccessor {
+    private final boolean limitsStrings;
     private int fieldCount;
     private int stringCount;
 
-    Reader(ByteBuffer bytes) {
+    Reader(ByteBuffer bytes, boolean limitsStrings) {
       super(bytes);
+      this.limitsStrings = limitsStrings;
     }
 
     /** Returns a copy whose backing array has exactly {@code length} bytes. */
@@ -72,7 +86,7 @@ final class RequestParser {
 
     @Override
     public String readString(int length) {
-      if (++stringCount > MAX_STRING_COUNT) {
+      if (limitsStrings && ++stringCount > MAX_STRING_COUNT) {
         throw new InvalidRequestException(
             "request has more than " + MAX_STRING_COUNT + " strings: split it");
       }
