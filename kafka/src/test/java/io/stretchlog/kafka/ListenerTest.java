@@ -134,6 +134,8 @@ class ListenerTest {
         client.sendRequest(createLookup(index % 49, partitionCount), 2);
       }
       broker.waitUntil(() -> broker.service.getStats().listener().requestCount() >= requestCount);
+      // A request is counted when it is read, and can start in a later slice.
+      broker.waitUntil(() -> broker.partitions.heldLookups.size() >= expectedCount);
       assertThat(broker.callOnLoop(broker.partitions.heldLookups::size)).isEqualTo(expectedCount);
       broker.runOnLoop(() -> {
         broker.partitions.holdsLookups = false;
