@@ -348,22 +348,21 @@ public final class MigrationVerifier {
     }
   }
 
-  /**
-   * Returns whether {@code extraOffset} precedes all of Kafka's records, which has deleted some.
-   */
+  /** Returns whether Kafka may have deleted all from {@code extraOffset} to its first record. */
   private boolean reportLeadingRecords(
       TopicPartition partition, RecordComparison comparison, long extraOffset, long targetEnd) {
     long endOffset = Math.min(comparison.findCopyOfFirstOriginal(), targetEnd);
-    if (extraOffset >= endOffset
-        || source.consumer().beginningOffsets(List.of(partition)).getOrDefault(partition, 0L)
-            == 0) {
+    long deletedCount =
+        source.consumer().beginningOffsets(List.of(partition)).getOrDefault(partition, 0L);
+    if (extraOffset >= endOffset || endOffset - extraOffset > deletedCount) {
       return false;
     }
     findings.addFinding(
         BLOCKER,
         "partition",
         partition + " before offset " + endOffset,
-        "Stretchlog starts with records that Kafka does not have: if Kafka has deleted them, run"
+        "Stretchlog starts with records that Kafka does not have: if a producer has moved too"
+            + " early, they may be its only copies, so save them; if Kafka has deleted them, run"
             + " kafka-delete-records in Stretchlog with this offset");
     return true;
   }

@@ -548,6 +548,16 @@ class MigrationTest {
         .contains("kafka-delete-records", "trimmed-0 before offset 2\n", "Blockers: 1,");
     target.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(2))).all().get();
     await().atMost(TIMEOUT).untilAsserted(() -> runVerification(0, partition.topic()));
+
+    var moved = new TopicPartition("moved", 0);
+    createTopicWithKeys(sourceAddress, moved.topic(), settings, "a");
+    createTopicWithKeys(targetAddress, moved.topic(), settings, "a", "foreign");
+    try (Admin source = Admin.create(createSettings(sourceAddress, "root"))) {
+      source.deleteRecords(Map.of(moved, RecordsToDelete.beforeOffset(1))).all().get();
+    }
+    assertThat(runVerification(1, moved.topic()))
+        .contains("has moved too early", "Blockers: 1,")
+        .doesNotContain("kafka-delete-records");
   }
 
   private static void createTopicWithKeys(
