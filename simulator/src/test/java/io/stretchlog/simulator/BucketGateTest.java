@@ -37,7 +37,10 @@ class BucketGateTest extends TieredFixture {
     long permitId = admin.requestPermit(2);
     getBucket(1).faults = request -> request.startsWith("LIST") ? Fault.REFUSAL : Fault.NONE;
     getBucket(1).claimBucket("");
-    cluster.scheduler.runForMillis(30_000);
+    cluster.scheduler.runForMillis(15_000);
+    // A request expires 30 s after its last poll.
+    admin.getPermit(permitId);
+    cluster.scheduler.runForMillis(15_000);
     assertThat(admin.getPermit(permitId).describeBlockers()).contains("has not verified");
     assertThat(listLosableRegions()).containsExactly("a");
 

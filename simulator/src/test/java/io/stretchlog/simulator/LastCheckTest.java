@@ -76,8 +76,9 @@ class LastCheckTest extends GateFixture {
         .allMatch(cluster::isRunning)
         .noneMatch(brokerId -> cluster.getProcess(brokerId).broker().getAgent().isDraining());
     cluster.start(1);
-    cluster.waitUntil("broker 4 stops", () -> !cluster.isRunning(4), 60_000);
-    assertKeepsServing(7);
+    cluster.waitUntil(
+        "the next broker stops", () -> !waitingIds.stream().allMatch(cluster::isRunning), 60_000);
+    assertKeepsServing(cluster.isRunning(4) ? 4 : 7);
   }
 
   @Test

@@ -73,9 +73,7 @@ class MoveDiskSpaceTest {
   void decommissionWaitsForSpace(boolean hasNewControllerLeader) {
     List.of(4, SMALL_BROKER_ID).forEach(brokerId -> setSpareBytes(brokerId, partitionBytes / 2));
     cluster.scheduler.runForMillis(3_000);
-    cluster.scheduler.setAfterStep(() ->
-        assertThat(cluster.getImage().getMovingGroups())
-            .noneMatch(partition -> cluster.getImage().formatName(partition).startsWith("bulk")));
+    cluster.scheduler.setAfterStep(() -> assertThat(findMovingPartition()).isNull());
 
     admin.call("POST", "/v1/brokers/1/decommission", null);
     if (hasNewControllerLeader) {
@@ -117,7 +115,34 @@ class MoveDiskSpaceTest {
 
     assertThat(cluster.getPartition("bulk", 0).hasMemberOn(SMALL_BROKER_ID)).isFalse();
     cluster.waitUntil(
-        "the target has space", () -> admin.getStatus().collectImpairments().isEmpty(), 30_000);
+        "the target has deleted its copy",
+        () -> cluster.getProcess(SMALL_BROKER_ID).listStoredGroupIds().isEmpty(),
+        30_000);
+  }
+
+  @Test
+  void decommissionDoesNotRepeatAMoveThatHasFilledItsTarget() {
+    setSpareBytes(4, 0);
+    cluster.scheduler.runForMillis(3_000);
+    admin.call("POST", "/v1/brokers/1/decommission", null);
+    cluster.scheduler.runUntil(() -> findMovingPartition() != null, 5_000);
+    long groupId = findMovingPartition().groupId();
+    setSpareBytes(SMALL_BROKER_ID, partitionBytes / 4);
+    cluster.waitUntil("the move has ended", () -> findMovingPartition() == null, 30_000);
+
+    setSpareBytes(SMALL_BROKER_ID, 10 * partitionBytes);
+    cluster.scheduler.runForMillis(30_000);
+
+    assertThat(cluster.getImage().getPartition(groupId).hasMemberOn(SMALL_BROKER_ID)).isFalse();
+    cluster.scheduler.runForMillis(270_000);
+    awaitDecommission();
+  }
+
+  private Partition findMovingPartition() {
+    return cluster.getImage().getMovingGroups().stream()
+        .filter(partition -> cluster.getImage().formatName(partition).startsWith("bulk"))
+        .findFirst()
+        .orElse(null);
   }
 
   @Test
