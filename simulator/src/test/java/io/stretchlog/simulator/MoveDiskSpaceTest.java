@@ -87,6 +87,21 @@ class MoveDiskSpaceTest {
   }
 
   @Test
+  void moveOffADeadBrokerCountsWhatWasWrittenSince() {
+    cluster.kill(cluster.getPartition("bulk", 0).findReplicaInRegion("a").nodeId());
+    SimulatedLoad load = new SimulatedLoad(cluster, "bulk");
+    load.sendIntervalMillis = 3;
+    cluster.scheduler.runForMillis(25_000);
+    load.stop();
+    cluster.scheduler.runForMillis(20_000);
+    setSpareBytes(SMALL_BROKER_ID, partitionBytes * 3 / 2);
+    cluster.scheduler.runForMillis(3_000);
+
+    assertThat(admin.startMove("bulk", 0, SMALL_BROKER_ID).error())
+        .isEqualTo(ControllerError.INVALID_REPLICA_ASSIGNMENT);
+  }
+
+  @Test
   void movesToBrokersOfOneVolumeShareItsSpace() {
     cluster.start(10);
     for (int brokerId : List.of(SMALL_BROKER_ID, 10)) {

@@ -79,6 +79,10 @@ public final class BrokerQueries {
     loop.execute(countDown);
   }
 
+  ReportedHealth createHealth(MetadataImage image) {
+    return new ReportedHealth(image, reports.getReports());
+  }
+
   /** Asks each broker for the logs of its replicas. Omits the brokers that do not answer. */
   void queryReplicaLogs(MetadataImage image, Consumer<List<Answer>> callback) {
     Map<Integer, Inspection.LogQueries.Builder> queriesByNodeId = new TreeMap<>();
@@ -108,7 +112,7 @@ public final class BrokerQueries {
       MetadataImage image,
       Map<Long, Set<Long>> offsetsByGroupId,
       Consumer<Map<Long, Inspection.Log>> callback) {
-    ReportedHealth health = new ReportedHealth(image, reports.getReports());
+    ReportedHealth health = createHealth(image);
     Map<Integer, Inspection.LogQueries.Builder> queriesByNodeId = new TreeMap<>();
     offsetsByGroupId.forEach((groupId, offsets) ->
         queriesByNodeId

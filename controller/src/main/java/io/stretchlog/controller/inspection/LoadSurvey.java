@@ -2,10 +2,14 @@ package io.stretchlog.controller.inspection;
 
 import io.stretchlog.controller.inspection.BrokerQueries.Answer;
 import io.stretchlog.controller.inspection.BrokerQueries.Query;
+import io.stretchlog.controller.state.ReportedHealth;
 import io.stretchlog.metadata.MetadataImage;
+import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.wire.Inspection;
+import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.FeatureLevel;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,22 +52,16 @@ public final class LoadSurvey {
         getStoredBytes(groupId, region));
   }
 
-  /**
-   * Returns the disk space that the region's replica used when it last answered, otherwise the most
-   * that another did, or 0.
-   */
+  /** Returns the disk space that a complete replica in the region needs, or 0 if it is unknown. */
   public long getStoredBytes(long groupId, String region) {
-    Map<String, Long> bytesByRegion = storedBytes.getOrDefault(groupId, Map.of());
-    Long byteCount = bytesByRegion.get(region);
-    return byteCount != null ? byteCount : bytesByRegion.values().stream().reduce(0L, Math::max);
+    return storedBytes.getOrDefault(groupId, Map.of()).getOrDefault(region, 0L);
   }
 
   /** Updates the stored and written bytes. It adds no work to a broker's handling of a message. */
   public void measureLogs(MetadataImage image) {
     measurements.keySet().removeIf(groupId -> image.findPartition(groupId) == null);
-    brokers.queryAllLogs(image, logs -> logs.values().forEach(this::addLog));
     storedBytes.keySet().removeIf(groupId -> image.findPartition(groupId) == null);
-    brokers.queryReplicaLogs(image, answers -> addSizes(image, answers));
+    brokers.queryReplicaLogs(image, answers -> addAnswers(image, answers));
   }
 
   /** Returns whether the first survey has ended, or the cluster's level allows none. */
@@ -71,14 +69,44 @@ public final class LoadSurvey {
     return hasSizes || image.getFeatureLevel() < FeatureLevel.LEVEL_2;
   }
 
-  private void addSizes(MetadataImage image, List<Answer> answers) {
+  private void addAnswers(MetadataImage image, List<Answer> answers) {
     hasSizes = true;
+    ReportedHealth health = brokers.createHealth(image);
+    Map<Long, Map<Integer, Long>> bytesByGroupId = new HashMap<>();
     for (Answer answer : answers) {
-      String region = image.getNode(answer.query().nodeId()).region();
+      int nodeId = answer.query().nodeId();
       for (Inspection.Log log : answer.response().getLogsList()) {
-        storedBytes
+        if (health.getLeaderNodeId(log.getGroupId()) == nodeId) {
+          addLog(log);
+        }
+        bytesByGroupId
             .computeIfAbsent(log.getGroupId(), _ -> new HashMap<>())
-            .put(region, log.getStoredBytes());
+            .put(nodeId, log.getStoredBytes());
+      }
+    }
+    bytesByGroupId.forEach((groupId, bytesByNodeId) ->
+        updateSizes(image, health, image.getPartition(groupId), bytesByNodeId));
+  }
+
+  /** A replica that is down or behind has less than its replacement will copy. */
+  private void updateSizes(
+      MetadataImage image,
+      ReportedHealth health,
+      Partition partition,
+      Map<Integer, Long> bytesByNodeId) {
+    List<ReplicaId> outOfSync = health.listOutOfSyncReplicas(partition);
+    long maxBytes = Collections.max(bytesByNodeId.values());
+    Map<String, Long> bytesByRegion =
+        storedBytes.computeIfAbsent(partition.groupId(), _ -> new HashMap<>());
+    for (ReplicaId replica : partition.replicas()) {
+      Long ownBytes = bytesByNodeId.get(replica.nodeId());
+      if (ownBytes != null && !outOfSync.contains(replica)) {
+        bytesByRegion.put(replica.region(), ownBytes);
+      } else if (image.usesObjectStorage(partition)) {
+        // The others may have evicted what this region keeps.
+        bytesByRegion.merge(replica.region(), maxBytes, Math::max);
+      } else {
+        bytesByRegion.put(replica.region(), maxBytes);
       }
     }
   }
