@@ -83,6 +83,22 @@ class BucketGateTest extends TieredFixture {
     assertThat(admin.confirmPermit(permitId).result().message()).contains("its region's bucket");
   }
 
+  @Test
+  void slowBucketsFailNoLastCheckOfASchedulerThatKeepsAsking() {
+    startWithEvictedHistory();
+    getBucket(2).latencyMillis = 3_500;
+    getBucket(3).latencyMillis = 2_000;
+    cluster.scheduler.runForMillis(20_000);
+    long permitId = admin.requestPermit(1);
+    waitUntil(
+        "the permit is granted", () -> admin.getPermit(permitId).state() == Permit.State.GRANTED);
+
+    for (int count = 0; count < 30; count++) {
+      assertThat(admin.confirmPermit(permitId).result().message()).isEmpty();
+      cluster.scheduler.runForMillis(500);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void moveWaitsForEveryRegionsBucket(int brokerIdWithoutBucket) {

@@ -37,6 +37,9 @@ final class SimulatedObjectStore implements ObjectStore {
   /** Receives a request as {@code GET key}, or with PUT, LIST or DELETE. */
   Function<String, Fault> faults = _ -> Fault.NONE;
 
+  /** Delays each response further. */
+  long latencyMillis;
+
   /** Changes the content of a range in transit. */
   UnaryOperator<byte[]> rangeFilter = UnaryOperator.identity();
 
@@ -169,7 +172,8 @@ final class SimulatedObjectStore implements ObjectStore {
           drawDelayMillis(),
           () -> {
             StoreResult<T> result = request.get();
-            scheduler.scheduleMillis(drawDelayMillis(), () -> callback.accept(result));
+            scheduler.scheduleMillis(
+                latencyMillis + drawDelayMillis(), () -> callback.accept(result));
           });
       return;
     }

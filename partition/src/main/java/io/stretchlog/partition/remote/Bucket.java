@@ -31,6 +31,9 @@ final class Bucket {
 
   private static final long RECENT_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A check can write the owner record, and read it again after a conflict. */
+  private static final int MAX_REQUESTS_PER_CHECK = 3;
+
   /** Permissions and outages can differ between these. */
   enum Operation {
     READ,
@@ -49,6 +52,7 @@ final class Bucket {
   private List<Runnable> waitingChecks = new ArrayList<>();
   private boolean isChecking;
   private long checkedNanos;
+  private long checkDurationNanos;
 
   private long requestCount;
 
@@ -182,15 +186,18 @@ final class Bucket {
     startCheck();
   }
 
-  /** Starts a check of the owner unless one has just ended, and returns whether one has. */
+  /**
+   * Starts a check of the owner unless one has just started, and returns whether the last is
+   * recent. A slow bucket's check counts until the next can have ended, so that the result does not
+   * flap.
+   */
   boolean ensureRecentCheck() {
-    if (isChecked() && loop.nanoTime() - checkedNanos < RECENT_CHECK_NANOS) {
-      return true;
-    }
-    if (!isChecking) {
+    long ageNanos = loop.nanoTime() - checkedNanos;
+    if (!isChecking && ageNanos + checkDurationNanos >= RECENT_CHECK_NANOS) {
       checkOwner(() -> {});
     }
-    return false;
+    return isChecked()
+        && ageNanos < RECENT_CHECK_NANOS + MAX_REQUESTS_PER_CHECK * checkDurationNanos;
   }
 
   private void pollOwner() {
@@ -204,9 +211,11 @@ final class Bucket {
     isChecking = true;
     List<Runnable> callbacks = waitingChecks;
     waitingChecks = new ArrayList<>();
+    long startNanos = loop.nanoTime();
     ownership.checkRecord(() -> {
       isChecking = false;
       checkedNanos = loop.nanoTime();
+      checkDurationNanos = checkedNanos - startNanos;
       callbacks.forEach(Runnable::run);
       startCheck();
     });
