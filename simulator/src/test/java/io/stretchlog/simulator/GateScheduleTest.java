@@ -47,6 +47,7 @@ class GateScheduleTest extends TieredFixture {
   private final Set<Long> usedReservationIds = new HashSet<>();
   private final Map<Long, Partition> placements = new HashMap<>();
   private CopyOracle oracle;
+  private SimulatedProcess failingReader;
 
   GateScheduleTest(long seed) {
     super(seed);
@@ -109,8 +110,14 @@ class GateScheduleTest extends TieredFixture {
   }
 
   private Fault chooseFault(String region, String request) {
-    return request.startsWith("GET ")
-            && oracle.readersByUnreadableKey.containsKey(request.substring("GET ".length()))
+    String key = request.replaceFirst("^GET ", "");
+    if (failingReader != null
+        && failingReader.region().equals(region)
+        && request.matches("GET .*v1")) {
+      oracle.readersByUnreadableKey.put(key, failingReader);
+      failingReader = null;
+    }
+    return oracle.readersByUnreadableKey.containsKey(key)
         ? Fault.REFUSAL
         : oracle.bucketFaults.getOrDefault(region, Fault.NONE);
   }
@@ -127,19 +134,13 @@ class GateScheduleTest extends TieredFixture {
       return;
     }
     SimulatedProcess process = cluster.getProcess(brokerId);
-    SimulatedObjectStore bucket = getBucket(brokerId);
     long offset = random.nextLong(records.lastKey());
     process
         .getOwnerLoop(groupId)
         .execute(() -> {
-          var faults = bucket.faults;
-          bucket.faults =
-              request -> {
-                oracle.readersByUnreadableKey.put(request.substring("GET ".length()), process);
-                return Fault.REFUSAL;
-              };
+          failingReader = process;
           process.getPartitions(groupId).read(groupId, offset, 5_000, 100, _ -> {});
-          bucket.faults = faults;
+          cluster.scheduler.scheduleMillis(10, () -> failingReader = null);
         });
   }
 

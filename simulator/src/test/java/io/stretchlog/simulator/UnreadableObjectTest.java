@@ -34,6 +34,22 @@ class UnreadableObjectTest extends TieredFixture {
   }
 
   @Test
+  void moveWaitsForTheSourcesRepair() {
+    startWithoutCachedRecords();
+    cluster.start(4);
+    cluster.awaitInSync();
+    refuseFirstObject(1);
+    readBatches(1, 0);
+
+    admin.startMove(TOPIC, 0, 4);
+    cluster.awaitInSync();
+    awaitEviction(4);
+
+    List.of(2, 3).forEach(brokerId -> getBucket(brokerId).faults = _ -> Fault.REFUSAL);
+    assertRecords(4);
+  }
+
+  @Test
   void briefFailureIsNoLoss() {
     startWithoutCachedRecords();
     refuseFirstObject(1);

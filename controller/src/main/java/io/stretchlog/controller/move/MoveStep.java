@@ -186,6 +186,14 @@ final class MoveStep {
         && !requireReadableObjects(replacesFailedReplica ? List.of(newVoter) : newVoters)) {
       return null;
     }
+    // The learner has adopted objects of which only the source may know that they are unreadable.
+    List<ReplicaId> sources =
+        view.voters().stream()
+            .filter(voter -> !newVoters.contains(voter) && !isDegraded.test(voter.nodeId()))
+            .toList();
+    if (!replacesFailedReplica && !requireReadableObjects(sources)) {
+      return null;
+    }
     Move move = partition.move();
     if (move != null && move.phase() == Move.Phase.COPYING && move.target().equals(newVoter)) {
       return new UpdatePlacement(partition.withMove(move.withPhase(Move.Phase.SWAPPING)));
