@@ -109,6 +109,10 @@ final class MemberRegions {
             removeFromGroup(groupId, memberIds, "departed under an earlier coordinator"));
   }
 
+  TopicCatalog getCatalog() {
+    return catalog;
+  }
+
   void setCatalog(TopicCatalog catalog) {
     this.catalog = catalog;
   }

@@ -97,6 +97,7 @@ final class MembershipOperations {
       regions.recordDeparture(request.groupId(), storedMemberId);
     }
     if (error == Errors.NONE) {
+      runtime.getStoredMembers().recordClassicJoin(request.groupId());
       regions.recordJoin(request.groupId(), memberId, call, subscription);
     } else if (error == Errors.MEMBER_ID_REQUIRED) {
       recordRegion(runtime, call, request.groupId(), memberId);

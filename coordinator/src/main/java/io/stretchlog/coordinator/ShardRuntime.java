@@ -8,6 +8,7 @@ import io.stretchlog.coordinator.proto.ShardResponse;
 import io.stretchlog.coordinator.proto.ShardStatus;
 import io.stretchlog.coordinator.transaction.TransactionClient;
 import io.stretchlog.coordinator.transaction.TransactionTable;
+import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.replication.api.Groups;
 import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -136,6 +138,7 @@ final class ShardRuntime {
       storedMembers.applyRecords(List.of(decoded));
     }
     shard.onLoaded(catalog);
+    storedMembers.recordTopicChanges(_ -> true);
     memberRegions.setCatalog(catalog);
     memberRegions.load(leadership.state().getMembers());
   }
@@ -321,6 +324,9 @@ final class ShardRuntime {
 
   void updateTopics(TopicCatalog.Delta delta, TopicCatalog catalog) {
     shard.onMetadataUpdate(delta, catalog);
+    MetadataImage previous = memberRegions.getCatalog().image();
+    storedMembers.recordTopicChanges(
+        name -> !Objects.equals(previous.findTopic(name), catalog.image().findTopic(name)));
     memberRegions.setCatalog(catalog);
     deleteOffsets(delta.listDeletedTopics());
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -43,6 +44,13 @@ final class StoredMembers {
           TopicSubscription.parseMetadata(classicProtocolType, member.subscription()).topics());
     }
 
+    /** Apache Kafka converts such a group at once, but an eviction prevents that. */
+    boolean hasLostConsumerProtocolMembers() {
+      return !consumerMembers.isEmpty()
+          && consumerMembers.values().stream()
+              .allMatch(member -> member.classicMemberMetadata() != null);
+    }
+
     /** Is lazy, so that a search ends at the first subscriber. */
     Iterator<List<String>> listTopics() {
       return Stream.concat(
@@ -62,6 +70,9 @@ final class StoredMembers {
 
   private final Map<String, Integer> assignmentEpochs = new HashMap<>();
 
+  /** The groups of {@link #needsClassicJoin} whose topics may have changed since a join. */
+  private final Set<String> outdatedGroupIds = new HashSet<>();
+
   /**
    * Applies {@code records}, and returns by group id the topics that have lost their last
    * subscriber.
@@ -78,6 +89,7 @@ final class StoredMembers {
           && group.consumerMembers.isEmpty()
           && group.topicsByRegex.isEmpty()) {
         groups.remove(groupId);
+        outdatedGroupIds.remove(groupId);
       }
     });
     topicsByGroupId.values().removeIf(Set::isEmpty);
@@ -108,9 +120,24 @@ final class StoredMembers {
   boolean needsClassicJoin(String groupId) {
     GroupEntry group = groups.get(groupId);
     return group != null
-        && groupEpochs.getOrDefault(groupId, 0) > assignmentEpochs.getOrDefault(groupId, 0)
-        && group.consumerMembers.values().stream()
-            .allMatch(member -> member.classicMemberMetadata() != null);
+        && (groupEpochs.getOrDefault(groupId, 0) > assignmentEpochs.getOrDefault(groupId, 0)
+            || outdatedGroupIds.contains(groupId))
+        && group.hasLostConsumerProtocolMembers();
+  }
+
+  /** Such a group has no leader that would rejoin for a change of its topics. */
+  void recordTopicChanges(Predicate<String> isChanged) {
+    groups.forEach((groupId, group) -> {
+      if (group.hasLostConsumerProtocolMembers()
+          && group.consumerMembers.values().stream()
+              .anyMatch(member -> member.subscribedTopicNames().stream().anyMatch(isChanged))) {
+        outdatedGroupIds.add(groupId);
+      }
+    });
+  }
+
+  void recordClassicJoin(String groupId) {
+    outdatedGroupIds.remove(groupId);
   }
 
   /** Returns the stored member id of a classic group's static member, or null. */

@@ -134,6 +134,27 @@ class EvictionTest {
     cluster.awaitBalance(List.of(consumer, classic), 30_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void classicSurvivorOfAMixedGroupGetsAddedPartitions(boolean coordinatorFails) {
+    TestMember consumer = cluster.startMembers(Protocol.CONSUMER, GROUP_ID, 2).getFirst();
+    TestMember classic = TestMember.start(cluster, Protocol.CLASSIC, 1, GROUP_ID);
+    cluster.awaitBalance(List.of(consumer, classic), 15_000);
+    cluster.network.isolateRegion("c");
+    cluster.awaitBalance(List.of(classic), 10_000);
+    consumer.stop();
+    cluster.network.heal();
+    cluster.scheduler.runForMillis(10_000);
+
+    if (coordinatorFails) {
+      cluster.kill(0);
+    }
+    cluster.putTopic(GroupCluster.TOPIC, GroupCluster.PARTITION_COUNT + 1);
+
+    cluster.scheduler.runUntil(
+        () -> classic.partitions.size() > GroupCluster.PARTITION_COUNT, 10_000);
+  }
+
   @Test
   void memberRejoinsAGroupThatWasDeletedDuringItsOutage() {
     TestMember member = cluster.startMembers(Protocol.CONSUMER, GROUP_ID, 2).getFirst();
