@@ -18,7 +18,7 @@ import org.apache.kafka.common.resource.ResourceType;
 record TransactionGateway(EventLoop loop, GroupGateway groups, TransactionClient coordinator) {
   static final int MAX_ID_BYTES = 1_024;
 
-  private static final long RETRY_DELAY_MILLIS = 10;
+  static final long RETRY_DELAY_MILLIS = 10;
 
   static boolean isValidId(String transactionalId) {
     return !transactionalId.isEmpty()

@@ -8,8 +8,10 @@ import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.partition.transaction.CoordinatorResult;
 import io.stretchlog.partition.transaction.CoordinatorResult.Status;
+import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
@@ -117,7 +119,11 @@ record TransactionHandlers(TransactionGateway gateway, int maxTimeoutMillis) {
   /** Answers once the decision is durable, without waiting for its markers. */
   void endTransaction(KafkaRequest client) {
     var request = (EndTxnRequestData) client.getBody().data();
-    gateway.requireWriteAccess(client, request.transactionalId());
+    Errors accessError = gateway.checkAccess(client, AclOperation.WRITE, request.transactionalId());
+    // KafkaJS would not retry, and looks its coordinator up again for each request.
+    if (accessError != Errors.NOT_COORDINATOR || !mayBeKafkaJs(client)) {
+      accessError.maybeThrow();
+    }
     long producerId = request.producerId();
     short epoch = request.producerEpoch();
     TransactionCommand.Builder command =
@@ -131,6 +137,7 @@ record TransactionHandlers(TransactionGateway gateway, int maxTimeoutMillis) {
         .setBumpsEpoch(isVersion2 || requiresInit)
         .setNumber(TransactionBindings.of(client).getNumber(ApiKeys.END_TXN, producerId, epoch));
     proposeEnd(
+        gateway.loop().nanoTime() + TimeUnit.MILLISECONDS.toNanos(ShardRouter.HOLD_MILLIS),
         client,
         command,
         result -> {
@@ -158,27 +165,39 @@ record TransactionHandlers(TransactionGateway gateway, int maxTimeoutMillis) {
   /**
    * KafkaJS never resends EndTxn, and stops after its failure, so its request is of the current
    * transaction. Libraries that resemble it close the connection of a request that they abandon,
-   * which shows within the round trip of the first proposal.
+   * which shows within the round trip of the first proposal. So the gateway retries for KafkaJS.
    */
   private void proposeEnd(
+      long deadlineNanos,
       KafkaRequest client,
       TransactionCommand.Builder command,
       Consumer<CoordinatorResult> callback) {
-    boolean mayBeKafkaJs =
-        client.getVersion() <= 1
-            && ClientSoftware.isLegacyRequest(client)
-            && !ClientSoftware.of(client.getConnection()).mayBeLibrdkafka();
-    TransactionClient coordinator = gateway.coordinator();
-    coordinator.proposeCommand(
-        command,
-        result -> {
-          if (result.status() == Status.CONCURRENT && mayBeKafkaJs && client.isConnected()) {
-            command.getEndBuilder().setNumber(result.number());
-            coordinator.proposeCommand(command, callback);
-          } else {
-            callback.accept(result);
-          }
-        });
+    EventLoop loop = gateway.loop();
+    Runnable retry = () -> proposeEnd(deadlineNanos, client, command, callback);
+    gateway
+        .coordinator()
+        .proposeCommand(
+            command,
+            result -> {
+              boolean mayRetry =
+                  mayBeKafkaJs(client)
+                      && client.isConnected()
+                      && loop.nanoTime() - deadlineNanos < 0;
+              if (mayRetry && result.status() == Status.CONCURRENT) {
+                command.getEndBuilder().setNumber(result.number());
+                retry.run();
+              } else if (mayRetry && result.status() == Status.UNAVAILABLE) {
+                loop.scheduleMillis(TransactionGateway.RETRY_DELAY_MILLIS, retry);
+              } else {
+                callback.accept(result);
+              }
+            });
+  }
+
+  private static boolean mayBeKafkaJs(KafkaRequest endRequest) {
+    return endRequest.getVersion() <= 1
+        && ClientSoftware.isLegacyRequest(endRequest)
+        && !ClientSoftware.of(endRequest.getConnection()).mayBeLibrdkafka();
   }
 
   /**

@@ -182,6 +182,28 @@ class TransactionsTest {
   }
 
   @Test
+  void drainingBrokerEndsTheTransactionOfKafkaJsOnly() {
+    TestProducer producer = TestProducer.start(cluster, Version.V1, 1, ID);
+    producer.beginWithPartitions(0);
+    cluster.areGatewaysDraining = true;
+    assertThat(producer.endTransaction(true)).isEqualTo(Errors.NOT_COORDINATOR);
+
+    producer.apiVersion = 1;
+
+    producer.commit();
+  }
+
+  @Test
+  void kafkaJsCommitsWhileItsRegionsReplicaExits() {
+    TestProducer producer = TestProducer.start(cluster, Version.V1, 4, ID);
+    producer.apiVersion = 1;
+    producer.beginWithPartitions(0);
+    cluster.scheduler.scheduleMillis(2, () -> cluster.kill(1));
+
+    producer.commit();
+  }
+
+  @Test
   void version1WaitsForThePreviousMarkersAndVersion2DoesNot() {
     first.refusesMarkers = true;
     TestProducer producer = TestProducer.start(cluster, Version.V2, 1, ID);
