@@ -3,6 +3,7 @@ package io.stretchlog.coordinator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
@@ -45,10 +46,11 @@ record GroupMember(
     return members;
   }
 
-  /** Returns whether each existing partition of this member has a committed offset. */
-  boolean hasCommittedOffsets(GroupCoordinatorShard shard, String groupId, TopicCatalog catalog) {
+  /** Returns whether this member's partitions of {@code topics} all have a committed offset. */
+  boolean hasCommittedOffsets(
+      GroupCoordinatorShard shard, String groupId, Predicate<String> topics) {
     return assignment.stream()
-        .filter(partition -> catalog.findTopic(partition.topic()) != null)
+        .filter(partition -> topics.test(partition.topic()))
         .allMatch(partition -> {
           var topic =
               new OffsetFetchRequestTopics()

@@ -325,7 +325,16 @@ final class MemberRegions {
             .noneMatch(
                 member -> member.getMaySkipRecordsInRebalance() || member.getHasAnonymousProducer())
         && GroupMember.listMembers(shard, groupId).stream()
-            .allMatch(member -> member.hasCommittedOffsets(shard, groupId, catalog));
+            .allMatch(member ->
+                member.hasCommittedOffsets(shard, groupId, topic -> mayStartAtEnd(groupId, topic)));
+  }
+
+  /** Kafka Streams reads its repartition topics from their start, whatever its settings. */
+  private boolean mayStartAtEnd(String groupId, String topic) {
+    return catalog.findTopic(topic) != null
+        && !(storedMembers.isStreamsGroup(groupId)
+            && topic.startsWith(groupId + "-")
+            && topic.endsWith("-repartition"));
   }
 
   private boolean commitsOnlyInTransactions(String groupId) {

@@ -36,6 +36,9 @@ final class ClassicTestMember extends TestMember {
   String protocolType = "consumer";
   String protocolName = "range";
 
+  /** If this member leads the group, it also assigns partition 0 of this topic. */
+  String extraTopic;
+
   ClassicTestMember(
       GroupCluster cluster, int brokerIndex, String groupId, String instanceId, int version) {
     super(cluster, brokerIndex, groupId, instanceId);
@@ -116,6 +119,9 @@ final class ClassicTestMember extends TestMember {
           partition += members.size()) {
         assigned.add(new TopicPartition(GroupCluster.TOPIC, partition));
       }
+      if (extraTopic != null && index == 0) {
+        assigned.add(new TopicPartition(extraTopic, 0));
+      }
       request
           .assignments()
           .add(
@@ -138,6 +144,7 @@ final class ClassicTestMember extends TestMember {
         ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(response.assignment()))
             .partitions()
             .stream()
+            .filter(partition -> partition.topic().equals(GroupCluster.TOPIC))
             .map(TopicPartition::partition)
             .toList();
     schedule(HEARTBEAT_INTERVAL_MILLIS, this::sendHeartbeat);

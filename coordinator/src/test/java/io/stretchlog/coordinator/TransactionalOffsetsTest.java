@@ -28,6 +28,7 @@ class TransactionalOffsetsTest {
   private final GroupCluster cluster = new GroupCluster(1);
   private final TestConnection reader = cluster.connect(1);
   private final TestConnection stableReader = cluster.connect(1).requireStableOffsets();
+  private String uncommittedTopic;
 
   @ParameterizedTest
   @CsvSource({"V1, true, 20", "V1, false, 10", "V2, true, 20", "V2, false, 10"})
@@ -319,6 +320,16 @@ class TransactionalOffsetsTest {
     assertThat(measureTakeoverMillis(members)).isGreaterThan(42_000);
   }
 
+  @Test
+  void emptyRepartitionTopicDoesNotDelayTheEvictionOfAStreamsThread() {
+    uncommittedTopic = GROUP_ID + "-counts-repartition";
+    cluster.putTopic(uncommittedTopic, 1);
+    List<TestMember> members = startMembers("stream");
+    TestProducer.start(cluster, Version.V2, 2, ID).sendOffset(members.getLast(), 10);
+
+    assertThat(measureTakeoverMillis(members)).isLessThan(4_000);
+  }
+
   private static String createStreamsId(int memberIndex) {
     return GROUP_ID + "-" + new UUID(7, memberIndex) + "-3";
   }
@@ -413,6 +424,7 @@ class TransactionalOffsetsTest {
     for (int index = 0; index < members.size(); index++) {
       ClassicTestMember member = (ClassicTestMember) members.get(index);
       member.protocolName = protocolName;
+      member.extraTopic = uncommittedTopic;
       member.connection.clientId = "application-StreamThread-3-consumer";
       member.subscriptionUserData =
           ByteBuffer.allocate(24).putInt(11).putInt(11).putLong(7).putLong(index).flip();
