@@ -6,4 +6,4 @@ Script `second-controller-recovery-elects-empty-replicas`, found by an independe
 - **Cause:** the image had one recovery source. The second recovery replaced it by a version of a later epoch, so every copy from before the first counted as older.
 - **Fix (level 3):** one source per epoch. A placement counts as changed from the first recovery that missed the copy.
 - **Test:** `ControllerRecoveryTest.returningBrokersRestoreTheMovesThatTheRecoveryMissed`, with two recoveries.
-- **Cost:** the tester also noted, by reading, that the skipped generations end the automatic continuation of a single-copy recovery whose new voters have never run. If one of them then returns with an empty disk, `recover-from-single-copy` must be repeated.
+- **Cost:** none.

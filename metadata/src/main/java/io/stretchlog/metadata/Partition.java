@@ -33,6 +33,12 @@ public record Partition(
   /** The number of regions, and so of voters in each group. */
   public static final int REPLICA_COUNT = 3;
 
+  /**
+   * A recovery of the controllers can add this to {@link #generation}. It exceeds the number of a
+   * partition's moves.
+   */
+  public static final int SKIPPED_GENERATION_COUNT = 1 << 20;
+
   public Partition {
     replicas = List.copyOf(replicas);
     initialVoters = List.copyOf(initialVoters);
@@ -152,6 +158,11 @@ public record Partition(
         generation,
         recoveryGeneration,
         move);
+  }
+
+  /** Returns how many generations up to {@code last} were assigned after the last recovery. */
+  public int countGenerationsSinceRecovery(int last) {
+    return (last - recoveryGeneration) % SKIPPED_GENERATION_COUNT;
   }
 
   /** Returns this placement, whose later replicas will exceed {@code minGeneration}. */

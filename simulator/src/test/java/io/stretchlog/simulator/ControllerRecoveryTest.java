@@ -116,6 +116,23 @@ class ControllerRecoveryTest {
   }
 
   @Test
+  void singleCopyRecoveryContinuesWithBrokersThatReturnEmptyAfterwards() {
+    List<Integer> lostIds = List.of(2, 3, 5, 6);
+    lostIds.forEach(cluster::kill);
+    cluster.scheduler.runForMillis(5_000);
+    List.of(1, 4).forEach(survivorId -> admin.recoverFromSingleCopy(survivorId, true));
+    cluster.scheduler.runForMillis(3_000);
+    replaceControllerDisks();
+    recoverControllers(true);
+    cluster.scheduler.runForMillis(30_000);
+
+    lostIds.forEach(cluster::wipeDisk);
+    lostIds.forEach(cluster::start);
+
+    cluster.awaitInSync();
+  }
+
+  @Test
   void executionRefusesACopyThatIsOlderThanThePlans() {
     createTopicThatBroker6Misses();
     replaceControllerDisks();

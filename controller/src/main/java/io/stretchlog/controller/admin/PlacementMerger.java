@@ -1,5 +1,7 @@
 package io.stretchlog.controller.admin;
 
+import static io.stretchlog.metadata.Partition.SKIPPED_GENERATION_COUNT;
+
 import io.stretchlog.agent.LoopbackRpc;
 import io.stretchlog.controller.gate.Evidence;
 import io.stretchlog.controller.gate.GroupView;
@@ -25,9 +27,6 @@ import org.slf4j.LoggerFactory;
 public final class PlacementMerger {
   private static final Logger LOGGER = LoggerFactory.getLogger(PlacementMerger.class);
 
-  /** Exceeds the number of moves of one partition between two recoveries. */
-  private static final int GENERATIONS_PER_RECOVERY = 1 << 20;
-
   private static final long FETCH_TIMEOUT_MILLIS = 30_000;
 
   private final MetadataWriter writer;
@@ -47,11 +46,11 @@ public final class PlacementMerger {
   /** Separates the replicas that are added after a recovery from all that it may have missed. */
   static Partition skipGenerations(Partition partition) {
     return partition.withMinGeneration(
-        Math.addExact(getRecoveryBaseGeneration(partition), GENERATIONS_PER_RECOVERY));
+        Math.addExact(partition.generation(), SKIPPED_GENERATION_COUNT));
   }
 
   private static int getRecoveryBaseGeneration(Partition partition) {
-    return partition.generation() / GENERATIONS_PER_RECOVERY * GENERATIONS_PER_RECOVERY;
+    return partition.generation() / SKIPPED_GENERATION_COUNT * SKIPPED_GENERATION_COUNT;
   }
 
   /** Call it for each refused report, which also repeats a merge that has failed. */
@@ -103,7 +102,10 @@ public final class PlacementMerger {
       newer.getMembers().stream()
           .filter(member -> image.findNode(member.nodeId()) == null)
           .forEach(member -> delta.putNode(copy.getNode(member.nodeId())));
-      delta.putPartition(newer.withMinGeneration(partition.generation()));
+      int skippedGeneration =
+          getRecoveryBaseGeneration(partition) + newer.generation() % SKIPPED_GENERATION_COUNT;
+      delta.putPartition(
+          newer.withMinGeneration(Math.max(partition.generation(), skippedGeneration)));
     }
   }
 
@@ -129,7 +131,9 @@ public final class PlacementMerger {
             : partition.replicas();
     // That of the first recovery that has missed the newer placement.
     int baseGeneration =
-        Math.min(getRecoveryBaseGeneration(partition), skipGenerations(newer).generation());
+        Math.min(
+            getRecoveryBaseGeneration(partition),
+            getRecoveryBaseGeneration(skipGenerations(newer)));
     boolean hasChangedSinceRecovery = getMaxGeneration(possibleVoters) > baseGeneration;
     return !hasChangedSinceRecovery
         && getMaxGeneration(newer.getMembers()) > getMaxGeneration(partition.replicas())

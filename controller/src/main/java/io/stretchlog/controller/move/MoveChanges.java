@@ -144,7 +144,7 @@ public final class MoveChanges {
    */
   static boolean isAwaitingRecoveredVoters(Partition partition, NodeReports reports) {
     return partition.recoveryGeneration() > 0
-        && partition.generation() == partition.recoveryGeneration()
+        && partition.countGenerationsSinceRecovery(partition.generation()) == 0
         && partition.replicas().stream()
             .filter(replica -> replica.generation() == partition.recoveryGeneration())
             .noneMatch(replica -> reports.isUp(replica.nodeId()));
@@ -153,7 +153,7 @@ public final class MoveChanges {
   /** Returns whether {@code move} is the one that can replace a voter without a leader. */
   static boolean isFirstAfterRecovery(Partition partition, Move move) {
     return partition.recoveryGeneration() > 0
-        && move.target().generation() == partition.recoveryGeneration() + 1;
+        && partition.countGenerationsSinceRecovery(move.target().generation()) == 1;
   }
 
   private static void putIfChanged(MetadataDelta.Builder delta, Partition before, Partition after) {
