@@ -13,7 +13,7 @@ Found by an independent model tester.
 - **Cost:** such a producer pauses for 1 s per failed neighbor. A disconnected client sends its Metadata request to any ready
   connection. That is the silent broker unless its pipeline there is full, so a producer with fewer than five requests there after
   its 10 s pin waits for `request.timeout.ms`, as with Apache Kafka. Three cases of `ProducerRebootstrapTest` showed that. Two now
-  fill the pipeline, one causes its refresh by a new topic, and a new one keeps the wait as an expected failure.
+  fill the pipeline, one causes its refresh by a new topic, and their former workloads remain as expected failures.
 
 ## Rejected, by reading the Java client
 

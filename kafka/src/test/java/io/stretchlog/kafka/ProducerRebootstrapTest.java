@@ -162,11 +162,17 @@ class ProducerRebootstrapTest {
   }
 
   /** An expected failure: see docs/known-issues.md. The held send should be acknowledged. */
-  @Test
-  void knownIssueProducerWithoutIdempotenceAsksTheSilentBrokerUnlessItsPipelineIsFull()
-      throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void knownIssueProducerWithoutIdempotenceAsksTheSilentBrokerUnlessItsPipelineIsFull(
+      boolean isDegradedFirst) throws Exception {
     var producer = startProducer(Map.of("enable.idempotence", false));
     Future<?> heldSend = sendHeldRecord(producer, failing);
+    if (isDegradedFirst) {
+      reportFailure(Reason.LATE_RESPONSES);
+      assertAcknowledged(List.of(sendRecord(producer, 0)));
+      Thread.sleep(500);
+    }
     reportFailure(Reason.UNRESPONSIVE);
 
     assertAcknowledged(List.of(sendRecord(producer, 0)));
@@ -233,8 +239,10 @@ class ProducerRebootstrapTest {
     assertAcknowledged(List.of(sendRecord(producer, 0), heldSend));
   }
 
-  @Test
-  void losesNoBatchIfTheAbandonedBrokerRespondsInEveryPoll() throws Exception {
+  /** Without a new topic it is an expected failure: every send should be acknowledged. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void losesNoBatchIfTheAbandonedBrokerRespondsInEveryPoll(boolean hasNewTopic) throws Exception {
     var producer =
         startProducer(
             Map.of(
@@ -255,6 +263,12 @@ class ProducerRebootstrapTest {
           LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
         });
 
+    if (!hasNewTopic) {
+      assertAcknowledged(List.of(sendRecord(producer, 0)));
+      Thread.sleep(5_000);
+      assertThat(sends.getLast()).isNotDone();
+      return;
+    }
     healthy.createTopic("other", 1);
     sends.add(producer.send(new ProducerRecord<>("other", "value")));
 
