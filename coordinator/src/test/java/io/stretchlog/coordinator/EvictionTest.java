@@ -66,14 +66,33 @@ class EvictionTest {
     assertThat(cluster.getStats(0).evictedMemberCount()).isZero();
   }
 
-  @Test
-  void onlyASilenceOfThreeSecondsEvictsDespiteAFastSession() {
+  @ParameterizedTest
+  @CsvSource({"1000, 0", "2500, 0", "4000, 1"})
+  void onlyAPauseOfThreeSecondsEvictsDespiteAFastSession(int pauseMillis, int expectedCount) {
+    startMembersWithAFastSession();
+    SimulatedNode broker = cluster.getBroker(2).node();
+    cluster.silentIndexes.add(2);
+
+    broker.pause();
+    cluster.scheduler.runForMillis(pauseMillis);
+    broker.resume();
+    cluster.scheduler.runForMillis(3_000);
+
+    assertThat(cluster.getStats(0).evictedMemberCount()).isEqualTo(expectedCount);
+  }
+
+  private void startMembersWithAFastSession() {
     watchBrokersFromRegionC();
     SimulatedNode neighbor = cluster.getBroker(5).node();
     neighbor
         .getLoop()
         .execute(() -> neighbor.getTransport().setInterest(Service.METADATA, 3, PeerInterest.FAST));
     cluster.startMembers(Protocol.CLASSIC, GROUP_ID, 0, 5);
+  }
+
+  @Test
+  void onlyASilenceOfThreeSecondsEvictsDespiteAFastSession() {
+    startMembersWithAFastSession();
 
     cluster.powerOff(2);
 

@@ -70,6 +70,9 @@ final class GroupCluster {
   /** The draining brokers that are in the second half of their drain. */
   final Set<Integer> redirectingIndexes = new HashSet<>();
 
+  /** The running brokers that are no gateways, as after their verdict UNRESPONSIVE. */
+  final Set<Integer> silentIndexes = new HashSet<>();
+
   boolean haveGatewaysBeenSilent;
   boolean areGatewaysDraining;
   boolean advertisesDeadBrokers;
@@ -381,10 +384,9 @@ final class GroupCluster {
     @Override
     public Node findGateway(String clientRegion, long groupId, List<Integer> replicaNodeIds) {
       int brokerIndex = REGIONS.indexOf(clientRegion);
-      return new Node(
-          brokers[brokerIndex].node().isAlive() ? brokerIndex + 1 : brokerIndex + 4,
-          clientRegion,
-          9092);
+      boolean isServing =
+          brokers[brokerIndex].node().isAlive() && !silentIndexes.contains(brokerIndex);
+      return new Node(isServing ? brokerIndex + 1 : brokerIndex + 4, clientRegion, 9092);
     }
 
     @Override
