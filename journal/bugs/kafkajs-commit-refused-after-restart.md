@@ -7,5 +7,5 @@ Found by an independent model tester.
 - **Fix:** for the same reason it has no delayed copy. The gateway repeats the command itself, with the current transaction's number.
 - **Test:** `TransactionsTest.kafkaJsCommitsOnANewConnectionWithoutARetry`.
 - **Cost:** one more round trip on such a connection. kafka-python and old sarama send the same bytes as KafkaJS, and do resend. Their
-  delayed copy is now stopped only if its connection's close arrives within the first command's round trip, as it does unless that
+  default client ids keep the refusal. With another id, their delayed copy is now stopped only if its connection's close arrives within the first command's round trip, as it does unless that
   segment is lost again. Apache Kafka does not stop it at all.

@@ -11,6 +11,7 @@ import io.stretchlog.partition.transaction.CoordinatorResult.Status;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
@@ -195,7 +196,11 @@ record TransactionHandlers(TransactionGateway gateway, int maxTimeoutMillis) {
   }
 
   private static boolean mayBeKafkaJs(KafkaRequest endRequest) {
+    String clientId = Objects.requireNonNullElse(endRequest.getHeader().clientId(), "");
+    // These libraries send the same request and do resend it. Only their default ids identify them.
     return endRequest.getVersion() <= 1
+        && !clientId.startsWith("kafka-python")
+        && !clientId.equals("sarama")
         && ClientSoftware.isLegacyRequest(endRequest)
         && !ClientSoftware.of(endRequest.getConnection()).mayBeLibrdkafka();
   }

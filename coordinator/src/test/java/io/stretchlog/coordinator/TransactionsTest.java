@@ -204,6 +204,19 @@ class TransactionsTest {
   }
 
   @Test
+  void delayedCommitOfKafkaPythonIsNotTakenForThatOfKafkaJs() {
+    TestProducer delayed = TestProducer.start(cluster, Version.V1, 1, ID);
+    delayed.apiVersion = 1;
+    delayed.connection.clientId = "kafka-python-producer-1";
+    delayed.beginWithPartitions(0);
+    TestProducer producer = delayed.copyTo(2);
+    producer.commit();
+    producer.beginWithPartitions(0);
+
+    assertThat(delayed.endTransaction(true)).isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
+  }
+
+  @Test
   void version1WaitsForThePreviousMarkersAndVersion2DoesNot() {
     first.refusesMarkers = true;
     TestProducer producer = TestProducer.start(cluster, Version.V2, 1, ID);
