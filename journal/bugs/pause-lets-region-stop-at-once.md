@@ -6,7 +6,7 @@ An independent model tester found it.
 
 **Cause.** A hung node is granted without the gate, and the last check omitted the limit per region and the need for another serving broker. A repeated last check also omitted the degraded peers.
 
-**Fix.** The last check has all three conditions. Conflicting grants of one region are ordered like those of two regions, or they would block each other. A grant whose last checks fail for 5 s returns to `WAITING`, so its broker takes its clients back. A failed neighbor stops counting once it is being decommissioned, because its moves wait for the permit.
+**Fix.** The last check has all three conditions. Conflicting grants of one region are ordered like those of two regions, or they would block each other. A grant returns to `WAITING` if the region's capacity, or the process's own check, fails for 5 s, so its broker takes its clients back. Doing that for every blocker took the grant from a scheduler whose slow peer was in sync only at times. A failed neighbor stops counting once it is being decommissioned, because its moves wait for the permit.
 
 **Test.** `LastCheckTest#brokersThatWereGrantedDuringAPauseStopInTurn` and `#lastBrokerOfARegionWaitsForItsNeighborUntilThatIsDecommissioned`.
 

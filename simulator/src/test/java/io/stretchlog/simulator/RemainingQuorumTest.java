@@ -63,14 +63,12 @@ class RemainingQuorumTest extends GateFixture {
     // The slow peer is in sync only at times, so the scheduler repeats its confirmation.
     for (int count = 0; count < 60 && getState(permitId) == State.GRANTED; count++) {
       admin.getPermit(peerPermitId);
-      assertThat(admin.confirmPermit(permitId).result().message()).doesNotContain("is degraded");
+      admin.confirmPermit(permitId);
       cluster.scheduler.runForMillis(500);
     }
-    assertThat(getState(permitId)).isIn(State.STOPPING, State.WAITING);
-    if (getState(permitId) == State.STOPPING) {
-      cluster.kill(1);
-      cluster.start(1);
-    }
+    assertThat(getState(permitId)).isEqualTo(State.STOPPING);
+    cluster.kill(1);
+    cluster.start(1);
     awaitState(peerPermitId, State.GRANTED);
   }
 

@@ -214,16 +214,23 @@ public final class PermitCoordinator {
                 },
                 result -> {
                   if (result.error() == ControllerError.BLOCKED) {
-                    handleFailedLastCheck(granted);
+                    handleFailedLastCheck(granted, overridesWithdrawal);
                   }
                   callback.accept(result);
                 }));
   }
 
-  /** A permit that cannot be used must not block the repair that it waits for. */
-  private void handleFailedLastCheck(Permit permit) {
+  /**
+   * A scheduler can withdraw a grant that blocks the repair that it waits for, but a signalled
+   * process cannot. Nor may a broker stay drained while its region needs it.
+   */
+  private void handleFailedLastCheck(Permit permit, boolean isSignalled) {
     if (permit.state() == Permit.State.GRANTED && leases.isLateStopGated(permit)) {
-      requeueIfBlockedTooLong(permit);
+      BlockerList capacityBlockers = new BlockerList(writer.getPendingImage());
+      gate.checkCapacity(writer.getPendingImage(), permit, capacityBlockers);
+      if (isSignalled || !capacityBlockers.isEmpty()) {
+        requeueIfBlockedTooLong(permit);
+      }
     } else if (permit.state() == Permit.State.WITHDRAWING
         && StopControl.isEveryStopGated(writer.getPendingImage())) {
       // Only the process itself asks in this state. It will request another permit.
