@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -46,6 +47,7 @@ public final class MoveCoordinator {
   private long nextGroupId;
 
   private final FailedTargets failedTargets;
+  private Set<Integer> waitingBrokerIds = Set.of();
   private long plannedVersion;
 
   public MoveCoordinator(
@@ -94,12 +96,24 @@ public final class MoveCoordinator {
           || image.getNodes().stream()
               .anyMatch(node -> node.state() == Node.State.DECOMMISSIONING)) {
         DiskBudget budget = survey.isReady(image) ? createDiskBudget(image) : null;
-        new RepairPlanner(image, delta, reports, budget, failedTargets).planRepairs();
+        RepairPlanner planner = new RepairPlanner(image, delta, reports, budget, failedTargets);
+        planner.planRepairs();
+        logWaitingBrokers(planner.getWaitingBrokerIds());
         plannedVersion =
             delta.isEmpty() && image.equals(writer.getCommittedImage()) ? image.getVersion() : 0;
       }
     });
     loop.scheduleMillis(PLANNING_INTERVAL_MILLIS, this::planRepairs);
+  }
+
+  private void logWaitingBrokers(Set<Integer> brokerIds) {
+    if (!waitingBrokerIds.containsAll(brokerIds)) {
+      LOGGER.warn(
+          "The decommission of brokers {} waits for a healthy broker of the same region with disk"
+              + " space and heap for their replicas",
+          brokerIds);
+    }
+    waitingBrokerIds = brokerIds;
   }
 
   private void runRound() {

@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,7 @@ final class RepairPlanner {
   private final @Nullable DiskBudget budget;
   private final FailedTargets failedTargets;
   private final Map<String, List<Node>> targetsByRegion = new HashMap<>();
+  private final Set<Integer> waitingBrokerIds = new TreeSet<>();
   private @Nullable BrokerLoads loads;
 
   /** {@code budget} is null until the replicas have been measured, and decommissions then wait. */
@@ -53,6 +56,11 @@ final class RepairPlanner {
         delta.putNode(broker.withState(Node.State.DECOMMISSIONED));
       }
     }
+  }
+
+  /** Returns the decommissioning brokers with a replica for which the plan has found no target. */
+  Set<Integer> getWaitingBrokerIds() {
+    return waitingBrokerIds;
   }
 
   /** Returns whether a move's target can no longer become a lasting replica. */
@@ -134,6 +142,8 @@ final class RepairPlanner {
       getLoads().recordMove(moving);
       budget.recordMove(moving);
       delta.putPartition(moving);
+    } else if (budget != null) {
+      waitingBrokerIds.add(node.nodeId());
     }
   }
 
