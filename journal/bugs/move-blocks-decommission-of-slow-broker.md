@@ -11,3 +11,5 @@ An independent model tester found it.
 **Test.** `RepairProgressTest#decommissionOfADegradedBrokerPreemptsAnotherRegionsMove`. A slow disk alone did not show it: that replica is in sync now and then.
 
 **Cost.** The other move is cancelled even if the degraded broker was in sync.
+
+**Script.** Its one complete run before this note missed the limit of 75 s, on a busy machine: the move was replanned, and ended seconds later. Why the copy took that long was not traced.
