@@ -45,6 +45,9 @@ public final class BrokerAgent {
   /** The counter that holds the number of local replicas with a gap. */
   public static final String GAP_REPLICA_COUNT = "gapReplicaCount";
 
+  /** The counter that is equal on brokers that share their free space. */
+  public static final String DISK_VOLUME_ID = "diskVolumeId";
+
   /** The counter by which the controller limits the replicas of a broker. */
   public static final String MAX_HEAP_BYTES = "maxHeapBytes";
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.admin.BrokerUsage;
 import io.stretchlog.admin.MoveInfo;
-import io.stretchlog.agent.VolumeIds;
+import io.stretchlog.agent.BrokerAgent;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
@@ -109,7 +109,7 @@ class MoveDiskSpaceTest {
           .getProcess(brokerId)
           .broker()
           .getAgent()
-          .addCounterSource(counters -> counters.put(VolumeIds.COUNTER_NAME, 1L));
+          .addCounterSource(counters -> counters.put(BrokerAgent.DISK_VOLUME_ID, 1L));
     }
     cluster.awaitInSync();
     setSpareBytes(10, partitionBytes * 3 / 2);

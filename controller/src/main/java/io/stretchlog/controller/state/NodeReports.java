@@ -2,7 +2,6 @@ package io.stretchlog.controller.state;
 
 import io.stretchlog.agent.BrokerAgent;
 import io.stretchlog.agent.NodeAgent;
-import io.stretchlog.agent.VolumeIds;
 import io.stretchlog.health.HealthView;
 import io.stretchlog.health.NodeStatus;
 import io.stretchlog.metadata.BucketState;
@@ -91,7 +90,7 @@ public final class NodeReports {
     Wire.NodeReport report =
         received == null ? Wire.NodeReport.getDefaultInstance() : received.report();
     return new DiskSpace(
-        report.getCountersOrDefault(VolumeIds.COUNTER_NAME, -nodeId),
+        report.getCountersOrDefault(BrokerAgent.DISK_VOLUME_ID, -nodeId),
         report.getCountersOrDefault("diskTotalBytes", 0),
         getLimit(nodeId, "diskFreeBytes"),
         report.getCountersOrDefault("diskMinFreeBytes", 0));

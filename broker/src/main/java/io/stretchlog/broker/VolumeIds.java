@@ -1,4 +1,4 @@
-package io.stretchlog.agent;
+package io.stretchlog.broker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,9 +8,7 @@ import java.nio.file.Path;
 import java.util.UUID;
 
 /** Tells the controller which brokers share their free space. */
-public final class VolumeIds {
-  public static final String COUNTER_NAME = "diskVolumeId";
-
+final class VolumeIds {
   /** Unlike the host name, it is the same in all containers of a machine. */
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
@@ -20,7 +18,7 @@ public final class VolumeIds {
    * Returns a hash of the machine and of the device of {@code directory}, of 53 bits so that JSON
    * keeps it exact. {@code host} stands for the machine outside Linux.
    */
-  public static long computeVolumeId(Path directory, String host) throws IOException {
+  static long computeVolumeId(Path directory, String host) throws IOException {
     String machine = Files.isReadable(BOOT_ID_FILE) ? Files.readString(BOOT_ID_FILE) : host;
     String name = machine + " " + Files.getAttribute(directory, "unix:dev");
     return UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getMostSignificantBits() >>> 11;
