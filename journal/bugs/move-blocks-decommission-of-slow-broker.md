@@ -12,4 +12,4 @@ An independent model tester found it.
 
 **Cost.** The other move is cancelled even if the degraded broker was in sync.
 
-**Script.** Its one complete run before this note missed the limit of 75 s, on a busy machine: the move was replanned, and ended seconds later. Why the copy took that long was not traced.
+**Still open.** The script missed its limit of 75 s in both complete runs, on a busy machine. The replacement was planned both times. One ended seconds later; the other had copied 3 of 94 MB, at 0.0 MB/s. From reading, `CopyQueue` prefers a source in the same region, which here is the degraded broker.
