@@ -87,6 +87,12 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [snapshot-transfer](snapshot-transfer.md): Snapshots of any size
 - [storage-loops](storage-loops.md): Storage for several event loops
 - [storage-size](storage-size.md): Storage at 8 TB
+- [suspects-answers](suspects-answers.md): Suspects: produce responses, groups and transactions
+- [suspects-gate](suspects-gate.md): Suspects in the gate and moves
+- [suspects-proxy](suspects-proxy.md): Suspects among pins, fences and the proxy
+- [suspects-recovery](suspects-recovery.md): Verdicts on suspects: recoveries and storage
+- [suspects-security](suspects-security.md): Suspects in access control, the audit trail and the cost of requests
+- [suspects-tools](suspects-tools.md): Suspects in the operator's tools and object storage
 - [tail-first-threshold](tail-first-threshold.md): When a returning follower gets a snapshot
 - [tail-latency](tail-latency.md): Where the p99 of `tenth` goes
 - [tombstone-horizon](tombstone-horizon.md): When a tombstone may be removed

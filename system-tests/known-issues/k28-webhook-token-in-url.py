@@ -1,21 +1,15 @@
 """The webhook's token must not be in a URL that a failed call prints. --control looks for another value."""
 
-import base64
 import re
 
 from lib.acceptance import require
-from lib.helm import render_chart
+from lib.helm import find_webhook_token, render_chart
 from lib.scenario import run_main
 
 
 def run_case(is_control: bool) -> tuple[bool, str]:
     manifests = render_chart()
-    secret = next(
-        text
-        for text in manifests.split("\n---")
-        if "kind: Secret" in text and "webhook-token" in text
-    )
-    token = base64.b64decode(re.findall(r"token: \"?([\w+/=]+)", secret)[0]).decode()
+    token = find_webhook_token(manifests)
     webhooks = re.findall(r"failurePolicy: (\w+).*?path: (\S+)", manifests, re.DOTALL)
     # The API server reports the failure of every webhook whose policy is not Ignore.
     paths = [path for policy, path in webhooks if policy != "Ignore"]

@@ -1,6 +1,8 @@
 """Renders the Helm chart without a Kubernetes cluster."""
 
+import base64
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -23,3 +25,12 @@ def render_chart(*assignments: str, config: str = EXAMPLE_CONFIG) -> str:
         input=config + "identity: {cluster_id: test}\n",
         text=True,
     )
+
+
+def find_webhook_token(manifests: str) -> str:
+    secret = next(
+        text
+        for text in manifests.split("\n---")
+        if "kind: Secret" in text and "webhook-token" in text
+    )
+    return base64.b64decode(re.findall(r"token: \"?([\w+/=]+)", secret)[0]).decode()
