@@ -71,6 +71,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [duplicate-names-stall-broker](duplicate-names-stall-broker.md): One request with repeated names stalled a broker
 - [evicted-kafkajs-member-commits](evicted-kafkajs-member-commits.md): An evicted KafkaJS member committed its transaction
 - [evicted-member-cannot-rejoin-mixed-group](evicted-member-cannot-rejoin-mixed-group.md): An evicted member of the consumer protocol could not rejoin its mixed group
+- [evicted-member-commits-its-positions](evicted-member-commits-its-positions.md): An evicted Java member that commits its positions duplicates its batch
 - [evicted-member-dies-group-not-found](evicted-member-dies-group-not-found.md): An evicted member died with GroupIdNotFoundException
 - [evicted-member-rejoins-and-commits](evicted-member-rejoins-and-commits.md): An evicted member rejoined in the background, and committed its stale records
 - [evicted-streams-punctuator-commits](evicted-streams-punctuator-commits.md): An evicted Streams thread committed its punctuator's output
