@@ -48,6 +48,9 @@ public final class CongestionMonitor {
   /** A longer lag of probes on an overloaded connection pauses backfill. */
   private static final long MAX_BACKFILL_LAG_NANOS = MILLISECONDS.toNanos(100);
 
+  /** A delay above this multiple of its region's median is that of a stalled connection. */
+  private static final long MAX_MEDIAN_RATIO = 4;
+
   private static final long REPORT_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final long MAX_NOISE_NANOS = MILLISECONDS.toNanos(15);
   private static final int SMOOTHING_SAMPLE_COUNT = 16;
@@ -198,8 +201,9 @@ public final class CongestionMonitor {
   }
 
   /**
-   * Returns the longest such delay of this gateway and of each region's median one, so that the
-   * gateways of a link react to the same value. One stalled connection throttles only its own ends.
+   * Returns the longest such delay of any gateway, so that all gateways react to the same value. A
+   * peer's delay above {@link #MAX_MEDIAN_RATIO} times its region's median is ignored, so one
+   * stalled connection throttles only its own ends.
    */
   public long getSharedQueueingDelayNanos() {
     Map<String, IntArrayList> delaysByRegion = new HashMap<>();
@@ -213,8 +217,9 @@ public final class CongestionMonitor {
     int delayMillis = localDelayMillis;
     for (IntArrayList delays : delaysByRegion.values()) {
       delays.sort(null);
-      // The lower median of two would ignore the longer queue, and cost a tenth of the goodput.
-      delayMillis = Math.max(delayMillis, delays.getInt(delays.size() / 2));
+      long maxDelayMillis = MAX_MEDIAN_RATIO * delays.getInt(delays.size() / 2);
+      delays.removeIfInt(peerDelayMillis -> peerDelayMillis > maxDelayMillis);
+      delayMillis = Math.max(delayMillis, delays.getLast());
     }
     return MILLISECONDS.toNanos(delayMillis);
   }

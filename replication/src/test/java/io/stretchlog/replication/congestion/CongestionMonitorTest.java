@@ -39,6 +39,15 @@ class CongestionMonitorTest {
   }
 
   @Test
+  void gatewaysFollowTheLongestDelayOfAnOverloadedRegion() {
+    recordReport(4, "b", 500, true);
+    recordReport(5, "b", 700, true);
+    recordReport(6, "b", 900, true);
+    recordReport(7, "c", 600, true);
+    assertThat(monitor.getSharedQueueingDelayNanos()).isEqualTo(MILLISECONDS.toNanos(900));
+  }
+
+  @Test
   void backfillPausesOnlyWhileAnOverloadDelaysLiveWrites() {
     recordReport(4, "b", 0, true);
     recordReport(7, "c", 0, true);
