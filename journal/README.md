@@ -26,6 +26,7 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [compression-at-rest](compression-at-rest.md): Compression at rest, and of backfill
 - [consumer-takeover](consumer-takeover.md): Consumer takeover
 - [controller-recovery](controller-recovery.md): Recovering from two lost controller disks
+- [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 0.3.1 cost at ordinary load
 - [cpu-per-message](cpu-per-message.md): CPU per message
 - [degradation-faults](degradation-faults.md): Injecting degraded machines
 - [degraded-nodes](degraded-nodes.md): Degraded nodes

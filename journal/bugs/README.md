@@ -177,6 +177,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [librdkafka-offsets-hang-after-failover](librdkafka-offsets-hang-after-failover.md): `send_offsets_to_transaction` of librdkafka 2.13 hung after a broker's crash or pause
 - [librdkafka-reordered-at-handover](librdkafka-reordered-at-handover.md): A refresh during a degraded broker's handover reordered librdkafka
 - [librdkafka-reordered-at-restart](librdkafka-reordered-at-restart.md): A planned restart reordered a default librdkafka producer
+- [link-overload-test-is-marginal](link-overload-test-is-marginal.md): One region's gateways left a tenth of overloaded links idle
 - [list-groups-omits-groups](list-groups-omits-groups.md): listGroups omitted groups during a restart
 - [local-up-with-decommissioned-broker](local-up-with-decommissioned-broker.md): `local up` failed with a decommissioned broker
 - [log-append-time-pinned](log-append-time-pinned.md): One fast clock pinned LogAppendTime
