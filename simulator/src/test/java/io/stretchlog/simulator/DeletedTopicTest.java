@@ -5,24 +5,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.admin.TopicInfo;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.NewTopic;
+import io.stretchlog.transport.Release;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A topic on brokers 1, 2 and 3 is deleted, and its name is used again on 4, 5 and 6. */
 class DeletedTopicTest {
-  private final SimulatedCluster cluster = new SimulatedCluster(1, 2).startAll();
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 2);
 
-  @BeforeEach
-  void createOldTopic() {
+  private void createOldTopic(Release release) {
+    cluster.network.setRelease(release);
+    cluster.startAll();
     assertThat(createTopic(1, 2, 3)).isEqualTo(ControllerError.NONE);
     cluster.awaitInSync();
   }
 
-  @Test
-  void nameStaysReservedWhileAQuorumHasMissedTheDeletion() {
+  /** With leases, the wait for those of the killed brokers also keeps the name reserved. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nameStaysReservedWhileAQuorumHasMissedTheDeletion(boolean hasLeases) {
+    createOldTopic(hasLeases ? Release.CURRENT : Release.OLDEST_COMPATIBLE);
     List.of(2, 3).forEach(cluster::kill);
     deleteTopic();
     assertThat(createTopic(4, 5, 6)).isEqualTo(ControllerError.UNAVAILABLE);
@@ -40,6 +46,7 @@ class DeletedTopicTest {
 
   @Test
   void nameIsReusedRightAfterTheDeletionWhileARegionIsDown() {
+    createOldTopic(Release.CURRENT);
     cluster.listNodeIds("c").forEach(cluster::powerOff);
     cluster.scheduler.runForMillis(5_000);
     deleteTopic();
@@ -48,6 +55,7 @@ class DeletedTopicTest {
 
   @Test
   void nameStaysReservedUntilALaggingBrokerHasLostItsLease() {
+    createOldTopic(Release.CURRENT);
     var metadata = cluster.getProcess(3).broker().getAgent().getMetadata();
     cluster.network.isolateNode(3);
     deleteTopic();
