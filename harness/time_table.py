@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from histograms import HistogramMerger
+from layout import REGIONS
 from machine_run import RECORD_PREFIX
 from sampler import TICK_NAMES
 from workload import Workload
@@ -88,6 +89,9 @@ class Run:
             fault["action"]: round(fault["start_epoch_ms"] / 1000 - self.start_epoch_s)
             for fault in record["faults"]
         }
+        self.killed_regions: set[str] = {
+            fault["arguments"][0] for fault in record["faults"] if fault["action"] == "kill-region"
+        }
         self._merger = HistogramMerger()
 
     def _read_samples(self, directory: Path, prefix: str) -> dict[str, Samples]:
@@ -152,11 +156,44 @@ def print_requests(run: Run, phases: Sequence[Phase]) -> None:
             ]
             for title, series in (
                 ("Write", "ack"),
-                ("Delivery", "end_to_end"),
+                ("Delivery or redelivery", "end_to_end"),
                 ("Generator's lag", "send_lag"),
             )
             for region in sorted({shard["shard"]["region"] for shard in run.shards})
             if (shards := [shard for shard in run.shards if shard["shard"]["region"] == region])
+        ),
+    )
+
+
+def find_first_delivery_ms(shard: Mapping[str, Any], sources: Iterable[str], phase: Phase) -> float:
+    """Returns the longest first delivery of the messages that `sources` scheduled in `phase`."""
+    return max(
+        (
+            float(micros) / 1000
+            for source in sources
+            for second, micros in shard["max_first_delivery_micros"].get(source, {}).items()
+            if phase.start_s <= int(second) < phase.end_s
+        ),
+        default=0,
+    )
+
+
+def print_first_deliveries(run: Run, phases: Sequence[Phase]) -> None:
+    print_table(
+        ["Longest first delivery in ms: median / 90% / worst machine", *(p.name for p in phases)],
+        (
+            [
+                f"From {source} to {region}",
+                *(
+                    format_spread(
+                        find_first_delivery_ms(shard, [source], phase)
+                        for shard in run.shards
+                        if shard["shard"]["region"] == region
+                    )
+                    for phase in phases
+                ),
+            ]
+            for region, source in itertools.product(REGIONS, REGIONS)
         ),
     )
 
@@ -241,6 +278,17 @@ def find_start_time(run: Run, metrics: Samples, after_s: float) -> float:
 def measure_recovery(run: Run) -> dict[str, dict[str, float]]:
     """Returns, by step and host, the seconds from the step's fault until the host finished it."""
     steps: dict[str, dict[str, float]] = {}
+    if (start_s := run.fault_times_s.get("kill-region")) is not None:
+        # The messages that were in flight at the kill wait longest.
+        kill = Phase("", start_s - 1, start_s + 2)
+        survivors = set(REGIONS) - run.killed_regions
+        writes = steps.setdefault("Writes resume, by client machine", {})
+        deliveries = steps.setdefault("First deliveries resume, by client machine", {})
+        for shard in run.shards:
+            if shard["shard"]["region"] in survivors:
+                name = "{region}-{index}".format_map(shard["shard"])
+                writes[name] = run.compute_latency_ms([shard], "ack", 100, kill) / 1000
+                deliveries[name] = find_first_delivery_ms(shard, survivors, kill) / 1000
     if (start_s := run.fault_times_s.get("start-region")) is not None:
         started = steps.setdefault("Returned broker is healthy", {})
         in_sync = steps.setdefault("Its backfill has ended", {})
@@ -282,6 +330,7 @@ def main() -> None:
     run = Run(options.output_directory, Workload(options.workload))
     phases = run.list_phases()
     print_requests(run, phases)
+    print_first_deliveries(run, phases)
     print_recovery(run)
     print_machines("Brokers", phases, lambda phase: measure_running_brokers(run, phase))
     clients = [

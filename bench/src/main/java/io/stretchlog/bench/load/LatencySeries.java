@@ -32,9 +32,9 @@ public final class LatencySeries {
     if (clock.isInWindow(startMicros)) {
       window.recordValue(latencyMicros);
     }
-    int second = (int) Math.floorDiv(startMicros - clock.getWindowStartMicros(), 1_000_000);
     seconds
-        .computeIfAbsent(second, key -> new AtomicHistogram(MAX_MICROS, 2))
+        .computeIfAbsent(
+            clock.toWindowSecond(startMicros), key -> new AtomicHistogram(MAX_MICROS, 2))
         .recordValue(latencyMicros);
   }
 

@@ -35,7 +35,8 @@ public final class Metrics {
   private final Map<String, LongAdder> errors = new ConcurrentHashMap<>();
   private final Map<String, String> firstErrorMessages = new ConcurrentHashMap<>();
   private final Map<Long, LongAdder> ackTimes = new ConcurrentHashMap<>();
-  private final Map<String, LongAccumulator> maxFirstDeliveryMicros = new ConcurrentHashMap<>();
+  private final Map<String, Map<Integer, LongAccumulator>> maxFirstDeliveryMicros =
+      new ConcurrentHashMap<>();
   private final Map<Integer, SendProgress> sendProgress = new ConcurrentHashMap<>();
   private final Map<String, Integer> gatewayIndexes = new ConcurrentHashMap<>();
   private final LongAdder recentAckCount = new LongAdder();
@@ -108,7 +109,9 @@ public final class Metrics {
   public void recordFirstDelivery(String sourceRegion, long scheduledMicros, long deliveryMicros) {
     if (clock.isInWindow(scheduledMicros)) {
       maxFirstDeliveryMicros
-          .computeIfAbsent(sourceRegion, key -> new LongAccumulator(Math::max, 0))
+          .computeIfAbsent(sourceRegion, key -> new ConcurrentHashMap<>())
+          .computeIfAbsent(
+              clock.toWindowSecond(scheduledMicros), key -> new LongAccumulator(Math::max, 0))
           .accumulate(deliveryMicros - scheduledMicros);
     }
   }
@@ -137,6 +140,9 @@ public final class Metrics {
       ShardId shard, Findings findings, List<String> incompleteReasons) {
     Map<String, LatencySeries.Encoded> encodedSeries = new TreeMap<>();
     series.forEach((name, value) -> encodedSeries.put(name, value.encodeHistograms()));
+    Map<String, Map<Integer, Long>> firstDeliveries = new TreeMap<>();
+    maxFirstDeliveryMicros.forEach(
+        (source, seconds) -> firstDeliveries.put(source, copyValues(seconds)));
     return new ShardOutput(
         shard,
         clock.getStartEpochMs(),
@@ -145,7 +151,7 @@ public final class Metrics {
         copyValues(errors),
         new TreeMap<>(firstErrorMessages),
         copyValues(ackTimes),
-        copyValues(maxFirstDeliveryMicros),
+        firstDeliveries,
         new TreeMap<>(sendProgress),
         Map.copyOf(gatewayIndexes),
         findings.createCopy(),

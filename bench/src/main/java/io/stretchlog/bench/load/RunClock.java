@@ -55,6 +55,11 @@ public final class RunClock {
     return steps;
   }
 
+  /** Returns the whole seconds from the start of the window; negative in the warm-up. */
+  int toWindowSecond(long micros) {
+    return (int) Math.floorDiv(micros - windowStartMicros, 1_000_000);
+  }
+
   public boolean isInWindow(long micros) {
     return micros >= windowStartMicros && micros < windowEndMicros;
   }

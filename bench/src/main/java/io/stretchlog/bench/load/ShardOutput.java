@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * What one shard measured and checked.
  *
  * @param ackTimes counts by {@code IsolationWindow.createAckTimeKey}
- * @param maxFirstDeliveryMicros by the region of the producer
+ * @param maxFirstDeliveryMicros by the region of the producer, then by the scheduled second
  * @param sendProgress by producer; only of those without idempotence
  * @param gatewayIndexes see {@link TopicAdmin#readGatewayIndexes}; empty unless a fault needs them
  */
@@ -26,7 +26,7 @@ public record ShardOutput(
     Map<String, Long> errors,
     Map<String, String> firstErrorMessages,
     Map<Long, Long> ackTimes,
-    Map<String, Long> maxFirstDeliveryMicros,
+    Map<String, Map<Integer, Long>> maxFirstDeliveryMicros,
     Map<Integer, SendProgress> sendProgress,
     Map<String, Integer> gatewayIndexes,
     Findings findings,

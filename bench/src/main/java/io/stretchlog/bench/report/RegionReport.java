@@ -5,6 +5,7 @@ import io.stretchlog.bench.load.LatencySeries;
 import io.stretchlog.bench.load.Metrics;
 import io.stretchlog.bench.load.ShardOutput;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,8 +43,9 @@ public record RegionReport(
       output.firstErrorMessages().forEach(report.firstErrorMessages::putIfAbsent);
       output
           .maxFirstDeliveryMicros()
-          .forEach((source, micros) ->
-              report.maxFirstDeliveryMs.merge(source, Percentiles.toMillis(micros), Math::max));
+          .forEach((source, seconds) ->
+              report.maxFirstDeliveryMs.merge(
+                  source, Percentiles.toMillis(Collections.max(seconds.values())), Math::max));
       output
           .series()
           .forEach((name, series) -> {

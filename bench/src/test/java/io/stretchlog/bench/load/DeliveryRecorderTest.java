@@ -85,7 +85,7 @@ class DeliveryRecorderTest {
                 .metrics()
                 .createOutput(context.id(), context.findings(), List.of())
                 .maxFirstDeliveryMicros())
-        .isEqualTo(Map.of("b", 200L));
+        .isEqualTo(Map.of("b", Map.of(5, 200L)));
   }
 
   @ParameterizedTest
@@ -109,7 +109,7 @@ class DeliveryRecorderTest {
                 .metrics()
                 .createOutput(context.id(), context.findings(), List.of())
                 .maxFirstDeliveryMicros())
-        .isEqualTo(Map.of("b", expectedMicros));
+        .isEqualTo(Map.of("b", Map.of(5, expectedMicros)));
   }
 
   private void deliverOffsets(int startOffset, int endOffset, long delayMicros) {
