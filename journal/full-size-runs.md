@@ -164,3 +164,13 @@ All had 36 client machines. The [table](where-the-time-goes.md) compares the six
 
 So the fewest such brokers for 400,000 messages/s are more than 30 and at most 60, without a fault. CPU limits them: a broker got about 1.8 of its 4 cores, and the tunnel most of the rest.
 Both of those runs had five loops per broker. Whether 60 brokers survive a region's loss was not run.
+
+## 0.3.1: the questions
+
+One machine shows the returned region's wait and the cold broker only on cores that are pinned and quiet. It cannot show:
+
+1. Whether the returned region's writes and backfill keep their bounds when the other regions' latency is as noisy as that of 60 virtual machines.
+2. How long 18 waves of restarts take, and how long the slowest of 90 cold brokers keeps its clients waiting.
+3. What a message costs when each broker has 650 connections and every packet passes a tunnel.
+
+The cluster is that of the tenth run: 90 brokers on 4 cores, three controllers on 2, and 36 client machines on 8.
