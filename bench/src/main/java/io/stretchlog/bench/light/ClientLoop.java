@@ -39,6 +39,7 @@ public final class ClientLoop implements Runnable {
   private final List<Runnable> completions = new ArrayList<>();
 
   private int nextConnectionId;
+  private int nextBootstrapIndex;
   private long nowMillis;
   private volatile boolean isStopping;
 
@@ -103,6 +104,11 @@ public final class ClientLoop implements Runnable {
 
   List<Node> getBootstrapNodes() {
     return bootstrapNodes;
+  }
+
+  /** Spreads the clients' Metadata requests over the brokers, as Java clients do by chance. */
+  int allocateBootstrapIndex() {
+    return nextBootstrapIndex++;
   }
 
   /** The network client has one connection per node id, so each gets an id of its own. */

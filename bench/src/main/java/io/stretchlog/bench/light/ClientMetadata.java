@@ -30,6 +30,7 @@ final class ClientMetadata {
 
   ClientMetadata(ClientLoop loop) {
     this.loop = loop;
+    bootstrapIndex = loop.allocateBootstrapIndex();
   }
 
   void addTopic(String topic) {
