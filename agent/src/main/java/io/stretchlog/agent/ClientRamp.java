@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * Decides when a starting broker takes its clients. While the rest of its region can carry them, it
  * first catches up, and then takes one share of its groups at a time, so that the JVM compiles the
  * request path under a fraction of the load. It takes the next share only while it is not
- * overloaded. See journal/rolling-restart.md.
+ * overloaded, and starts over if it is degraded. See journal/rolling-restart.md.
  */
 final class ClientRamp {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientRamp.class);
@@ -189,13 +189,28 @@ final class ClientRamp {
       takeShare(shareIndex);
       return;
     }
+    if (isDegraded()) {
+      // It has no clients now, so its reads are prompt. All its shares would return at once.
+      health.setWithheldShareCount(PeerFlags.SHARE_COUNT - 1);
+      schedule(CATCH_UP_POLL_MILLIS, this::resumeRamp);
+      return;
+    }
     checkReads(results -> {
-      if (results.stream().allMatch(ReadResult::isPrompt)) {
+      if (results.stream().allMatch(ReadResult::isPrompt) && !isDegraded()) {
         schedule(0, () -> takeShare(shareIndex));
       } else {
         schedule(CATCH_UP_POLL_MILLIS, () -> takeShareUnlessOverloaded(shareIndex));
       }
     });
+  }
+
+  /** Gives the first share a whole step after the verdict has ended. */
+  private void resumeRamp() {
+    schedule(isDegraded() ? 0 : stepMillis, () -> takeShareUnlessOverloaded(1));
+  }
+
+  private boolean isDegraded() {
+    return health.getStatus(getNodeId()).isDegraded();
   }
 
   private void takeShare(int shareIndex) {

@@ -42,11 +42,32 @@ class ClientRampTest extends GateFixture {
 
   @Test
   void overloadedBrokerTakesItsNextShareOnceItHasRecovered() {
+    cluster.scheduler.setAfterStep(
+        () -> assertThat(getStatus().withheldShareCount()).isGreaterThanOrEqualTo(6));
     cluster.scheduler.runForMillis(5_000);
-    assertThat(getStatus().withheldShareCount()).isEqualTo(6);
+    cluster.scheduler.setAfterStep(() -> {});
 
     setTaskDuration(0);
+    cluster.waitUntil("the verdict ends", () -> !getStatus().isDegraded(), 8_000);
     cluster.waitUntil("it takes all shares", () -> getStatus().withheldShareCount() == 0, 3_000);
+  }
+
+  @Test
+  void brokerThatIsJudgedDegradedStartsOverAfterTheVerdict() {
+    setTaskDuration(0);
+    cluster.getProcess(1).node().pause();
+    cluster.scheduler.runForMillis(1_000);
+    cluster.getProcess(1).node().resume();
+    cluster.waitUntil("it is degraded", () -> getStatus().isDegraded(), 1_000);
+    cluster.waitUntil("the verdict ends", () -> !getStatus().isDegraded(), 8_000);
+
+    for (int expectedCount = 7; expectedCount > 0; expectedCount--) {
+      int shareCount = getStatus().withheldShareCount();
+      assertThat(shareCount).isEqualTo(expectedCount);
+      cluster.waitUntil(
+          "it takes a share", () -> getStatus().withheldShareCount() != shareCount, 1_000);
+    }
+    assertThat(getStatus().servesAllClients()).isTrue();
   }
 
   @Test
