@@ -163,15 +163,22 @@ public final class RoutingPolicy {
 
   /**
    * Returns the replicas to which a node sends a request that it cannot serve itself, in the order
-   * in which it tries them: the reachable ones, with degraded ones last, and otherwise the nearest
+   * in which it tries them: the reachable ones, with degraded ones last, before them those that
+   * have not taken the clients of {@code groupId} since their start, and otherwise the nearest
    * first. Ties keep the order of {@code replicaNodeIds}.
    */
   public static List<Integer> selectReplicaPath(
-      List<Integer> replicaNodeIds, IntFunction<NodeStatus> statuses, IntToLongFunction distances) {
+      long groupId,
+      List<Integer> replicaNodeIds,
+      IntFunction<NodeStatus> statuses,
+      IntToLongFunction distances) {
     return replicaNodeIds.stream()
         .filter(id -> statuses.apply(id).isReachable())
         .sorted(
             Comparator.<Integer, Boolean>comparing(id -> statuses.apply(id).isDegraded())
+                .thenComparing(id ->
+                    !statuses.apply(id).isServingClients()
+                        || statuses.apply(id).withholdsGroup(groupId))
                 .thenComparingLong(distances::applyAsLong))
         .toList();
   }

@@ -8,7 +8,11 @@ import io.stretchlog.health.RoutingPolicy.Voter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -81,8 +85,28 @@ class RoutingPolicyTest {
       value = {"slow healthy healthy | [0, 1, 2]", "full down healthy | [2, 0]"})
   void asksADegradedReplicaLastEvenIfItIsNearest(String names, String expectedNodeIds) {
     List<NodeStatus> statuses = parseStatuses(names);
-    assertThat(RoutingPolicy.selectReplicaPath(listNodeIds(statuses), statuses::get, id -> id))
+    assertThat(RoutingPolicy.selectReplicaPath(0, listNodeIds(statuses), statuses::get, id -> id))
         .hasToString(expectedNodeIds);
+  }
+
+  @Test
+  void asksARampingReplicaLastUnlessItHasTakenTheGroup() {
+    NodeStatus ramping = new NodeStatus(State.RECOVERING, Reason.RECENT_FAILURE, true, false, 4);
+    List<NodeStatus> statuses = List.of(ramping, STATUSES.get("healthy"), STATUSES.get("full"));
+    Map<Boolean, Set<List<Integer>>> pathsByIsWithheld =
+        LongStream.range(0, 64)
+            .boxed()
+            .collect(
+                Collectors.partitioningBy(
+                    ramping::withholdsGroup,
+                    Collectors.mapping(
+                        groupId ->
+                            RoutingPolicy.selectReplicaPath(
+                                groupId, listNodeIds(statuses), statuses::get, id -> id),
+                        Collectors.toSet())));
+
+    assertThat(pathsByIsWithheld.get(true)).containsExactly(List.of(1, 0, 2));
+    assertThat(pathsByIsWithheld.get(false)).containsExactly(List.of(0, 1, 2));
   }
 
   private static List<NodeStatus> parseStatuses(String names) {

@@ -12,8 +12,9 @@ final class NodeOrder {
 
   /** Returns the connected nodes among {@code nodeIds}, in the order in which to ask them. */
   static List<Integer> sortConnectedNodes(
-      SessionView transport, ReplicaHealth health, List<Integer> nodeIds) {
+      SessionView transport, ReplicaHealth health, long groupId, List<Integer> nodeIds) {
     return RoutingPolicy.selectReplicaPath(
+        groupId,
         nodeIds,
         health::getStatus,
         nodeId ->

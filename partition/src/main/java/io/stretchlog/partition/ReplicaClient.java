@@ -248,7 +248,8 @@ final class ReplicaClient {
       ReplicaRequest request,
       int remainingPollCount,
       ResponseCallback callback) {
-    List<Integer> connectedNodeIds = NodeOrder.sortConnectedNodes(transport, health, nodeIds);
+    List<Integer> connectedNodeIds =
+        NodeOrder.sortConnectedNodes(transport, health, request.getGroupId(), nodeIds);
     boolean awaitsBetterNode =
         connectedNodeIds.stream().allMatch(nodeId -> health.getStatus(nodeId).isDegraded())
             && connectedNodeIds.size() * 2 <= nodeIds.size();

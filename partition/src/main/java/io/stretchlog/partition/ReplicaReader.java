@@ -207,7 +207,10 @@ final class ReplicaReader {
       backfill.readRemoteRange(
           replica.getGroupId(),
           NodeOrder.sortConnectedNodes(
-              transport, groups.getReplicaHealth(), replica.getSourceNodeIds()),
+              transport,
+              groups.getReplicaHealth(),
+              replica.getGroupId(),
+              replica.getSourceNodeIds()),
           new OffsetRange(offset, endOffset),
           maxBytes,
           this::finishRead);

@@ -320,7 +320,8 @@ public final class Forwarder {
         Collections.shuffle(nodeIds, context.loop().getRandom());
       }
       List<Integer> path =
-          RoutingPolicy.selectReplicaPath(nodeIds, context.health()::getStatus, _ -> 0);
+          RoutingPolicy.selectReplicaPath(
+              queue.groupId, nodeIds, context.health()::getStatus, _ -> 0);
       queue.leaderHintNodeId = path.isEmpty() ? NO_NODE : path.getFirst();
     }
     return queue.leaderHintNodeId;
