@@ -77,7 +77,10 @@ class KafkaSystem(System):
             )
 
     def build_command(self, node: Node) -> list[str]:
-        command = self._build_java_command(self.deployment.get_heap_options(node) + JVM_OPTIONS)
+        heap = self.deployment.get_heap_size(node)
+        page_options = ["-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages"]
+        heap_options = [f"-Xms{heap}", f"-Xmx{heap}", *page_options]
+        command = self._build_java_command(heap_options + JVM_OPTIONS)
         return [*command, "kafka.Kafka", str(self._get_settings_file(node))]
 
     def describe_settings(self) -> dict[str, object]:

@@ -23,9 +23,8 @@ class Deployment:
     def get_data_directory(self, node: Node) -> Path:
         return self.data_root / node.label
 
-    def get_heap_options(self, node: Node) -> list[str]:
-        heap = CONTROLLER_HEAP if node.is_controller else self.broker_heap
-        return [f"-Xms{heap}", f"-Xmx{heap}", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages"]
+    def get_heap_size(self, node: Node) -> str:
+        return CONTROLLER_HEAP if node.is_controller else self.broker_heap
 
 
 class System(ABC):
