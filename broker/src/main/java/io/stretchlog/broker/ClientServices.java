@@ -73,6 +73,7 @@ public final class ClientServices {
             transport,
             node.getGroups(),
             new LoopGroupClient(loop, node.getReplication()),
+            corePartitions::listOffset,
             agent.getMetadata(),
             agent.getControllerClient()::refreshMetadata,
             kafka.getView(),

@@ -42,6 +42,7 @@ final class CoordinatorHost implements OffsetsStateMachine.Listener {
   private final ReplicaQuotas quotas;
   private final MetadataRefresher refresher;
   private final TransactionHost transactions;
+  private final OffsetLookup offsetLookup;
   private final ResponseBudget responseBudget = new ResponseBudget();
   private final Map<Long, Leadership> leaderships = new HashMap<>();
 
@@ -62,7 +63,9 @@ final class CoordinatorHost implements OffsetsStateMachine.Listener {
       ImpairedRegions regions,
       ReplicaQuotas quotas,
       MetadataRefresher refresher,
-      TransactionHost transactions) {
+      TransactionHost transactions,
+      OffsetLookup offsetLookup) {
+    this.offsetLookup = offsetLookup;
     this.transactions = transactions;
     this.quotas = quotas;
     this.refresher = refresher;
@@ -241,6 +244,7 @@ final class CoordinatorHost implements OffsetsStateMachine.Listener {
             quotas,
             responseBudget,
             transactions.getClient(),
+            offsetLookup,
             leadership,
             reason -> discardRuntime(leadership, reason));
     runtimes.put(leadership.raftGroupId(), runtime);

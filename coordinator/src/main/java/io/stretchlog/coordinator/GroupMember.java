@@ -3,11 +3,8 @@ package io.stretchlog.coordinator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
-import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 
@@ -44,22 +41,6 @@ record GroupMember(
           new GroupMember(member.memberId(), member.clientId(), member.clientHost(), assignment));
     }
     return members;
-  }
-
-  /** Returns whether this member's partitions of {@code topics} all have a committed offset. */
-  boolean hasCommittedOffsets(
-      GroupCoordinatorShard shard, String groupId, Predicate<String> topics) {
-    return assignment.stream()
-        .filter(partition -> topics.test(partition.topic()))
-        .allMatch(partition -> {
-          var topic =
-              new OffsetFetchRequestTopics()
-                  .setName(partition.topic())
-                  .setPartitionIndexes(List.of(partition.partition()));
-          var request = new OffsetFetchRequestGroup().setGroupId(groupId).setTopics(List.of(topic));
-          var offsets = shard.fetchOffsets(request, ShardRuntime.LATEST_STATE).topics().getFirst();
-          return offsets.partitions().getFirst().committedOffset() >= 0;
-        });
   }
 
   /** The bytes come from the group's leader, and are empty during a rebalance. */

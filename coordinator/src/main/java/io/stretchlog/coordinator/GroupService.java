@@ -85,6 +85,7 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
       Transport transport,
       Groups groups,
       GroupClient partitionGroups,
+      OffsetLookup offsetLookup,
       MetadataSource metadata,
       MetadataRefresher refresher,
       RoutingView routing,
@@ -120,7 +121,15 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
             region);
     host =
         new CoordinatorHost(
-            loop, groups, metadata, library, regions, replicaQuotas, refresher, transactions);
+            loop,
+            groups,
+            metadata,
+            library,
+            regions,
+            replicaQuotas,
+            refresher,
+            transactions,
+            offsetLookup);
     commits = new CommitQueue(loop, router, routing, incarnation);
     gateway = new GroupGateway(metadata, routing, router);
     transactionGateway = new TransactionGateway(loop, gateway, client);

@@ -3,7 +3,6 @@ package io.stretchlog.coordinator;
 import io.stretchlog.coordinator.ImpairedRegions.Rank;
 import io.stretchlog.coordinator.proto.MemberRecord;
 import io.stretchlog.coordinator.proto.MemberState;
-import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
@@ -58,6 +57,7 @@ final class MemberRegions {
   private final StoredMembers storedMembers;
   private final EvictedMembers evictedMembers;
   private final MemberFencer fencer;
+  private final StartOffsets startOffsets;
   private final Consumer<CoordinatorResult<?, CoordinatorRecord>> resultWriter;
   private final Map<MemberKey, MemberRecord> members = new LinkedHashMap<>();
 
@@ -76,7 +76,6 @@ final class MemberRegions {
   /** The last join of each present classic member, which is stored only when a rebalance ends. */
   private final Map<MemberKey, Supplier<TopicSubscription>> joinedSubscriptions = new HashMap<>();
 
-  private TopicCatalog catalog = new TopicCatalog(MetadataImage.EMPTY);
   private int evictedCount;
 
   MemberRegions(
@@ -89,7 +88,9 @@ final class MemberRegions {
       RebalanceWatches watches,
       StoredMembers storedMembers,
       EvictedMembers evictedMembers,
-      MemberFencer fencer) {
+      MemberFencer fencer,
+      StartOffsets startOffsets) {
+    this.startOffsets = startOffsets;
     this.evictedMembers = evictedMembers;
     this.fencer = fencer;
     this.storedMembers = storedMembers;
@@ -107,14 +108,6 @@ final class MemberRegions {
     findMembers(member -> !isPresent(member))
         .forEach((groupId, memberIds) ->
             removeFromGroup(groupId, memberIds, "departed under an earlier coordinator"));
-  }
-
-  TopicCatalog getCatalog() {
-    return catalog;
-  }
-
-  void setCatalog(TopicCatalog catalog) {
-    this.catalog = catalog;
   }
 
   /** Records the regions of a valid member's request. */
@@ -241,7 +234,8 @@ final class MemberRegions {
     Rank rank =
         mayBeStalled && !regions.isExcluded(region) ? Rank.DEGRADED : regions.getRank(region);
     if (rank != Rank.HEALTHY
-        && createTakeoverTest(groupId, rank, Set.of(memberId)).test(subscription)) {
+        && createTakeoverTest(groupId, rank, Set.of(memberId)).test(subscription)
+        && startOffsets.hasAllOffsets(groupId)) {
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
           "region " + region + " is degraded; its members can join when it has recovered");
     }
@@ -256,13 +250,14 @@ final class MemberRegions {
     findMembers(member -> isPresent(member) && getRank(member) == Rank.UNREACHABLE)
         .forEach((groupId, memberIds) ->
             evictIfReplaceable(
-                groupId, memberIds, Rank.UNREACHABLE, "their region is unreachable"));
+                groupId, memberIds, Rank.UNREACHABLE, "their region is unreachable", () -> {}));
     findMembers(member -> isPresent(member) && getRank(member) == Rank.DEGRADED)
         .forEach((groupId, memberIds) -> {
           // A member that has only received its id has no subscription yet, and its join is
           // checked.
           memberIds.retainAll(listMemberIds(groupId));
-          evictIfReplaceable(groupId, memberIds, Rank.DEGRADED, "their region is degraded");
+          evictIfReplaceable(
+              groupId, memberIds, Rank.DEGRADED, "their region is degraded", () -> {});
         });
   }
 
@@ -280,14 +275,16 @@ final class MemberRegions {
       }
       Set<String> stalledIds = finder.findStalledMemberIds(groupId);
       stalledIds.retainAll(Set.copyOf(group.getValue()));
-      if (!stalledIds.isEmpty()
-          && evictIfReplaceable(
-              groupId,
-              stalledIds,
-              Rank.DEGRADED,
-              "broker " + finder.silentNodeId() + " is silent")) {
-        stalledRegions.put(groupId, region);
-        loop.scheduleMillis(STALL_MILLIS, () -> stalledRegions.remove(groupId, region));
+      if (!stalledIds.isEmpty()) {
+        evictIfReplaceable(
+            groupId,
+            stalledIds,
+            Rank.DEGRADED,
+            "broker " + finder.silentNodeId() + " is silent",
+            () -> {
+              stalledRegions.put(groupId, region);
+              loop.scheduleMillis(STALL_MILLIS, () -> stalledRegions.remove(groupId, region));
+            });
       }
     }
   }
@@ -300,7 +297,7 @@ final class MemberRegions {
             .map(MemberKey::memberId)
             .toList();
     if (!memberIds.isEmpty() && isEvictionSafe(groupId)) {
-      evictFromGroup(groupId, memberIds, "their gateway is silent");
+      evictFromGroup(groupId, memberIds, "their gateway is silent", () -> {});
     }
   }
 
@@ -315,26 +312,14 @@ final class MemberRegions {
    * Returns whether members may be removed before their session timeout. An evicted instance of
    * Kafka Streams still writes its changelogs, over those of its successor, unless it can be
    * fenced: see journal/bugs/streams-counts-regress.md. An evicted Connect worker keeps running its
-   * tasks: see journal/bugs/isolated-connect-worker-keeps-task.md. A partition without a committed
-   * offset would restart at its end: see journal/bugs/eviction-skips-uncommitted-partition.md.
+   * tasks: see journal/bugs/isolated-connect-worker-keeps-task.md.
    */
   private boolean isEvictionSafe(String groupId) {
     return (!storedMembers.isStreamsGroup(groupId) || commitsOnlyInTransactions(groupId))
         && !storedMembers.isConnectGroup(groupId)
         && listPresentMembers(groupId).stream()
-            .noneMatch(
-                member -> member.getMaySkipRecordsInRebalance() || member.getHasAnonymousProducer())
-        && GroupMember.listMembers(shard, groupId).stream()
-            .allMatch(member ->
-                member.hasCommittedOffsets(shard, groupId, topic -> mayStartAtEnd(groupId, topic)));
-  }
-
-  /** Kafka Streams reads its repartition topics from their start, whatever its settings. */
-  private boolean mayStartAtEnd(String groupId, String topic) {
-    return catalog.findTopic(topic) != null
-        && !(storedMembers.isStreamsGroup(groupId)
-            && topic.startsWith(groupId + "-")
-            && topic.endsWith("-repartition"));
+            .noneMatch(member ->
+                member.getMaySkipRecordsInRebalance() || member.getHasAnonymousProducer());
   }
 
   private boolean commitsOnlyInTransactions(String groupId) {
@@ -363,14 +348,28 @@ final class MemberRegions {
     return member != null && isPresent(member) ? member : null;
   }
 
+  private void evictFromGroup(
+      String groupId, List<String> memberIds, String reason, Runnable onStart) {
+    startOffsets.runWithAllOffsets(
+        groupId,
+        () -> {
+          if (isEvictionSafe(groupId) && fenceMembers(groupId, memberIds, reason)) {
+            onStart.run();
+          }
+        });
+  }
+
   /** Returns false, and evicts nobody, if one of the members has a writer that is unknown. */
-  private boolean evictFromGroup(String groupId, List<String> memberIds, String reason) {
+  private boolean fenceMembers(String groupId, List<String> memberIds, String reason) {
     boolean isStreams = storedMembers.isStreamsGroup(groupId);
     List<MemberRecord> groupMembers = isStreams ? listPresentMembers(groupId) : List.of();
     List<MemberRecord> candidates = new ArrayList<>();
     for (String memberId : memberIds) {
       MemberKey key = new MemberKey(groupId, memberId);
-      MemberRecord member = Objects.requireNonNull(members.get(key));
+      MemberRecord member = findPresentMember(key);
+      if (member == null) {
+        continue;
+      }
       // A member that no stored generation has cannot have tasks.
       if (isStreams && storedMembers.findClassicMember(key) != null) {
         String id = new StreamsProducers(storedMembers).findTransactionalId(member, groupMembers);
@@ -408,17 +407,19 @@ final class MemberRegions {
   }
 
   /**
-   * Evicts those of {@code memberIds} from which others can take over, and returns whether there
-   * were any.
+   * Evicts those of {@code memberIds} from which others can take over, and runs {@code onStart} if
+   * there are any.
    */
-  private boolean evictIfReplaceable(
-      String groupId, Collection<String> memberIds, Rank rank, String reason) {
+  private void evictIfReplaceable(
+      String groupId, Collection<String> memberIds, Rank rank, String reason, Runnable onStart) {
     var takeoverTest = createTakeoverTest(groupId, rank, new HashSet<>(memberIds));
     List<String> evictedIds =
         memberIds.stream()
             .filter(id -> takeoverTest.test(() -> getSubscription(new MemberKey(groupId, id))))
             .toList();
-    return !evictedIds.isEmpty() && evictFromGroup(groupId, evictedIds, reason);
+    if (!evictedIds.isEmpty()) {
+      evictFromGroup(groupId, evictedIds, reason, onStart);
+    }
   }
 
   /**

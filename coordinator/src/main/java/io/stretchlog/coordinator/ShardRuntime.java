@@ -81,6 +81,7 @@ final class ShardRuntime {
   private final Set<DeletedTopic> committedTopics = new LinkedHashSet<>();
 
   private final Set<ShardCall> openCalls = new LinkedHashSet<>();
+  private TopicCatalog catalog = new TopicCatalog(MetadataImage.EMPTY);
   private long replayedRecordCount;
   private boolean isClosed;
 
@@ -93,6 +94,7 @@ final class ShardRuntime {
       ReplicaQuotas quotas,
       ResponseBudget responseBudget,
       TransactionClient transactions,
+      OffsetLookup offsetLookup,
       Leadership leadership,
       Consumer<String> failureHandler) {
     this.loop = loop;
@@ -120,7 +122,8 @@ final class ShardRuntime {
             rebalanceWatches,
             storedMembers,
             evictedMembers,
-            new MemberFencer(transactions, this::isClosed));
+            new MemberFencer(transactions, this::isClosed),
+            new StartOffsets(loop, this, offsetLookup));
     offsetRenewal = new OffsetRenewal(shard, writer, clock);
     joinSizes = new JoinSizes(leadership.state().getQuotas().members());
     unusedMemberIds = new UnusedMemberIds(loop, memberRegions::removeUnusedId);
@@ -139,12 +142,16 @@ final class ShardRuntime {
     }
     shard.onLoaded(catalog);
     storedMembers.recordTopicChanges(_ -> true);
-    memberRegions.setCatalog(catalog);
+    this.catalog = catalog;
     memberRegions.load(leadership.state().getMembers());
   }
 
   GroupCoordinatorShard getShard() {
     return shard;
+  }
+
+  TopicCatalog getCatalog() {
+    return catalog;
   }
 
   MemberRegions getMemberRegions() {
@@ -324,10 +331,10 @@ final class ShardRuntime {
 
   void updateTopics(TopicCatalog.Delta delta, TopicCatalog catalog) {
     shard.onMetadataUpdate(delta, catalog);
-    MetadataImage previous = memberRegions.getCatalog().image();
+    MetadataImage previous = this.catalog.image();
     storedMembers.recordTopicChanges(
         name -> !Objects.equals(previous.findTopic(name), catalog.image().findTopic(name)));
-    memberRegions.setCatalog(catalog);
+    this.catalog = catalog;
     deleteOffsets(delta.listDeletedTopics());
   }
 

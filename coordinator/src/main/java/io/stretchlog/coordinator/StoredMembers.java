@@ -32,6 +32,7 @@ final class StoredMembers {
   private static final class GroupEntry {
     @Nullable String classicProtocolType;
     @Nullable String classicProtocolName;
+    long assignmentMillis;
     final Map<String, GroupMetadataValue.MemberMetadata> classicMembers = new HashMap<>();
 
     /** Includes the classic members of a group that uses the consumer protocol. */
@@ -106,6 +107,12 @@ final class StoredMembers {
   boolean isStreamsGroup(String groupId) {
     GroupEntry group = groups.get(groupId);
     return group != null && STREAMS_PROTOCOL_NAME.equals(group.classicProtocolName);
+  }
+
+  /** Returns the cluster clock's time at the group's last assignment, or else the latest time. */
+  long getAssignmentMillis(String groupId) {
+    GroupEntry group = groups.get(groupId);
+    return group == null || group.assignmentMillis <= 0 ? Long.MAX_VALUE : group.assignmentMillis;
   }
 
   boolean isConnectGroup(String groupId) {
@@ -199,6 +206,7 @@ final class StoredMembers {
       if (value instanceof GroupMetadataValue metadata) {
         group.classicProtocolType = metadata.protocolType();
         group.classicProtocolName = metadata.protocol();
+        group.assignmentMillis = metadata.currentStateTimestamp();
         metadata.members().forEach(member -> group.classicMembers.put(member.memberId(), member));
       }
     } else if (record.key() instanceof ConsumerGroupMetadataKey key) {
@@ -212,6 +220,10 @@ final class StoredMembers {
               value instanceof ConsumerGroupTargetAssignmentMetadataValue assignment
                   ? assignment.assignmentEpoch()
                   : null);
+      if (value instanceof ConsumerGroupTargetAssignmentMetadataValue assignment) {
+        replacedTopics.computeIfAbsent(key.groupId(), _ -> new HashSet<>());
+        getGroup(key.groupId()).assignmentMillis = assignment.assignmentTimestamp();
+      }
     } else if (record.key() instanceof ConsumerGroupMemberMetadataKey key) {
       var members = getGroup(key.groupId()).consumerMembers;
       var previous =

@@ -17,6 +17,9 @@ import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.TopicConfig;
 import io.stretchlog.metadata.config.Tuning;
+import io.stretchlog.partition.OffsetResult;
+import io.stretchlog.partition.PartitionClient;
+import io.stretchlog.partition.PartitionError;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.TestCluster;
 import io.stretchlog.replication.TestNode;
@@ -52,6 +55,7 @@ final class GroupCluster {
   static final List<String> REGIONS = List.of("a", "b", "c");
   static final String TOPIC = "events";
   static final int PARTITION_COUNT = 6;
+  static final long LOG_START_OFFSET = 7;
   static final int BROKER_COUNT = 6;
   private static final int SHARD_COUNT = 3;
 
@@ -73,6 +77,10 @@ final class GroupCluster {
   /** The running brokers that are no gateways, as after their verdict UNRESPONSIVE. */
   final Set<Integer> silentIndexes = new HashSet<>();
 
+  /** Of the first record of every partition; null if all are empty. */
+  Long firstRecordTimestamp = 0L;
+
+  boolean failsOffsetLookups;
   boolean haveGatewaysBeenSilent;
   boolean areGatewaysDraining;
   boolean advertisesDeadBrokers;
@@ -162,7 +170,7 @@ final class GroupCluster {
     return members;
   }
 
-  /** Commits offset 0 of every partition, without which no member of the group is evicted. */
+  /** Commits offset 0 of every partition, so that evictions need no offset lookup. */
   void commitInitialOffsets(String groupId) {
     TestConnection connection = connect(0);
     for (int index = 0; index < PARTITION_COUNT; index++) {
@@ -319,6 +327,8 @@ final class GroupCluster {
             node.getTransport(),
             groups,
             groups,
+            (_, timestamp, callback) ->
+                loop.scheduleMillis(30, () -> callback.accept(findOffset(timestamp))),
             metadata,
             (_, callback) ->
                 loop.scheduleMillis(
@@ -346,6 +356,18 @@ final class GroupCluster {
               shard.preferredLeaderNodeId(),
               TopicConfig.DEFAULT));
     }
+  }
+
+  private OffsetResult findOffset(long timestamp) {
+    if (failsOffsetLookups) {
+      return OffsetResult.createFailure(PartitionError.UNAVAILABLE);
+    }
+    if (timestamp == PartitionClient.EARLIEST_TIMESTAMP) {
+      return OffsetResult.createForOffset(LOG_START_OFFSET);
+    }
+    return firstRecordTimestamp == null
+        ? OffsetResult.createForOffset(PartitionClient.UNKNOWN)
+        : new OffsetResult(PartitionError.NONE, LOG_START_OFFSET, firstRecordTimestamp);
   }
 
   private void registerBroker(int brokerIndex) {
