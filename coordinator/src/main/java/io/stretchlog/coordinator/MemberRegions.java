@@ -172,7 +172,10 @@ final class MemberRegions {
 
   void recordCommitWithoutTransaction(MemberKey key) {
     MemberRecord known =
-        storedMembers.isStreamsGroup(key.groupId()) ? findPresentMember(key) : null;
+        storedMembers.isStreamsGroup(key.groupId())
+                || storedMembers.usesConsumerProtocol(key.groupId())
+            ? findPresentMember(key)
+            : null;
     if (known != null && !known.getCommitsWithoutTransaction()) {
       putMember(known.toBuilder().setCommitsWithoutTransaction(true).build());
     }
@@ -309,23 +312,26 @@ final class MemberRegions {
   }
 
   /**
-   * Returns whether members may be removed before their session timeout. An evicted instance of
-   * Kafka Streams still writes its changelogs, over those of its successor, unless it can be
-   * fenced: see journal/bugs/streams-counts-regress.md. An evicted Connect worker keeps running its
-   * tasks: see journal/bugs/isolated-connect-worker-keeps-task.md.
+   * Returns whether members may be removed before their session timeout, which needs a fence for
+   * each of their writers. See journal/consumer-takeover.md.
    */
   private boolean isEvictionSafe(String groupId) {
-    return (!storedMembers.isStreamsGroup(groupId) || commitsOnlyInTransactions(groupId))
-        && !storedMembers.isConnectGroup(groupId)
-        && listPresentMembers(groupId).stream()
-            .noneMatch(member ->
-                member.getMaySkipRecordsInRebalance() || member.getHasAnonymousProducer());
-  }
-
-  private boolean commitsOnlyInTransactions(String groupId) {
     List<MemberRecord> present = listPresentMembers(groupId);
-    return present.stream().anyMatch(member -> !member.getTransactionalId().isEmpty())
-        && present.stream().noneMatch(MemberRecord::getCommitsWithoutTransaction);
+    if (storedMembers.isConnectGroup(groupId)
+        || present.stream()
+            .anyMatch(member ->
+                member.getMaySkipRecordsInRebalance() || member.getHasAnonymousProducer())) {
+      return false;
+    }
+    boolean hasTransactions =
+        present.stream().anyMatch(member -> !member.getTransactionalId().isEmpty());
+    boolean hasPlainCommits = present.stream().anyMatch(MemberRecord::getCommitsWithoutTransaction);
+    if (storedMembers.isStreamsGroup(groupId)) {
+      // Without transactions, an evicted instance writes its changelogs over its successor's.
+      return hasTransactions && !hasPlainCommits;
+    }
+    // This protocol clears the assignment in the background, so a transaction can name no offsets.
+    return !storedMembers.usesConsumerProtocol(groupId) || (hasPlainCommits && !hasTransactions);
   }
 
   /**

@@ -77,6 +77,9 @@ final class GroupCluster {
   /** The running brokers that are no gateways, as after their verdict UNRESPONSIVE. */
   final Set<Integer> silentIndexes = new HashSet<>();
 
+  /** The groups whose members of the consumer protocol commit once, as an automatic commit does. */
+  final Set<String> committingGroupIds = new HashSet<>();
+
   /** Of the first record of every partition; null if all are empty. */
   Long firstRecordTimestamp = 0L;
 
@@ -172,6 +175,7 @@ final class GroupCluster {
 
   /** Commits offset 0 of every partition, so that evictions need no offset lookup. */
   void commitInitialOffsets(String groupId) {
+    committingGroupIds.add(groupId);
     TestConnection connection = connect(0);
     for (int index = 0; index < PARTITION_COUNT; index++) {
       connection.partitionIndex = index;

@@ -28,7 +28,7 @@ abstract class TestMember {
   int epoch;
   List<String> topics = List.of(GroupCluster.TOPIC);
   List<Integer> partitions = List.of();
-  private final int brokerIndex;
+  final int brokerIndex;
   private boolean isStopped;
 
   TestMember(GroupCluster cluster, int brokerIndex, String groupId, String instanceId) {

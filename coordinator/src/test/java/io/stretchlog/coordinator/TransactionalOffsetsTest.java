@@ -380,6 +380,27 @@ class TransactionalOffsetsTest {
     assertThat(earlier.copyTo(1).endTransaction(true)).isEqualTo(Errors.PRODUCER_FENCED);
   }
 
+  /** A group that has not committed yet may be in its first transaction. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, false"})
+  void consumerProtocolGroupThatMayUseTransactionsIsNotEvicted(
+      boolean hasTransaction, boolean hasPlainCommit) {
+    cluster.commitInitialOffsets(GROUP_ID);
+    if (!hasPlainCommit) {
+      cluster.committingGroupIds.clear();
+    }
+    List<TestMember> members = cluster.startMembers(Protocol.CONSUMER, GROUP_ID, 0, 2);
+    cluster.scheduler.runForMillis(1_000);
+    if (hasTransaction) {
+      TestProducer producer = TestProducer.start(cluster, Version.V2, 0, ID);
+      producer.sendOffset(members.getFirst(), 10);
+      producer.commit();
+    }
+    reloadShard();
+
+    assertThat(measureTakeoverMillis(members)).isGreaterThan(42_000);
+  }
+
   @Test
   void groupWhoseProducerNamesNoMemberIsNotEvicted() {
     List<TestMember> members = startMembers("range");
