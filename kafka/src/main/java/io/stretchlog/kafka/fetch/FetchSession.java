@@ -56,6 +56,7 @@ final class FetchSession implements Connection.Attachment, CursorSet.Listener {
   private long nextResponseNanos;
 
   private boolean isPaced;
+  private long pacerWindowIndex = FetchPacer.NO_WINDOW;
 
   /** Outlives requests that are answered early, so a busy session arms one timer per wait. */
   private @Nullable Timer timer;
@@ -263,12 +264,16 @@ final class FetchSession implements Connection.Attachment, CursorSet.Listener {
 
   void onViewChanged() {
     isViewChanged = true;
-    onAppend();
+    scheduleWakeUp();
   }
 
   @Override
   public void onAppend() {
-    pacer.countAppend();
+    pacerWindowIndex = pacer.countAppend(pacerWindowIndex);
+    scheduleWakeUp();
+  }
+
+  private void scheduleWakeUp() {
     if (request != null && !isPaced) {
       handler.scheduleWakeUp(this);
     }

@@ -281,11 +281,11 @@ public final class Settings {
       register(
           Setting.ofInt(
               "kafka.fetch_interval_micros",
-              16_000,
+              50_000,
               0,
               100_000,
               "Least time between Fetch responses to a consumer that has caught up, on a busy"
-                  + " broker; it shrinks with the load."));
+                  + " broker with many consumers; it shrinks with the load."));
 
   public static final Setting<Long> KAFKA_PRODUCE_QUOTA_BYTES_PER_SECOND =
       register(
