@@ -78,7 +78,7 @@ public final class NodeRuntime implements AutoCloseable {
           Storage.open(
               disk,
               StorageConfig.createForHeap(Runtime.getRuntime().maxMemory()),
-              storageThreads.getExecutors(loop),
+              storageThreads.getExecutors(loop).withWalFlush(loop::executeAfterGuests),
               ownerLoops.createStorageLoops(),
               System::nanoTime,
               random);

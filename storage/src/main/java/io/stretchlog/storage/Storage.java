@@ -125,6 +125,7 @@ public final class Storage implements LoopStorage {
         new SharedWal(
             ioContexts,
             executors.wal(),
+            executors.walFlush(),
             this::handleFullDisk,
             walReserve,
             config,

@@ -50,7 +50,8 @@ public interface EventLoop extends Executor {
 
   /**
    * Starts another loop of this process, with the same clocks. It ends with this loop, and a fatal
-   * error on either stops both. Tasks for it wait for its next poll, unless it is idle.
+   * error on either stops both. Tasks for it wait for its next poll, unless it is idle. Both may
+   * run on one thread, so neither may block on the other.
    *
    * @param pollIntervalNanos the least time between two batches of a loop that is not saturated
    */

@@ -82,7 +82,7 @@ public final class Settings {
               false,
               "Whether finished disk I/O waits for the next poll of the sockets. It saves a wake-up"
                   + " and a packet per peer in each interval, and delays a write by up to two"
-                  + " more."));
+                  + " more. It always waits while the event loops share a thread."));
 
   /**
    * Relieves a busy core loop, but costs a lightly loaded node wake-ups. Enable it together with

@@ -32,6 +32,8 @@ public final class SharedWal {
 
   private final IoContext io;
   private final Executor writeExecutor;
+  private final Executor flushExecutor;
+  private final Runnable flushTask = this::requestWrite;
   private final Runnable onBlocked;
   private final LongSupplier nanoClock;
   private final WalFiles files;
@@ -72,6 +74,7 @@ public final class SharedWal {
   public SharedWal(
       List<IoContext> ioContexts,
       Executor writeExecutor,
+      Executor flushExecutor,
       Runnable onBlocked,
       SpaceReserve reserve,
       StorageConfig config,
@@ -79,6 +82,7 @@ public final class SharedWal {
       WalRecovery recovery) {
     io = ioContexts.getFirst();
     this.writeExecutor = writeExecutor;
+    this.flushExecutor = flushExecutor;
     this.onBlocked = onBlocked;
     this.reserve = reserve;
     this.nanoClock = nanoClock;
@@ -105,8 +109,14 @@ public final class SharedWal {
     writeListeners.add(listener);
   }
 
-  /** Writes all submitted records: now, or as soon as the running write has completed. */
+  /**
+   * Writes all submitted records: in this iteration, or as soon as the running write has completed.
+   */
   void flush() {
+    flushExecutor.execute(flushTask);
+  }
+
+  private void requestWrite() {
     startWrite(queue.requestFlush());
   }
 

@@ -23,18 +23,6 @@ public final class NettyChannels {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
-  /**
-   * Returns handlers that poll their sockets at most once per {@code pollIntervalNanos}.
-   *
-   * @param defersTasks whether tasks from other threads wait for the next poll
-   */
-  public static IoHandlerFactory createPacedIoHandlerFactory(
-      long pollIntervalNanos, boolean defersTasks) {
-    IoHandlerFactory ioHandlers = createIoHandlerFactory();
-    return executor ->
-        new PacedIoHandler(ioHandlers.newHandler(executor), pollIntervalNanos, defersTasks);
-  }
-
   public static Class<? extends ServerChannel> getServerChannelClass() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }

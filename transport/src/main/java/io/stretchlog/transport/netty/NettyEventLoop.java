@@ -1,11 +1,7 @@
 package io.stretchlog.transport.netty;
 
 import io.netty.channel.IoEventLoop;
-import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.stretchlog.transport.AfterBatchQueue;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.PublicationStage;
@@ -15,7 +11,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,17 +19,18 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The production {@link EventLoop}: one thread, shared with the Netty channels registered on {@link
- * #getNettyLoop}. The first exception from a task goes to the fatal-error handler, and no further
- * task runs, because the state that the loop owns can no longer be trusted.
+ * The production {@link EventLoop}: one thread at a time runs it, and the Netty channels registered
+ * on {@link #getNettyLoop}. The first exception from a task goes to the fatal-error handler, and no
+ * further task runs, because the state that the loop owns can no longer be trusted.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
-  /** How long queued tasks may run before sockets are polled again; Netty's default is 1 s. */
-  private static final long TASK_QUANTUM_MILLIS = 2;
-
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
-  private final SingleThreadIoEventLoop loop;
+  private final PacedLoop loop;
+
+  /** The loop on whose thread {@link #loop} can run as a guest; itself if it has no parent. */
+  private final PacedLoop rootLoop;
+
   private final Consumer<Throwable> onFatalError;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final AfterBatchQueue afterBatchTasks = new AfterBatchQueue();
@@ -47,21 +43,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private volatile @Nullable Thread suspendingThread;
   private boolean isAfterBatchPassScheduled;
 
+  NettyEventLoop(PacedLoop loop, Consumer<Throwable> onFatalError) {
+    this(loop, loop, onFatalError, new AtomicBoolean());
+  }
+
   private NettyEventLoop(
-      String name,
-      IoHandlerFactory ioHandlers,
-      Consumer<Throwable> onFatalError,
-      AtomicBoolean failed) {
+      PacedLoop loop, PacedLoop rootLoop, Consumer<Throwable> onFatalError, AtomicBoolean failed) {
+    this.loop = loop;
+    this.rootLoop = rootLoop;
     this.failed = failed;
     this.onFatalError = onFatalError;
-    loop =
-        new SingleThreadIoEventLoop(
-            null,
-            new DefaultThreadFactory(name),
-            ioHandlers,
-            Integer.MAX_VALUE,
-            RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MILLIS);
   }
 
   /**
@@ -70,29 +61,27 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * @param onFatalError runs on the loop, and should stop the process
    */
   public static NettyEventLoop start(String name, Consumer<Throwable> onFatalError) {
-    return new NettyEventLoop(
-        name, NettyChannels.createIoHandlerFactory(), onFatalError, new AtomicBoolean());
+    return new NettyEventLoop(new PacedLoop(name, 0, false, SharingPolicy.NEVER), onFatalError);
   }
 
   /**
-   * Like {@link #start}, but polls the sockets at most once per {@code pollIntervalNanos}.
+   * Like {@link #start}, but polls the sockets at most once per {@code pollIntervalNanos}. Its
+   * thread also runs the child loops, until it falls behind.
    *
    * @param defersTasks whether tasks from other threads wait for the next poll
    */
   public static NettyEventLoop startPaced(
       String name, long pollIntervalNanos, boolean defersTasks, Consumer<Throwable> onFatalError) {
+    SharingPolicy policy = new UtilizationPolicy(System.nanoTime());
     return new NettyEventLoop(
-        name,
-        NettyChannels.createPacedIoHandlerFactory(pollIntervalNanos, defersTasks),
-        onFatalError,
-        new AtomicBoolean());
+        new PacedLoop(name, pollIntervalNanos, defersTasks, policy), onFatalError);
   }
 
   @Override
   public NettyEventLoop startChildLoop(String name, long pollIntervalNanos) {
-    IoHandlerFactory ioHandlers =
-        NettyChannels.createPacedIoHandlerFactory(pollIntervalNanos, true);
-    NettyEventLoop child = new NettyEventLoop(name, ioHandlers, onFatalError, failed);
+    PacedLoop childLoop = new PacedLoop(name, pollIntervalNanos, true, SharingPolicy.NEVER);
+    NettyEventLoop child = new NettyEventLoop(childLoop, rootLoop, onFatalError, failed);
+    rootLoop.addChild(childLoop);
     childLoops.add(child);
     return child;
   }
@@ -155,13 +144,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Queues a task; after {@link #close} it is dropped. */
   @Override
   public void execute(Runnable task) {
-    try {
-      loop.execute(() -> runGuarded(task));
-    } catch (RejectedExecutionException e) {
-      if (!loop.isShuttingDown()) {
-        throw e;
-      }
-    }
+    loop.executeUnlessClosed(() -> runGuarded(task));
+  }
+
+  /**
+   * Runs {@code task} on the calling thread: now, or after the other loops have had their turn if
+   * the caller shares this loop's thread with them. One WAL write then serves them all.
+   */
+  public void executeAfterGuests(Runnable task) {
+    loop.executeAfterGuests(() -> runGuarded(task));
   }
 
   @Override
@@ -212,12 +203,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         : "called outside the loop that owns this state";
   }
 
-  /** Closes the loop's channels and ends its thread; waits for that unless called on the loop. */
+  /**
+   * Closes the loop's channels and ends its thread. It waits for that, unless the loop may need the
+   * calling thread.
+   */
   @Override
   public void close() {
     childLoops.forEach(NettyEventLoop::close);
     Future<?> termination = loop.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    if (!inEventLoop()) {
+    if (!loop.isOnOwnThread() && !rootLoop.isOnOwnThread()) {
       termination.awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
   }
