@@ -5,7 +5,6 @@ import io.stretchlog.storage.api.Compression;
 import io.stretchlog.storage.api.StoredBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -38,16 +37,21 @@ final class BlockWriter {
   /** Starts a file. */
   BlockWriter(int indexIntervalBytes, Salt salt) {
     this(
-        Math.clamp(2L * indexIntervalBytes, MIN_BUFFER_BYTES, BlockHeader.MAX_LOGICAL_BYTES),
+        ByteBuffer.allocate(
+            Math.clamp(2L * indexIntervalBytes, MIN_BUFFER_BYTES, BlockHeader.MAX_LOGICAL_BYTES)),
         salt,
         0);
   }
 
-  /** Starts at {@code logicalPosition}. File positions are relative to that. */
-  BlockWriter(int maxBlockBytes, Salt salt, long logicalPosition) {
+  /**
+   * Starts at {@code logicalPosition}. File positions are relative to that.
+   *
+   * @param buffer empty, at the start of its array, and as large as the largest block
+   */
+  BlockWriter(ByteBuffer buffer, Salt salt, long logicalPosition) {
     this.salt = salt;
     this.logicalPosition = logicalPosition;
-    buffer = ByteBuffer.allocate(maxBlockBytes);
+    this.buffer = buffer;
   }
 
   void addBatch(Output output, StoredBatch batch) throws IOException {
@@ -138,10 +142,8 @@ final class BlockWriter {
     int length = buffer.position();
     byte[] compressed = Compression.compress(buffer.array(), length);
     try {
-      if (compressed != null
-          && !Arrays.equals(
-              Compression.decompress(compressed, length), 0, length, buffer.array(), 0, length)) {
-        throw new IOException("the decoded bytes differ");
+      if (compressed != null) {
+        Compression.verifyCompression(compressed, buffer.array(), length);
       }
       return compressed;
     } catch (IOException e) {

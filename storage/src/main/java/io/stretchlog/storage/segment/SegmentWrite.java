@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * assigns their stored position, and the background queue writes them, each after the other.
  */
 final class SegmentWrite {
+  /** Only the few workers compress. */
+  private static final ThreadLocal<ByteBuffer> BLOCK_BUFFER =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocate(BlockHeader.MAX_LOGICAL_BYTES));
+
   final SegmentFile file;
   final long position;
   final long byteCount;
@@ -48,8 +52,7 @@ final class SegmentWrite {
 
   /** Runs on a worker, for a compressed file. */
   void compressBatches() throws IOException {
-    int bufferBytes = (int) Math.min(byteCount, BlockHeader.MAX_LOGICAL_BYTES);
-    BlockWriter writer = new BlockWriter(bufferBytes, Salt.NONE, position);
+    BlockWriter writer = new BlockWriter(BLOCK_BUFFER.get().clear(), Salt.NONE, position);
     BlockWriter.Output output = (_, block) -> blocks.add(block);
     long batchPosition = position;
     int index = 0;
