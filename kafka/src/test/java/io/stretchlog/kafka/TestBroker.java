@@ -101,7 +101,8 @@ final class TestBroker implements AutoCloseable {
               new CongestionMonitor(
                   loop,
                   nodeId,
-                  new CongestionMonitor.Signals(() -> 0, () -> 0, _ -> false, () -> LinkLoad.NONE)),
+                  new CongestionMonitor.Signals(
+                      () -> 0, () -> 0, () -> 0, _ -> false, () -> LinkLoad.NONE)),
               health,
               otherGateways,
               pins);

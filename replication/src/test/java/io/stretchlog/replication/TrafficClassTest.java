@@ -40,11 +40,10 @@ class TrafficClassTest {
     lists.cluster.network.isolateRegion("a");
     healAndListNodesWithBacklog();
     getMonitor(1).recordLocalLatency(MILLISECONDS.toNanos(900), MILLISECONDS.toNanos(900));
-    getMonitor(2).recordLocalLatency(0, MILLISECONDS.toNanos(50));
     getMonitor(2).recordLocalLatency(0, MILLISECONDS.toNanos(80));
     lists.runLoad(200, 1, 2, 3);
 
-    assertThat(getMonitor(1).getPeerLatencyRiseMillis()).isBetween(20, 30);
+    assertThat(getMonitor(1).getPeerLatencyRiseMillis()).isBetween(35, 40);
     assertThat(getMonitor(2).getQueueingDelayNanos()).isZero();
   }
 }

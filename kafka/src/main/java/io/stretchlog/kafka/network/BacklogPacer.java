@@ -15,8 +15,11 @@ final class BacklogPacer {
   private static final double MIN_RATE_FACTOR = 0.5;
 
   // The growth per interval. It is small after a decrease, when the capacity is near.
-  private static final double MAX_GROWTH = 0.035;
-  private static final double GROWTH_STEP = 0.0005;
+  private static final double MAX_GROWTH = 0.05;
+  private static final double GROWTH_STEP = 0.001;
+
+  /** Bounds the growth after a pause of the event loop, in which the rate was not tested. */
+  private static final double MAX_LATE_INTERVAL_COUNT = 3;
 
   private static final double MIN_DECREASE = 0.01;
   private static final double MAX_DECREASE = 0.05;
@@ -27,13 +30,10 @@ final class BacklogPacer {
    */
   private static final double HALVING_RISE_MILLIS = 100;
 
-  /** An unused rate has not been tested, so it grows only to this multiple of the used one. */
-  private static final double MAX_USED_RATE_RATIO = 2;
+  private static final int UNRELATED_RISE_INTERVAL_COUNT = 40;
 
-  private static final int SMOOTHING_INTERVAL_COUNT = 8;
-
-  /** Longer than the return itself delays other regions' writes. */
-  private static final int UNRELATED_RISE_INTERVAL_COUNT = 200;
+  /** On a nearly full link the lowest rates do cause the rise, so the estimate grows slowly. */
+  private static final int MAX_UNRELATED_RISE_STEP_MILLIS = 2 * MAX_LATENCY_RISE_MILLIS;
 
   /** The rate falls faster than it grows, so a lower quantile of noise would keep it down. */
   private static final double UNRELATED_RISE_QUANTILE = 0.9;
@@ -43,7 +43,6 @@ final class BacklogPacer {
   private final IntArrayList recentRises = new IntArrayList();
   private boolean wasLowRate;
   private double capacityBytesPerSecond;
-  private double usedBytesPerSecond;
   private double growth = MAX_GROWTH;
   private int riseMillis;
 
@@ -71,22 +70,24 @@ final class BacklogPacer {
    * Adjusts the rate after one interval.
    *
    * @param reportedRiseMillis how much slower than usual other regions' writes are
+   * @param wasLimiting whether writes waited for the rate; an unused rate is untested
+   * @param intervalCount the length of the interval, which exceeds 1 on a busy event loop
    */
-  void updateRate(int reportedRiseMillis, double answeredBytesPerSecond) {
+  void updateRate(int reportedRiseMillis, boolean wasLimiting, double intervalCount) {
     updateUnrelatedRise(reportedRiseMillis);
     int newRiseMillis = Math.max(0, reportedRiseMillis - unrelatedRiseMillis);
     // A pause of an event loop delays one interval's writes, but rarely those of two.
     int standingRiseMillis = Math.min(riseMillis, newRiseMillis);
     riseMillis = newRiseMillis;
-    usedBytesPerSecond += (answeredBytesPerSecond - usedBytesPerSecond) / SMOOTHING_INTERVAL_COUNT;
     double riseRatio = (double) standingRiseMillis / MAX_LATENCY_RISE_MILLIS;
     if (riseRatio > 1) {
       double decrease = Math.min(MIN_DECREASE * riseRatio, MAX_DECREASE);
       capacityBytesPerSecond = Math.max(minBytesPerSecond, capacityBytesPerSecond * (1 - decrease));
       growth /= 2;
-    } else if (capacityBytesPerSecond < MAX_USED_RATE_RATIO * usedBytesPerSecond) {
+    } else if (wasLimiting) {
       growth = Math.min(growth + GROWTH_STEP, MAX_GROWTH);
-      capacityBytesPerSecond *= 1 + growth * (1 - riseRatio);
+      capacityBytesPerSecond *=
+          1 + growth * (1 - riseRatio) * Math.min(intervalCount, MAX_LATE_INTERVAL_COUNT);
     }
   }
 
@@ -108,7 +109,7 @@ final class BacklogPacer {
           recentRises.getInt((int) (UNRELATED_RISE_QUANTILE * UNRELATED_RISE_INTERVAL_COUNT));
       unrelatedRiseMillis =
           isLowRate
-              ? highRiseMillis
+              ? Math.min(highRiseMillis, unrelatedRiseMillis + MAX_UNRELATED_RISE_STEP_MILLIS)
               : Math.min(unrelatedRiseMillis, (unrelatedRiseMillis + highRiseMillis) / 2);
       recentRises.clear();
     }

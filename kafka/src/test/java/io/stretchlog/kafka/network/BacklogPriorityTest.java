@@ -2,6 +2,7 @@ package io.stretchlog.kafka.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.health.LinkLoad;
 import io.stretchlog.kafka.network.GatewaySimulation.Gateway;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ class BacklogPriorityTest {
   private final Gateway returning = simulation.gateways.getFirst();
   private final List<Gateway> survivors = simulation.gateways.subList(1, 3);
   private final List<Double> liveWaitMillis = new ArrayList<>();
+  private final List<Double> returningWaitMillis = new ArrayList<>();
   private double worstP99Millis;
   private int pendingBacklogCount;
 
@@ -31,6 +33,7 @@ class BacklogPriorityTest {
   }
 
   private void scheduleLiveRequest(Gateway gateway, double megabytesPerSecond) {
+    List<Double> waitMillis = gateway.equals(returning) ? returningWaitMillis : liveWaitMillis;
     loop.scheduleNanos(
         (long) (loop.getRandom().nextExponential() * LIVE_BATCH_BYTES * 1e3 / megabytesPerSecond),
         () -> {
@@ -38,7 +41,7 @@ class BacklogPriorityTest {
           gateway.submitRequest(
               List.of(survivors.get(loop.getRandom().nextInt(survivors.size()))),
               LIVE_BATCH_BYTES,
-              () -> liveWaitMillis.add((loop.nanoTime() - startNanos) / 1e6));
+              () -> waitMillis.add((loop.nanoTime() - startNanos) / 1e6));
           scheduleLiveRequest(gateway, megabytesPerSecond);
         });
   }
@@ -49,14 +52,18 @@ class BacklogPriorityTest {
     returning.congestion.setConnected(true);
   }
 
-  /** Returns the MB/s at which the backlog drained, and sets {@link #worstP99Millis}. */
-  private double drainBacklog(int megabytes) {
+  private void submitBacklog(int megabytes) {
     List<Gateway> leaders =
         IntStream.range(0, BATCHES_PER_REQUEST).mapToObj(i -> survivors.get(i % 2)).toList();
     pendingBacklogCount = (int) (megabytes * 1e6 / BACKLOG_BATCH_BYTES / BATCHES_PER_REQUEST);
     for (int i = pendingBacklogCount; i > 0; i--) {
       returning.submitRequest(leaders, BACKLOG_BATCH_BYTES, () -> pendingBacklogCount--);
     }
+  }
+
+  /** Returns the MB/s at which the backlog drained, and sets {@link #worstP99Millis}. */
+  private double drainBacklog(int megabytes) {
+    submitBacklog(megabytes);
     int seconds = 0;
     for (; pendingBacklogCount > 0 && seconds < 120; seconds++) {
       liveWaitMillis.clear();
@@ -109,7 +116,7 @@ class BacklogPriorityTest {
   @Test
   void aBacklogEndsAlthoughTheOtherRegionsLatencyHasALongTail() {
     startLiveTraffic(1);
-    scheduleLongTailedNoise();
+    scheduleLongTailedNoise(50);
     simulation.scheduler.runForMillis(20_000);
     disconnectFor(3_000);
     scheduleLiveRequest(returning, 6);
@@ -118,12 +125,14 @@ class BacklogPriorityTest {
     assertThat(returning.congestion.hasBacklog()).isFalse();
   }
 
-  /** As on machines that are short of CPU: the median is 50 ms, and the p99 is 320 ms. */
-  private void scheduleLongTailedNoise() {
+  /** As on machines that are short of CPU: the p99 is 6.4 times the median. */
+  private void scheduleLongTailedNoise(int medianMillis) {
     for (Gateway gateway : survivors) {
-      gateway.responseDelayMillis = (long) (50 * Math.exp(0.8 * loop.getRandom().nextGaussian()));
+      gateway.responseDelayMillis =
+          (long) (medianMillis * Math.exp(0.8 * loop.getRandom().nextGaussian()));
     }
-    loop.scheduleMillis(loop.getRandom().nextInt(50, 400), this::scheduleLongTailedNoise);
+    loop.scheduleMillis(
+        loop.getRandom().nextInt(50, 400), () -> scheduleLongTailedNoise(medianMillis));
   }
 
   private void scheduleLatencyNoise() {
@@ -163,10 +172,10 @@ class BacklogPriorityTest {
           .enqueueSend(
               BACKLOG_BATCH_BYTES, () -> resendMillis.add(simulation.scheduler.getNowMillis()));
     }
-    simulation.scheduler.runForMillis(1_000);
+    simulation.scheduler.runForMillis(200);
 
     // The initial rate of a backlog is 2.1 MB/s.
-    assertThat(resendMillis.size() * BACKLOG_BATCH_BYTES).isBetween(2_000_000, 2_670_000);
+    assertThat(resendMillis.size() * BACKLOG_BATCH_BYTES).isBetween(400_000, 534_000);
     assertThat(returning.sizer.isShaperFull()).isTrue();
   }
 
@@ -177,15 +186,60 @@ class BacklogPriorityTest {
   }
 
   @Test
-  void backfillYieldsBeforeTheBacklogDoes() {
+  void backfillPausesOnlyWhileTheBacklogWaitsForSlowWrites() {
     startLiveTraffic(1);
+    scheduleLongTailedNoise(50);
     disconnectFor(3_000);
-    assertThat(returning.congestion.shouldBackfillYield()).isFalse();
+    simulation.scheduler.runForMillis(1_000);
+    assertThat(returning.congestion.shouldBackfillPause()).isFalse();
 
-    survivors.forEach(gateway -> gateway.responseDelayMillis = 11);
-    double initialRate = returning.sizer.getBytesPerSecond();
-    drainBacklog(30);
-    assertThat(returning.congestion.shouldBackfillYield()).isTrue();
-    assertThat(returning.sizer.getBytesPerSecond()).isGreaterThan(initialRate);
+    // The link between the other regions limits this backlog, and backfill does not use that.
+    submitBacklog(30);
+    simulation.scheduler.runForMillis(1_500);
+    assertThat(returning.congestion.shouldBackfillPause()).isFalse();
+
+    returning.responseDelayMillis = 200;
+    simulation.scheduler.runForMillis(1_000);
+    assertThat(returning.congestion.shouldBackfillPause()).isTrue();
+
+    simulation.scheduler.runUntil(() -> pendingBacklogCount == 0, 10_000);
+    simulation.scheduler.runForMillis(100);
+    assertThat(returning.congestion.hasBacklog()).isTrue();
+    assertThat(returning.congestion.shouldBackfillPause()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 50, 0", "true, 50, 0", "true, 50, 8", "true, 10, 12", "true, 0, 15"})
+  void returningProducersDoNotWaitForLongOnNoisyMachines(
+      boolean isOverloaded, int hostNoiseMillis, int linkNoiseMillis) {
+    startLiveTraffic(2);
+    scheduleLongTailedNoise(hostNoiseMillis);
+    scheduleLinkNoise(linkNoiseMillis);
+    disconnectFor(10_000);
+    returning.responseDelayMillis = 100;
+    returning.linkLoad = new LinkLoad(false, isOverloaded, 0);
+    scheduleLiveRequest(returning, 7.5);
+
+    simulation.scheduler.runForMillis(8_000);
+    assertThat(returning.answeredBytes).isGreaterThan(57_000_000);
+    assertThat(Collections.max(returningWaitMillis)).isLessThan(1_000);
+  }
+
+  @Test
+  void aBacklogBuildsNoLongQueueOnItsOwnLinks() {
+    survivors.forEach(survivor -> returning.limitLinks(survivor, 1.5));
+    startLiveTraffic(0.1);
+    disconnectFor(3_000);
+
+    assertThat(drainBacklog(60)).isGreaterThan(2.4);
+    assertThat(returning.links.getLast().maxQueueNanos).isLessThan(500_000_000);
+  }
+
+  private void scheduleLinkNoise(int medianMillis) {
+    for (Gateway gateway : simulation.gateways) {
+      long noiseMillis = (long) (medianMillis * Math.exp(0.7 * loop.getRandom().nextGaussian()));
+      gateway.links.forEach(link -> link.noiseMillis = noiseMillis);
+    }
+    loop.scheduleMillis(loop.getRandom().nextInt(20, 200), () -> scheduleLinkNoise(medianMillis));
   }
 }

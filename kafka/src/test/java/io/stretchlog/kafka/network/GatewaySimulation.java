@@ -5,9 +5,11 @@ import io.stretchlog.metadata.config.Tuning;
 import io.stretchlog.replication.congestion.CongestionMonitor;
 import io.stretchlog.replication.proto.PeerBatch;
 import io.stretchlog.transport.EventLoop;
+import io.stretchlog.transport.RoundTripTime;
 import io.stretchlog.transport.SimulatedScheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -15,14 +17,31 @@ import java.util.concurrent.TimeUnit;
 final class GatewaySimulation {
   static final ListenerLimits LIMITS = ListenerLimits.readFrom(Tuning.DEFAULTS);
   private static final long ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 100;
 
   final SimulatedScheduler scheduler = new SimulatedScheduler(1);
   final EventLoop loop = scheduler.createLoop();
   final List<Gateway> gateways = List.of(new Gateway(0), new Gateway(1), new Gateway(2));
 
+  GatewaySimulation() {
+    for (Gateway sender : gateways) {
+      for (Gateway receiver : gateways) {
+        sender.links.get(receiver.index).sendHeartbeat(receiver.links.get(sender.index));
+      }
+    }
+  }
+
   final class Link {
     double megabytesPerSecond = 1e6;
     long maxQueueNanos;
+
+    /** Delays every message, whatever the load, as a tunnel that is short of CPU does. */
+    long noiseMillis;
+
+    /** The delays of the last heartbeats that started on this link. */
+    private final long[] heartbeatDelayNanos = new long[RoundTripTime.RECENT_SAMPLE_COUNT];
+
+    private int heartbeatCount;
     private long idleAtNanos = loop.nanoTime();
 
     private void sendBytes(int bytes, Runnable onArrival) {
@@ -30,7 +49,18 @@ final class GatewaySimulation {
       maxQueueNanos = Math.max(maxQueueNanos, queueNanos);
       long sentAfterNanos = queueNanos + (long) (bytes * 1e3 / megabytesPerSecond);
       idleAtNanos = loop.nanoTime() + sentAfterNanos;
-      loop.scheduleNanos(sentAfterNanos + ROUND_TRIP_NANOS / 2, onArrival);
+      long noiseNanos = TimeUnit.MILLISECONDS.toNanos(noiseMillis);
+      loop.scheduleNanos(sentAfterNanos + noiseNanos + ROUND_TRIP_NANOS / 2, onArrival);
+    }
+
+    private void sendHeartbeat(Link reverse) {
+      long startNanos = loop.nanoTime();
+      Runnable onResponse =
+          () ->
+              heartbeatDelayNanos[heartbeatCount++ % heartbeatDelayNanos.length] =
+                  loop.nanoTime() - startNanos - ROUND_TRIP_NANOS;
+      sendBytes(0, () -> reverse.sendBytes(0, onResponse));
+      loop.scheduleMillis(HEARTBEAT_INTERVAL_MILLIS, () -> sendHeartbeat(reverse));
     }
   }
 
@@ -63,6 +93,7 @@ final class GatewaySimulation {
       var signals =
           new CongestionMonitor.Signals(
               () -> ROUND_TRIP_NANOS,
+              this::getPathDelayNanos,
               () -> storagePressure,
               id -> gateways.get(id).isImpaired,
               () -> linkLoad);
@@ -72,6 +103,13 @@ final class GatewaySimulation {
               loop, congestion, LIMITS.produceWindowBytes(), LIMITS.getMinProduceBytesPerSecond());
       window = new ProduceWindow(loop, sizer);
       flow = window.createFlow(this::admitRequests);
+    }
+
+    private long getPathDelayNanos() {
+      return links.stream()
+          .mapToLong(link -> Arrays.stream(link.heartbeatDelayNanos).min().orElseThrow())
+          .max()
+          .orElseThrow();
     }
 
     void submitRequest(List<Gateway> leaders, int batchBytes, Runnable onResponse) {

@@ -46,7 +46,8 @@ class ProduceWindowTest {
         new CongestionMonitor(
             loop,
             0,
-            new CongestionMonitor.Signals(() -> 0, () -> 0, _ -> false, () -> LinkLoad.NONE));
+            new CongestionMonitor.Signals(
+                () -> 0, () -> 0, () -> 0, _ -> false, () -> LinkLoad.NONE));
     return new ProduceWindow(loop, new WindowSizer(loop, congestion, baseBytes, minBytesPerSecond));
   }
 

@@ -70,12 +70,7 @@ public final class TransferService {
     rpc.setHandler(server);
     client =
         new TransferClient(
-            loop,
-            transport,
-            rpc,
-            config,
-            () -> disk.isCongested() || congestion.shouldBackfillYield(),
-            congestion::shouldBackfillPause);
+            loop, transport, rpc, config, disk::isCongested, congestion::shouldBackfillPause);
     transport.addSessionListener(
         new SessionListener() {
           @Override

@@ -13,12 +13,15 @@ public final class BacklogShaper {
   private static final double RATE_FACTOR = 1.1;
 
   /** Resent batches need no admission. Behind a longer queue of them, nothing is admitted. */
-  private static final double FULL_QUEUE_SECONDS = 0.5;
+  private static final double FULL_QUEUE_SECONDS = 0.1;
 
   /** A queue that would take longer raises the rate, so that its requests do not time out. */
   private static final double MAX_QUEUE_SECONDS = 4;
 
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** The lateness of a busy loop's timer that the next sends make up for. */
+  private static final long MAX_LATENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private record PendingSend(long sizeBytes, Runnable action) {}
 
@@ -51,23 +54,23 @@ public final class BacklogShaper {
   /** Runs {@code action}, which sends {@code sizeBytes}, in a later task. */
   public void enqueueSend(long sizeBytes, Runnable action) {
     if (queue.isEmpty()) {
-      loop.execute(this::runDueSends);
+      loop.execute(() -> runDueSends(BURST_NANOS));
     }
     queue.add(new PendingSend(sizeBytes, action));
     queuedBytes += sizeBytes;
   }
 
-  private void runDueSends() {
+  private void runDueSends(long burstNanos) {
     long nowNanos = loop.nanoTime();
     while (!queue.isEmpty() && limiter.getWaitNanos(nowNanos) <= 0) {
       double rate = Math.max(bytesPerSecond, queuedBytes / MAX_QUEUE_SECONDS);
       PendingSend send = queue.remove();
       queuedBytes -= send.sizeBytes();
-      limiter.recordEvent(nowNanos, (long) (1e9 * send.sizeBytes() / rate), BURST_NANOS);
+      limiter.recordEvent(nowNanos, (long) (1e9 * send.sizeBytes() / rate), burstNanos);
       send.action().run();
     }
     if (!queue.isEmpty()) {
-      loop.scheduleNanos(limiter.getWaitNanos(nowNanos), this::runDueSends);
+      loop.scheduleNanos(limiter.getWaitNanos(nowNanos), () -> runDueSends(MAX_LATENESS_NANOS));
     }
   }
 }

@@ -45,25 +45,39 @@ public final class CongestionMonitor {
    */
   private static final int SHARING_INTERVAL_COUNT = 200;
 
-  /** A longer lag of probes on an overloaded connection pauses backfill. */
+  /** A longer delay of probes on an overloaded connection, or of queued writes, pauses backfill. */
   private static final long MAX_BACKFILL_LAG_NANOS = MILLISECONDS.toNanos(100);
 
   /** A delay above this multiple of its region's median is that of a stalled connection. */
   private static final long MAX_MEDIAN_RATIO = 4;
 
   private static final long REPORT_TIMEOUT_NANOS = SECONDS.toNanos(1);
-  private static final long MAX_NOISE_NANOS = MILLISECONDS.toNanos(15);
-  private static final int SMOOTHING_SAMPLE_COUNT = 16;
+
+  /** Heartbeats miss the short queues of a nearly full link, which then pass for host delay. */
+  private static final long QUIET_HOST_DELAY_NANOS = MILLISECONDS.toNanos(15);
+
+  /** The peaks of busy hosts' delay, as a multiple of its mean above the quiet value. */
+  private static final int HOST_NOISE_FACTOR = 5;
+
+  /** The same for heartbeats and their lowest mean: busy hosts delay those too, but always. */
+  private static final int PATH_NOISE_FACTOR = 3;
+
+  // The queues that a backlog may build on its own links, for which no live write waits at first.
+  // Probes also wait for the event loop, which is slow after a restart.
+  private static final long MAX_OWN_PATH_QUEUEING_NANOS = MILLISECONDS.toNanos(50);
+  private static final long MAX_OWN_PROBE_LAG_NANOS = MILLISECONDS.toNanos(250);
 
   /**
    * What the monitor reads from the rest of the node.
    *
    * @param maxRoundTripNanos the longest round trip to a peer, without queueing
+   * @param pathDelayNanos the longest delay of heartbeats to a peer that may lead
    * @param storagePressure see {@link io.stretchlog.storage.api.WriteAheadLog#getPressure}
    * @param isImpaired selects the nodes with a fault of their own, which writes no longer wait for
    */
   public record Signals(
       LongSupplier maxRoundTripNanos,
+      LongSupplier pathDelayNanos,
       DoubleSupplier storagePressure,
       IntPredicate isImpaired,
       Supplier<LinkLoad> linkLoad) {}
@@ -75,14 +89,18 @@ public final class CongestionMonitor {
   private final Signals signals;
   private final BacklogShaper shaper;
   private final Int2ObjectHashMap<PeerReport> reports = new Int2ObjectHashMap<>();
-  private final WindowedMinimum usualLatency = new WindowedMinimum(SECONDS.toNanos(60));
+  private final DelayAverage pathDelay = new DelayAverage();
+
+  /** The part of the latency that neither a round trip nor a link's queue explains. */
+  private final DelayAverage hostDelay = new DelayAverage();
+
   private Runnable returnListener = () -> {};
-  private long smoothedLatencyNanos;
   private int localDelayMillis;
   private int localRiseMillis = NOT_REPORTED;
   private long backlogDeadlineNanos;
   private int starvedIntervalCount;
   private boolean hasWaitingWrites;
+  private boolean hasStandingQueue;
   private long lastWaitNanos;
   private boolean isDisconnected;
   private long disconnectionNanos;
@@ -107,19 +125,31 @@ public final class CongestionMonitor {
    */
   public void recordLocalLatency(long standingNanos, long recentNanos) {
     long roundTripNanos = signals.maxRoundTripNanos().getAsLong();
-    smoothedLatencyNanos +=
-        (recentNanos - smoothedLatencyNanos)
-            / (smoothedLatencyNanos == 0 ? 1 : SMOOTHING_SAMPLE_COUNT);
-    long usualNanos = usualLatency.addSample(loop.nanoTime(), smoothedLatencyNanos);
     localDelayMillis = convertToMillis(standingNanos - roundTripNanos);
-    // The machines' own share of the latency varies by about its size, without any congestion.
-    long overheadNanos = Math.max(0, usualNanos - roundTripNanos);
-    long noiseNanos = Math.min(overheadNanos, MAX_NOISE_NANOS);
-    localRiseMillis = convertToMillis(recentNanos - roundTripNanos - overheadNanos - noiseNanos);
+    long delayNanos = recentNanos - roundTripNanos;
+    long pathDelayNanos = signals.pathDelayNanos().getAsLong();
+    pathDelay.addSample(loop.nanoTime(), pathDelayNanos);
+    // Heartbeats show the queues of routers. Probes show those of sockets, but busy loops too.
+    long linkNanos =
+        Math.max(
+            pathDelayNanos - PATH_NOISE_FACTOR * pathDelay.getLowestMeanNanos(),
+            getLinkLoad().queueingNanos());
+    hostDelay.addSample(loop.nanoTime(), Math.max(0, delayNanos - linkNanos));
+    // A backlog's writes wait for the same hosts, so its window bounds the delay that it adds.
+    long toleranceNanos =
+        2 * hostDelay.getLowestMeanNanos()
+            + HOST_NOISE_FACTOR * Math.max(0, hostDelay.getMeanNanos() - QUIET_HOST_DELAY_NANOS);
+    localRiseMillis = convertToMillis(delayNanos - (hasStandingQueue ? 0 : toleranceNanos));
   }
 
-  /** Records whether requests have waited for this gateway's window in the last interval. */
-  public void recordWaitingWrites(boolean hasWaited) {
+  /**
+   * Records how requests wait for admission.
+   *
+   * @param hasWaited whether any has waited in the last interval
+   * @param isQueueStanding whether some have waited throughout the last several intervals
+   */
+  public void recordWaitingWrites(boolean hasWaited, boolean isQueueStanding) {
+    hasStandingQueue = isQueueStanding;
     lastWaitNanos = hasWaited ? loop.nanoTime() : lastWaitNanos;
     hasWaitingWrites =
         hasWaited || (hasWaitingWrites && loop.nanoTime() - lastWaitNanos < REPORT_TIMEOUT_NANOS);
@@ -141,6 +171,7 @@ public final class CongestionMonitor {
   public void clearLocalLatency() {
     localDelayMillis = 0;
     hasWaitingWrites = false;
+    hasStandingQueue = false;
     localRiseMillis = NOT_REPORTED;
   }
 
@@ -228,6 +259,14 @@ public final class CongestionMonitor {
     return header.hasLatencyRiseMillis() || header.getQueueingDelayMillis() > 0;
   }
 
+  /** Returns by how much the queue on this gateway's links exceeds what a backlog may build. */
+  public int getExcessQueueingMillis() {
+    return convertToMillis(
+        Math.max(
+            signals.pathDelayNanos().getAsLong() - MAX_OWN_PATH_QUEUEING_NANOS,
+            getLinkLoad().queueingNanos() - MAX_OWN_PROBE_LAG_NANOS));
+  }
+
   /**
    * Returns how much slower than usual other regions' live writes are, or {@link #NOT_REPORTED}.
    */
@@ -248,18 +287,15 @@ public final class CongestionMonitor {
     return Math.min(1, pressure);
   }
 
-  /** Returns whether backfill must slow down, which it does before the backlog has to. */
-  public boolean shouldBackfillYield() {
-    return hasBacklog() && getPeerLatencyRiseMillis() > MAX_LATENCY_RISE_MILLIS / 2;
-  }
-
   /**
-   * Returns whether an overload delays live writes. They then wait in gateways and sockets, where
-   * backfill sees no queue, so it would take the capacity that they need to catch up.
+   * Returns whether a backlog or an overload delays writes. They then wait in gateways and sockets,
+   * where backfill sees no queue, so it would take the capacity that they need to catch up. Writes
+   * that wait only for the link between the other regions are fast, and do not pause it.
    */
   public boolean shouldBackfillPause() {
     LinkLoad linkLoad = getLinkLoad();
     return linkLoad.queueingNanos() > MAX_BACKFILL_LAG_NANOS
+        || (hasStandingQueue && MILLISECONDS.toNanos(localDelayMillis) > MAX_BACKFILL_LAG_NANOS)
         || (linkLoad.isClusterOverloaded() && hasWaitingPeerWrites());
   }
 

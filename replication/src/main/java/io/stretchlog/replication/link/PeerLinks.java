@@ -2,6 +2,7 @@ package io.stretchlog.replication.link;
 
 import com.google.protobuf.ByteString;
 import io.stretchlog.health.NodeHealth;
+import io.stretchlog.health.RoutingPolicy;
 import io.stretchlog.replication.api.CompressionPolicy;
 import io.stretchlog.replication.api.LoopTable;
 import io.stretchlog.replication.api.OwnerLoops;
@@ -18,6 +19,7 @@ import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.LoopBridge;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.Payload;
+import io.stretchlog.transport.RoundTripTime;
 import io.stretchlog.transport.Service;
 import io.stretchlog.transport.SessionListener;
 import io.stretchlog.transport.Transport;
@@ -94,6 +96,7 @@ public final class PeerLinks implements GroupLinks, SessionListener {
             transport.getLocalNode().nodeId(),
             new CongestionMonitor.Signals(
                 this::findMaxRoundTripNanos,
+                () -> findPathDelayNanos(health),
                 wal::getPressure,
                 nodeId -> health.getStatus(nodeId).isImpaired(),
                 health::getLinkLoad));
@@ -132,6 +135,17 @@ public final class PeerLinks implements GroupLinks, SessionListener {
     long maxNanos = 0;
     for (int nodeId : history.getPeerNodeIds()) {
       maxNanos = Math.max(maxNanos, transport.getRoundTripTime(nodeId).minNanos());
+    }
+    return maxNanos;
+  }
+
+  private long findPathDelayNanos(NodeHealth health) {
+    long maxNanos = 0;
+    for (int nodeId : history.getPeerNodeIds()) {
+      if (RoutingPolicy.shouldCampaign(health.getStatus(nodeId))) {
+        RoundTripTime roundTrip = transport.getRoundTripTime(nodeId);
+        maxNanos = Math.max(maxNanos, roundTrip.recentNanos() - roundTrip.minNanos());
+      }
     }
     return maxNanos;
   }

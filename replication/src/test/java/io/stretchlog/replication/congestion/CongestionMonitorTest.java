@@ -14,7 +14,7 @@ class CongestionMonitorTest {
       new CongestionMonitor(
           new SimulatedScheduler(1).createLoop(),
           1,
-          new CongestionMonitor.Signals(() -> 0, () -> 0, _ -> false, () -> linkLoad));
+          new CongestionMonitor.Signals(() -> 0, () -> 0, () -> 0, _ -> false, () -> linkLoad));
 
   private void recordReport(int nodeId, String region, int delayMillis, boolean hasWaitingWrites) {
     monitor.recordPeerHeader(
