@@ -174,6 +174,22 @@ class WindowSizerTest {
   }
 
   @Test
+  void producersThatArriveAtAnIdleGatewayDoNotWaitForAnotherNodesOverload() {
+    gatewayA.linkLoad = new LinkLoad(false, true, 0);
+    gatewayA.responseDelayMillis = 250;
+    List<Long> latenciesMillis = new ArrayList<>();
+    for (int millis = 0; millis < 8_000; millis++) {
+      long startMillis = scheduler.getNowMillis();
+      gatewayA.submitRequest(
+          List.of(gatewayB),
+          9_000,
+          () -> latenciesMillis.add(scheduler.getNowMillis() - startMillis));
+      scheduler.runForMillis(1);
+    }
+    assertThat(Collections.max(latenciesMillis)).isLessThan(500);
+  }
+
+  @Test
   void anIdleGatewayReportsNoDelayAndReturnsToTheInitialWindow() {
     gatewayA.limitLinks(gatewayC, 60);
     measureRates();
