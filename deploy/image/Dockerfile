@@ -7,6 +7,7 @@ COPY LICENSE /opt/stretchlog/
 COPY lib /opt/stretchlog/lib
 COPY bin /opt/stretchlog/bin
 ENV PATH=/opt/stretchlog/bin:$PATH
+RUN stretchlog --create-class-archives
 
 # The operator runs its pods with this user id.
 USER 10001:10001

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,40 @@ class ReleaseArchiveIT {
     assertThat(home.resolve("deploy/image/Dockerfile")).isRegularFile();
     assertThat(home.resolve("deploy/helm/stretchlog/crds/stretchlogregion.yaml")).isRegularFile();
     assertThat(home.resolve(".build")).doesNotExist();
+  }
+
+  @Test
+  void brokerStartsWithASmallHeapOnALargeMachine() {
+    assertThat(
+            printBrokerHelp(
+                Release.unpack(directory), "-XX:MaxRAM=256g -XX:+PrintCommandLineFlags"))
+        .contains("-XX:InitialHeapSize=" + (32 << 20) + " ");
+  }
+
+  @Test
+  void brokerUsesItsClassArchiveAfterTheJarsWereCopiedInAnotherOrder() throws IOException {
+    Release release = Release.unpack(directory);
+    release.startCommand(directory, "--create-class-archives").awaitSuccess();
+    Path libDirectory = release.home().resolve("lib");
+    Path originalDirectory = Files.move(libDirectory, directory.resolve("original-lib"));
+    Files.createDirectory(libDirectory);
+    try (Stream<Path> files = Files.list(originalDirectory)) {
+      for (Path file : files.sorted().toList()) {
+        Files.move(file, libDirectory.resolve(file.getFileName()));
+      }
+    }
+
+    assertThat(printBrokerHelp(release, "-Xlog:class+load"))
+        .contains("io.stretchlog.cli.Main source: shared objects file");
+  }
+
+  private String printBrokerHelp(Release release, String jvmOptions) {
+    return ChildProcess.start(
+            directory,
+            directory.resolve("help.log"),
+            Map.of("STRETCHLOG_JVM_OPTIONS", jvmOptions),
+            List.of(release.home().resolve("bin/stretchlog").toString(), "run", "broker", "--help"))
+        .awaitSuccess();
   }
 
   @Test
