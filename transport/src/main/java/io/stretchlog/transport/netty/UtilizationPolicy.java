@@ -11,14 +11,14 @@ import java.util.concurrent.TimeUnit;
  * not help a paused or starved process. See {@code journal/shared-loop-thread.md}.
  */
 final class UtilizationPolicy implements SharingPolicy {
-  /** Less than the task quantum, so that one saturated loop exceeds it. */
-  private static final long MAX_ITERATION_NANOS = TimeUnit.MICROSECONDS.toNanos(1_500);
+  /** The task quantum, so that one saturated loop exceeds it. */
+  private static final long MAX_ITERATION_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private static final long MAX_EXCESS_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final double MAX_BUSY_THREAD_COUNT = 1.3;
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(16);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(8);
 
   /** A trial that ends sooner has failed. */
   private static final long TRIAL_NANOS = TimeUnit.SECONDS.toNanos(3);

@@ -44,15 +44,15 @@ class UtilizationPolicyTest implements SharingPolicy.CpuClocks {
   }
 
   @Test
-  void burstEndsTheSharingWithinFiftyMilliseconds() {
+  void burstEndsTheSharingWithinSixtyMilliseconds() {
     runUntilChange(100, 900, 0.2);
-    assertThat(runUntilChange(10_000, 0, 1)).isEqualTo(50);
+    assertThat(runUntilChange(10_000, 0, 1)).isEqualTo(60);
   }
 
   @Test
   void failedTrialsBackOffUntilOneSucceeds() {
     runUntilChange(100, 900, 0.2);
-    for (long expectedMillis : new long[] {2_000, 4_000, 8_000, 16_000, 16_000}) {
+    for (long expectedMillis : new long[] {2_000, 4_000, 8_000, 8_000}) {
       runUntilChange(10_000, 0, 1);
       assertThat(runUntilChange(500, 500, 1.2)).isEqualTo(expectedMillis);
     }
