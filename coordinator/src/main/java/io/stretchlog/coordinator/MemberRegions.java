@@ -1,6 +1,7 @@
 package io.stretchlog.coordinator;
 
 import io.stretchlog.coordinator.ImpairedRegions.Rank;
+import io.stretchlog.coordinator.proto.BackgroundJoin;
 import io.stretchlog.coordinator.proto.MemberRecord;
 import io.stretchlog.coordinator.proto.MemberState;
 import io.stretchlog.transport.ClusterClock;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
@@ -124,6 +126,10 @@ final class MemberRegions {
       recordDeparture(groupId, replaced.memberId());
       RejoinFence.markMember(builder, call.getRequest().getBackgroundJoin(), clock.getTimeMillis());
     }
+    if (call.getRequest().getBackgroundJoin() != BackgroundJoin.BACKGROUND_JOIN_NEVER
+        || call.getRequest().getApiKey() == ApiKeys.CONSUMER_GROUP_HEARTBEAT.id) {
+      builder.setMayJoinInBackground(true);
+    }
     MemberRecord record =
         builder
             .setRegion(region)
@@ -171,11 +177,7 @@ final class MemberRegions {
   }
 
   void recordCommitWithoutTransaction(MemberKey key) {
-    MemberRecord known =
-        storedMembers.isStreamsGroup(key.groupId())
-                || storedMembers.usesConsumerProtocol(key.groupId())
-            ? findPresentMember(key)
-            : null;
+    MemberRecord known = findPresentMember(key);
     if (known != null && !known.getCommitsWithoutTransaction()) {
       putMember(known.toBuilder().setCommitsWithoutTransaction(true).build());
     }
@@ -330,8 +332,9 @@ final class MemberRegions {
       // Without transactions, an evicted instance writes its changelogs over its successor's.
       return hasTransactions && !hasPlainCommits;
     }
-    // This protocol clears the assignment in the background, so a transaction can name no offsets.
-    return !storedMembers.usesConsumerProtocol(groupId) || (hasPlainCommits && !hasTransactions);
+    // No generation fences the transactions of such a member, and its first may be under way.
+    return present.stream().noneMatch(MemberRecord::getMayJoinInBackground)
+        || (hasPlainCommits && !hasTransactions);
   }
 
   /**

@@ -26,7 +26,9 @@ final class RejoinFence {
     if (api == ApiKeys.CONSUMER_GROUP_HEARTBEAT) {
       return isJava ? BackgroundJoin.BACKGROUND_JOIN_JAVA : BackgroundJoin.BACKGROUND_JOIN_OTHER;
     }
-    return api == ApiKeys.JOIN_GROUP && !isJava && !ClientSoftware.isLegacyRequest(client)
+    return (api == ApiKeys.JOIN_GROUP || api == ApiKeys.HEARTBEAT)
+            && !ClientSoftware.of(client.getConnection()).rebalancesInPoll()
+            && !ClientSoftware.isLegacyRequest(client)
         ? BackgroundJoin.BACKGROUND_JOIN_OTHER
         : BackgroundJoin.BACKGROUND_JOIN_NEVER;
   }

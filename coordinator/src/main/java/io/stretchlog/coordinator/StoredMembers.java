@@ -115,14 +115,6 @@ final class StoredMembers {
     return group == null || group.assignmentMillis <= 0 ? Long.MAX_VALUE : group.assignmentMillis;
   }
 
-  /** Returns whether the group has a member of the consumer protocol. */
-  boolean usesConsumerProtocol(String groupId) {
-    GroupEntry group = groups.get(groupId);
-    return group != null
-        && group.consumerMembers.values().stream()
-            .anyMatch(member -> member.classicMemberMetadata() == null);
-  }
-
   boolean isConnectGroup(String groupId) {
     GroupEntry group = groups.get(groupId);
     return group != null && CONNECT_PROTOCOL_TYPE.equals(group.classicProtocolType);

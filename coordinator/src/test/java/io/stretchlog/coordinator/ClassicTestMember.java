@@ -147,6 +147,7 @@ final class ClassicTestMember extends TestMember {
             .filter(partition -> partition.topic().equals(GroupCluster.TOPIC))
             .map(TopicPartition::partition)
             .toList();
+    commitOnce();
     schedule(HEARTBEAT_INTERVAL_MILLIS, this::sendHeartbeat);
   }
 

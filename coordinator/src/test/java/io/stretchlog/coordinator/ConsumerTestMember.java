@@ -10,7 +10,6 @@ import org.apache.kafka.common.protocol.Errors;
 /** A member of the consumer protocol. It always sends its full state. */
 final class ConsumerTestMember extends TestMember {
   String topicRegex;
-  private boolean hasCommitted;
   private List<ConsumerGroupHeartbeatRequestData.TopicPartitions> ownedPartitions = List.of();
 
   ConsumerTestMember(
@@ -66,12 +65,7 @@ final class ConsumerTestMember extends TestMember {
             .toList();
     partitions =
         ownedPartitions.stream().flatMap(topic -> topic.partitions().stream()).sorted().toList();
-    if (!hasCommitted && !partitions.isEmpty() && cluster.committingGroupIds.contains(groupId)) {
-      hasCommitted = true;
-      TestConnection commitConnection = cluster.connect(brokerIndex);
-      commitConnection.partitionIndex = partitions.getLast();
-      commitConnection.sendCommit(this, 0);
-    }
+    commitOnce();
     schedule(partitions.equals(previous) ? response.heartbeatIntervalMs() : 0, this::sendHeartbeat);
   }
 }

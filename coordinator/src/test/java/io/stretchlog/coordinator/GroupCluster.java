@@ -77,7 +77,7 @@ final class GroupCluster {
   /** The running brokers that are no gateways, as after their verdict UNRESPONSIVE. */
   final Set<Integer> silentIndexes = new HashSet<>();
 
-  /** The groups whose members of the consumer protocol commit once, as an automatic commit does. */
+  /** The groups whose members each commit once, as an automatic commit does. */
   final Set<String> committingGroupIds = new HashSet<>();
 
   /** Of the first record of every partition; null if all are empty. */

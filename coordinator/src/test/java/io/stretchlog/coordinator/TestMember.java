@@ -28,8 +28,9 @@ abstract class TestMember {
   int epoch;
   List<String> topics = List.of(GroupCluster.TOPIC);
   List<Integer> partitions = List.of();
-  final int brokerIndex;
+  private final int brokerIndex;
   private boolean isStopped;
+  private boolean hasCommitted;
 
   TestMember(GroupCluster cluster, int brokerIndex, String groupId, String instanceId) {
     this.cluster = cluster;
@@ -74,6 +75,16 @@ abstract class TestMember {
 
   void reconnectAs(String softwareName, String softwareVersion) {
     connection = cluster.connect(brokerIndex).identifyAs(softwareName, softwareVersion);
+  }
+
+  /** See {@link GroupCluster#committingGroupIds}. */
+  void commitOnce() {
+    if (!hasCommitted && !partitions.isEmpty() && cluster.committingGroupIds.contains(groupId)) {
+      hasCommitted = true;
+      TestConnection commitConnection = cluster.connect(brokerIndex);
+      commitConnection.partitionIndex = partitions.getLast();
+      commitConnection.sendCommit(this, 0);
+    }
   }
 
   /** Stops without leaving the group. */

@@ -382,15 +382,28 @@ class TransactionalOffsetsTest {
 
   /** A group that has not committed yet may be in its first transaction. */
   @ParameterizedTest
-  @CsvSource({"true, true", "true, false", "false, false"})
-  void consumerProtocolGroupThatMayUseTransactionsIsNotEvicted(
-      boolean hasTransaction, boolean hasPlainCommit) {
+  @CsvSource({
+    "CONSUMER, apache-kafka-java, true, true, false",
+    "CONSUMER, apache-kafka-java, true, false, false",
+    "CONSUMER, apache-kafka-java, false, false, false",
+    "CLASSIC, librdkafka, true, true, false",
+    "CLASSIC, librdkafka, false, false, false",
+    "CLASSIC, librdkafka, false, true, true",
+    "CLASSIC, confluent-kafka-python, true, false, true"
+  })
+  void groupThatJoinsInTheBackgroundIsEvictedOnlyWithoutTransactions(
+      Protocol protocol,
+      String softwareName,
+      boolean hasTransaction,
+      boolean hasPlainCommit,
+      boolean isEvicted) {
     cluster.commitInitialOffsets(GROUP_ID);
     if (!hasPlainCommit) {
       cluster.committingGroupIds.clear();
     }
-    List<TestMember> members = cluster.startMembers(Protocol.CONSUMER, GROUP_ID, 0, 2);
-    cluster.scheduler.runForMillis(1_000);
+    List<TestMember> members = cluster.startMembers(protocol, GROUP_ID, 0, 2);
+    members.getFirst().reconnectAs(softwareName, "2.13.0");
+    cluster.scheduler.runForMillis(5_000);
     if (hasTransaction) {
       TestProducer producer = TestProducer.start(cluster, Version.V2, 0, ID);
       producer.sendOffset(members.getFirst(), 10);
@@ -398,7 +411,8 @@ class TransactionalOffsetsTest {
     }
     reloadShard();
 
-    assertThat(measureTakeoverMillis(members)).isGreaterThan(42_000);
+    assertThat(measureTakeoverMillis(members))
+        .isBetween(isEvicted ? 0L : 42_000L, isEvicted ? 4_000L : 50_000L);
   }
 
   @Test
@@ -439,6 +453,7 @@ class TransactionalOffsetsTest {
   /** Starts a member in region a, and one in region c. */
   private List<TestMember> startMembers(String protocolName) {
     cluster.commitInitialOffsets(GROUP_ID);
+    cluster.committingGroupIds.clear();
     List<TestMember> members =
         List.of(
             TestMember.start(cluster, Protocol.CLASSIC, 0, GROUP_ID),

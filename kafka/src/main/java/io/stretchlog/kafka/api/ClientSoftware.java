@@ -136,6 +136,14 @@ public final class ClientSoftware implements Connection.Attachment {
     return name.equals("confluent-kafka-python") && version.startsWith("2.3.");
   }
 
+  /**
+   * Returns whether a member of the classic protocol is known to rejoin only while its application
+   * polls. librdkafka needs a rebalance callback for that, which its Python binding always sets.
+   */
+  public boolean rebalancesInPoll() {
+    return library == Library.JAVA || name.equals("confluent-kafka-python");
+  }
+
   public Library getLibrary() {
     return library;
   }
