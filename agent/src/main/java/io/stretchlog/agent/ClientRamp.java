@@ -118,7 +118,13 @@ final class ClientRamp {
     } else {
       checkReads(results -> {
         if (results.stream().allMatch(result -> result.isPrompt() && !result.hasGaps())) {
-          schedule(0, this::startRamp);
+          schedule(
+              0,
+              () -> {
+                // Opening the replicas and catching up have paused the loops, and both have ended.
+                health.discardPauses();
+                startRamp();
+              });
         } else {
           retry.run();
         }

@@ -36,6 +36,11 @@ final class DelayMeter {
         hysteresis.trigger(reason, nowNanos);
       }
     }
+
+    void reset() {
+      totalNanos = 0;
+      hysteresis.reset();
+    }
   }
 
   private final HealthTimeouts timeouts;
@@ -92,6 +97,12 @@ final class DelayMeter {
       long nowNanos) {
     slow.add(leaderDelayNanos, (long) (elapsedNanos * SLOW_TIME_SHARE), isLoad, nowNanos);
     degraded.add(clientDelayNanos, (long) (elapsedNanos * DEGRADED_TIME_SHARE), isLoad, nowNanos);
+  }
+
+  /** Discards the accumulated delay and the judgement. */
+  void reset() {
+    slow.reset();
+    degraded.reset();
   }
 
   /** Returns whether {@code delayNanos} would be an outlier beside peers without any delay. */

@@ -64,6 +64,11 @@ final class LocalMonitor {
         nowNanos);
   }
 
+  void discardPauses() {
+    previousLatenessNanos = 0;
+    process.reset();
+  }
+
   /** {@code latenessNanos} is the time for which the loop could not receive completed writes. */
   void sampleDisk(
       DiskSample sample, long latenessNanos, int peerLevel, long elapsedNanos, long nowNanos) {

@@ -304,6 +304,14 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
     declareFlag(PeerFlags.SERVING_CLIENTS, isServing);
   }
 
+  /**
+   * Ends a {@link Reason#SLOW_PROCESS} judgement whose cause has ended. New pauses start another.
+   */
+  public void discardPauses() {
+    local.discardPauses();
+    updateStatuses();
+  }
+
   public void setDraining(boolean isDraining) {
     declareFlag(PeerFlags.DRAINING, isDraining);
   }
