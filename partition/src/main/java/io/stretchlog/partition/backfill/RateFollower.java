@@ -94,6 +94,12 @@ final class RateFollower {
     boostNanos = nowNanos;
   }
 
+  /** Restarts the timeouts of a search that has not ended. */
+  void extendSearch(long nowNanos) {
+    startNanos = nowNanos;
+    searchStartNanos = nowNanos;
+  }
+
   /** Records that live writes are delayed. Call it before {@link #restart}. */
   void recordPause(long nowNanos) {
     if (lastSearchRound != null) {

@@ -187,6 +187,8 @@ final class TransferClient implements Transfers {
             Math.min(waitNanos, MAX_TIMER_NANOS),
             () -> {
               flow.hasTimer = false;
+              flow.window.recordTimerLateness(
+                  loop.nanoTime(), loop.nanoTime() - nowNanos - waitNanos);
               requestSlices(flow);
             });
         return;

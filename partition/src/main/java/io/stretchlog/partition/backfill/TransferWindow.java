@@ -63,6 +63,7 @@ final class TransferWindow {
 
   private static final double MIN_FACTOR = 0.7;
   private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_TIMER_LATENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long IDLE_RESTART_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   // A machine's own delays change with its load, so the base RTT follows the last probe. If
@@ -203,6 +204,16 @@ final class TransferWindow {
   void yieldToWrites(long nowNanos) {
     follower.recordPause(nowNanos);
     restartGrowth(nowNanos);
+  }
+
+  /**
+   * Records by how much a spacing timer was late. The slow loops of a restarted broker would use up
+   * the time for a search, without which a window hardly grows under noise.
+   */
+  void recordTimerLateness(long nowNanos, long latenessNanos) {
+    if (latenessNanos > MAX_TIMER_LATENESS_NANOS) {
+      follower.extendSearch(nowNanos);
+    }
   }
 
   /** Returns to the initial window and to the fastest growth. */

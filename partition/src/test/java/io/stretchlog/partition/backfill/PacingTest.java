@@ -82,6 +82,21 @@ class PacingTest {
   }
 
   @Test
+  void aSlowStartOfTheReceiverDoesNotLeaveBackfillSlowUnderNoise() {
+    var simulation =
+        new SharedLinkSimulation(1, 1, LINK_BYTES_PER_SECOND * 2, 30, BackfillConfig.DEFAULT);
+    simulation.addLongTailedDelay(30, 20);
+    simulation.measureFor(3_000);
+    simulation.startBackfill(0);
+    simulation.pauseReceiversRandomly(100, 8_000);
+    simulation.measureFor(8_000);
+    simulation.pauseReceiversRandomly(5, 60_000);
+    simulation.measureFor(5_000);
+
+    assertThat(simulation.measureFor(5_000).bytesPerSecond()).isGreaterThan(10e6);
+  }
+
+  @Test
   void underNoiseBackfillFollowsChangesOfTheCapacity() {
     var simulation =
         new SharedLinkSimulation(1, 3, LINK_BYTES_PER_SECOND / 2, 40, BackfillConfig.DEFAULT);

@@ -95,6 +95,31 @@ final class SharedLinkSimulation {
         () -> varyRoundTrip(baseMillis, maxMillis, maxDurationMillis));
   }
 
+  /**
+   * From now on, the round trip has a log-normal extra delay, whose p99 is 3.4 times its median.
+   */
+  void addLongTailedDelay(double baseMillis, double medianMillis) {
+    double delayMillis = medianMillis * Math.exp(0.52 * scheduler.getRandom().nextGaussian());
+    network.setRoundTripMillis("a", "b", baseMillis + delayMillis);
+    scheduler.scheduleMillis(
+        scheduler.getRandom().nextLong(1, 100), () -> addLongTailedDelay(baseMillis, medianMillis));
+  }
+
+  /**
+   * For {@code durationMillis}, the receivers' event loops run for 1 ms after each random pause.
+   */
+  void pauseReceiversRandomly(long meanPauseMillis, long durationMillis) {
+    long pauseMillis = (long) (meanPauseMillis * scheduler.getRandom().nextExponential());
+    if (pauseMillis < durationMillis) {
+      receivers.forEach(receiver -> receiver.getLoop().pauseThread());
+      scheduler.scheduleMillis(
+          pauseMillis, () -> receivers.forEach(receiver -> receiver.getLoop().resume()));
+      scheduler.scheduleMillis(
+          pauseMillis + 1,
+          () -> pauseReceiversRandomly(meanPauseMillis, durationMillis - pauseMillis - 1));
+    }
+  }
+
   /** Tells the first receiver that its source has failed, but keeps that source running. */
   void reportSourceLoss() {
     clients.getFirst().onSourceLost(0);
