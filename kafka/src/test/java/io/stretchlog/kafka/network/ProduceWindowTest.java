@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class ProduceWindowTest {
   private final SimulatedScheduler scheduler = new SimulatedScheduler(1);
   private final EventLoop loop = scheduler.createLoop();
+  private LinkLoad linkLoad = LinkLoad.NONE;
   private ProduceWindow window = createWindow(1_000, 0);
   private final List<ProduceWindow.Admission> admissions = new ArrayList<>();
   private final List<Integer> admittedSizes = new ArrayList<>();
@@ -46,8 +47,7 @@ class ProduceWindowTest {
         new CongestionMonitor(
             loop,
             0,
-            new CongestionMonitor.Signals(
-                () -> 0, () -> 0, () -> 0, _ -> false, () -> LinkLoad.NONE));
+            new CongestionMonitor.Signals(() -> 0, () -> 0, () -> 0, _ -> false, () -> linkLoad));
     return new ProduceWindow(loop, new WindowSizer(loop, congestion, baseBytes, minBytesPerSecond));
   }
 
@@ -100,6 +100,27 @@ class ProduceWindowTest {
     scheduler.runForMillis(300);
 
     assertThat(hasTurn).isTrue();
+  }
+
+  @Test
+  void clientLoopsAdmitRequestsThemselvesWithinTheRateOfAnOverload() {
+    linkLoad = new LinkLoad(false, true, 0);
+    window = createWindow(1_000_000, 0);
+    new Sender(1_000).sendRequest();
+    window.releaseBytes(admissions.getLast());
+    scheduler.runForMillis(100);
+    assertThat(window.getOpenBytes()).isEqualTo(1_000_000);
+
+    // The rate is 2.9 MB/s at this delay, and its burst is 57 KB.
+    linkLoad = new LinkLoad(true, true, 300_000_000);
+    window = createWindow(600_000, 0);
+    new Sender(1_000).sendRequest();
+    window.releaseBytes(admissions.getLast());
+    scheduler.runForMillis(100);
+    assertThat(window.getOpenBytes()).isBetween(50_000L, 60_000L);
+    window.chargeBytes(100_000);
+    scheduler.runForMillis(10);
+    assertThat(window.getOpenBytes()).isNegative();
   }
 
   /** Uses the default limits, and requests that are never answered. */
