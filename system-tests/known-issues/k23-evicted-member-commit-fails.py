@@ -33,6 +33,10 @@ def find_violation(cluster: Cluster) -> str | None:
         return all(len(consumer.assignment()) == 1 for consumer in consumers)
 
     wait_until(is_balanced, 60, "each member has one partition")
+    # A group without committed offsets is not evicted.
+    for consumer in consumers:
+        start = TopicPartition("events", consumer.assignment()[0].partition, 0)
+        consumer.commit(offsets=[start], asynchronous=False)
     position = TopicPartition("events", consumers[1].assignment()[0].partition, 0)
     if not IS_CONTROL:
         cluster.run_command("local", "isolate", "c")
