@@ -3,9 +3,6 @@ package io.stretchlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.coordinator.TestMember.Protocol;
-import io.stretchlog.transport.PeerInterest;
-import io.stretchlog.transport.Service;
-import io.stretchlog.transport.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +17,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** How soon, and when not, the members of an impaired region are replaced; in simulated time. */
 class TakeoverTest {
@@ -69,37 +65,6 @@ class TakeoverTest {
     cluster.scheduler.runForMillis(10_000);
 
     assertThat(TestMember.describeMembers(members)).isEqualTo(before);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {15_000, 15_130, 15_270, 15_410})
-  void slowSessionDoesNotDelayTheTakeover(int delayMillis) {
-    connectSlowSession();
-    List<TestMember> members = startMembers(Protocol.CLASSIC, delayMillis);
-
-    cluster.network.isolateRegion("c");
-    cluster.awaitBalance(members.subList(0, 2), 2_200);
-  }
-
-  /** After a cut of 1 s, or while the coordinator hears region c only through broker 5. */
-  @ParameterizedTest
-  @CsvSource({"true, 15000", "true, 15270", "false, 15000", "false, 15270"})
-  void slowSessionKeepsTheMembersOfAServingRegion(boolean isCut, int delayMillis) {
-    connectSlowSession();
-    List<TestMember> members = cluster.startMembers(Protocol.CLASSIC, GROUP_ID, 0, 5);
-    cluster.scheduler.runForMillis(delayMillis);
-
-    if (isCut) {
-      cluster.network.isolateRegion("c");
-      cluster.scheduler.runForMillis(1_000);
-      cluster.network.heal();
-    } else {
-      members.getLast().stop();
-      cluster.kill(2);
-    }
-    cluster.scheduler.runForMillis(10_000);
-
-    assertThat(cluster.getStats(0).evictedMemberCount()).isZero();
   }
 
   @ParameterizedTest
@@ -185,12 +150,6 @@ class TakeoverTest {
 
     members.set(1, TestMember.start(cluster, Protocol.CLASSIC, 5, GROUP_ID));
     cluster.awaitBalance(members, TAKEOVER_LIMIT_MILLIS);
-  }
-
-  private void connectSlowSession() {
-    SimulatedNode node = cluster.getBroker(0).node();
-    node.getLoop()
-        .execute(() -> node.getTransport().setInterest(Service.METADATA, 6, PeerInterest.SLOW));
   }
 
   private void connectSubstituteGateway() {

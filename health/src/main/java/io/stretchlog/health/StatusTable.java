@@ -66,15 +66,11 @@ final class StatusTable {
     RegionStatus status = RegionStatus.UNREACHABLE;
     int drainedCount = 0;
     boolean isHeard = false;
-    long maxSilenceNanos = getMaxSilenceNanos(region, nowNanos);
     for (PeerMonitor peer : peers.getAll()) {
       if (!peer.region.equals(region)) {
         continue;
       }
-      boolean isServing =
-          peer.isConnected()
-              && nowNanos - peer.getLastHeardNanos() < maxSilenceNanos
-              && peer.hasFlag(PeerFlags.SERVING_CLIENTS);
+      boolean isServing = peer.isHeard(nowNanos) && peer.hasFlag(PeerFlags.SERVING_CLIENTS);
       if (isServing && !delaysConsumers(peer, nowNanos) && !peer.isUnproven(nowNanos)) {
         return RegionStatus.HEALTHY;
       }
@@ -86,22 +82,6 @@ final class StatusTable {
     return status == RegionStatus.UNREACHABLE && isHeard && drainedCount > 1
         ? RegionStatus.HEALTHY
         : status;
-  }
-
-  /**
-   * Returns the silence after which a broker no longer shows that {@code region} serves. Once a
-   * session with that region has ended, one with slow heartbeats must not hide the region's
-   * failure.
-   */
-  private long getMaxSilenceNanos(String region, long nowNanos) {
-    for (PeerMonitor peer : peers.getAll()) {
-      if (peer.region.equals(region)
-          && !peer.isConnected()
-          && nowNanos - peer.getLastHeardNanos() < 2 * timeouts.silenceNanos()) {
-        return timeouts.unresponsiveNanos();
-      }
-    }
-    return timeouts.silenceNanos();
   }
 
   /** A busy broker that still answers promptly serves group members sooner than a rebalance. */
