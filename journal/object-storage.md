@@ -81,7 +81,7 @@ A copy at the same addresses has the same instance id, and its metadata can desc
 | **A controller that leads from a copied directory, before it has met another leader, records that in the metadata** | Survives restarts and wipes. It needs evidence of the copy. It is wrong, but safe, if one moved controller is elected first after a full stop. |
 | **A running owner marks a record that another history has advanced as contested.** Nobody deletes in the first minute of a process, claim or branch. | Needs no evidence. Both clusters stop uploading until a claim. Taking the record back instead could select metadata that a recovery has made incomplete. |
 
-A copy without evidence whose original is stopped has the inputs of a restart, which must keep its buckets. That limit is in the manual.
+A copy without evidence whose original is stopped has the inputs of a restart, which must keep its buckets. So every start of the whole cluster [holds the deletion of earlier objects](bugs/undetected-copy-deletes-objects.md).
 
 ### Counting a region as a copy
 

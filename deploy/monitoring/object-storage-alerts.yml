@@ -11,6 +11,15 @@ groups:
           summary: 'Brokers of region {{ $labels.region }} cannot use its bucket, so their disks will fill'
           description: 'stretchlog status names the state and the brokers, and their logs the cause.'
 
+      - alert: StretchlogDeletionsHeld
+        expr: max by (region) (stretchlog_remote_deletions_held) > 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: 'The bucket of region {{ $labels.region }} keeps all objects from before the start of the whole cluster'
+          description: 'If no other copy of the cluster is needed, run stretchlog remote-storage release-deletions.'
+
       - alert: StretchlogObjectsLost
         expr: sum by (region) (increase(stretchlog_remote_lost_objects_total[1h])) > 0
         labels:

@@ -21,6 +21,23 @@ tests:
               summary: 'Brokers of region a cannot use its bucket, so their disks will fill'
               description: 'stretchlog status names the state and the brokers, and their logs the cause.'
 
+  - name: StretchlogDeletionsHeld
+    interval: 10s
+    input_series:
+      - series: stretchlog_remote_deletions_held{region="a",node_id="1"}
+        values: 0x29 1x60
+      - series: stretchlog_remote_deletions_held{region="b",node_id="2"}
+        values: 0x90
+    alert_rule_test:
+      - { alertname: StretchlogDeletionsHeld, eval_time: 410s, exp_alerts: [] }
+      - alertname: StretchlogDeletionsHeld
+        eval_time: 500s
+        exp_alerts:
+          - exp_labels: { severity: "warning", region: "a" }
+            exp_annotations:
+              summary: 'The bucket of region a keeps all objects from before the start of the whole cluster'
+              description: 'If no other copy of the cluster is needed, run stretchlog remote-storage release-deletions.'
+
   - name: StretchlogObjectsLost
     interval: 10s
     input_series:

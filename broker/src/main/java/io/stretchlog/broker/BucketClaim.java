@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class BucketClaim {
   private static final byte[] PROBE_CONTENT = "0123456789".getBytes(UTF_8);
 
+  /** Brokers advance the owner record concurrently. */
+  private static final int MAX_ATTEMPT_COUNT = 10;
+
   private final ObjectStore store;
   private final RandomGenerator random = new SecureRandom();
 
@@ -40,6 +43,16 @@ public final class BucketClaim {
     try (RegionBucket bucket = openBucket(config, region)) {
       return new BucketClaim(bucket.getStore())
           .writeOwner(config.getIdentity().getInstanceId(), replacesOwner);
+    }
+  }
+
+  /**
+   * Lets the current owner delete objects from before its start. Returns false, and changes
+   * nothing, unless the bucket holds this cluster's deletions.
+   */
+  public static boolean releaseDeletions(ClusterConfig config, String region) throws IOException {
+    try (RegionBucket bucket = openBucket(config, region)) {
+      return new BucketClaim(bucket.getStore()).removeHold(config.getIdentity().getInstanceId());
     }
   }
 
@@ -83,6 +96,24 @@ public final class BucketClaim {
         store.replaceObject(BucketOwner.KEY, content, null, done);
       }
     });
+    return true;
+  }
+
+  private boolean removeHold(String instanceId) throws IOException {
+    StoreResult<String> result;
+    int attemptCount = 0;
+    do {
+      VersionedObject record = awaitValue(done -> store.readObject(BucketOwner.KEY, done));
+      BucketOwner owner = BucketOwner.parse(record.content());
+      if (owner == null || !owner.holdsDeletions() || !owner.instanceId().equals(instanceId)) {
+        return false;
+      }
+      byte[] content = owner.releaseDeletions(random.nextLong()).encode();
+      result =
+          awaitResult(
+              done -> store.replaceObject(BucketOwner.KEY, content, record.version(), done));
+    } while (result.status() == StoreResult.Status.CONFLICT && ++attemptCount < MAX_ATTEMPT_COUNT);
+    getValue(result);
     return true;
   }
 

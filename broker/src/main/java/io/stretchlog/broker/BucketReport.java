@@ -14,6 +14,7 @@ final class BucketReport {
     if (stats.state() != BucketState.NOT_CONFIGURED) {
       counters.put(BucketState.COUNTER_NAME, (long) stats.state().ordinal());
       counters.put(BucketState.UNVERIFIED_COUNTER_NAME, stats.unverifiedReplicaCount());
+      counters.put(BucketState.HOLD_COUNTER_NAME, stats.holdsDeletions() ? 1L : 0L);
       counters.put("remoteStoredBytes", stats.storedBytes());
       counters.put("remotePendingBytes", stats.pendingBytes());
       counters.put("remoteLostObjectCount", stats.lostObjectCount());
@@ -32,6 +33,10 @@ final class BucketReport {
           "state",
           state.formatName());
     }
+    writer.addGauge(
+        "remote_deletions_held",
+        "1 while objects from before a start of the whole cluster are kept.",
+        stats.holdsDeletions() ? 1 : 0);
     writer.addGauge("remote_objects", "Objects that replicas rely on.", stats.objectCount());
     writer.addGauge("remote_stored_bytes", "Their size.", stats.storedBytes());
     writer.addGauge(

@@ -35,6 +35,20 @@ final class BucketTable {
                 streamCounter(region.getValue(), "remoteStoredBytes").sum() / 1_000_000,
                 streamCounter(region.getValue(), "remotePendingBytes").sum() / 1_000_000,
                 streamCounter(region.getValue(), "remoteLostObjectCount").sum()));
+    List<String> heldRegions =
+        brokersByRegion.entrySet().stream()
+            .filter(
+                region -> streamCounter(region.getValue(), BucketState.HOLD_COUNTER_NAME).sum() > 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!heldRegions.isEmpty()) {
+      output.printLine(
+          "Deletions are held in regions "
+              + heldRegions
+              + ": objects from before the start of the whole cluster are kept, because it may be a"
+              + " copy. If no other copy is needed, run 'stretchlog remote-storage"
+              + " release-deletions' for each.");
+    }
   }
 
   private static String describeWorstState(List<ClusterStatus.NodeStatus> brokers) {

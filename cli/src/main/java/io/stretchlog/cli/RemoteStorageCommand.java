@@ -37,4 +37,26 @@ final class RemoteStorageCommand {
     }
     output.printMessage("This cluster now owns the bucket of region " + region + ".");
   }
+
+  @Command(
+      name = "release-deletions",
+      description = {
+        "Let the running cluster delete objects from before its start.",
+        "Never run it for a copy: its original needs those objects."
+      })
+  void releaseDeletions(
+      @Mixin ConfigOption configOption,
+      @Option(names = "--region", paramLabel = "R", required = true, description = "The region.")
+          String region,
+      @Mixin Output output)
+      throws IOException {
+    if (!BucketClaim.releaseDeletions(configOption.read(), region)) {
+      throw new CommandException(
+          "the bucket of region "
+              + region
+              + " holds no deletions of this cluster. 'stretchlog status' shows a hold within about"
+              + " 10 s of the brokers' start");
+    }
+    output.printMessage("The bucket of region " + region + " no longer holds deletions.");
+  }
 }

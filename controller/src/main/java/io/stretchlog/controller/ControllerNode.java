@@ -435,7 +435,7 @@ public final class ControllerNode {
               options,
               release,
               new MetadataWriter(
-                  loop, groups, state, term, isStartedFromCopy && !agent.isRegistered()),
+                  loop, groups, state, reports, term, isStartedFromCopy && !agent.isRegistered()),
               reports,
               state.getAuditTrail(),
               new Prober(loop, agent.getAgentRpc()),

@@ -22,6 +22,9 @@ public enum BucketState {
   /** The counter of a broker's replicas that rely on objects which the bucket may lack. */
   public static final String UNVERIFIED_COUNTER_NAME = "remoteUnverifiedReplicaCount";
 
+  /** The counter that is 1 while objects from before a start of the whole cluster are kept. */
+  public static final String HOLD_COUNTER_NAME = "remoteDeletionsHeld";
+
   public String formatName() {
     return name().toLowerCase(Locale.ROOT);
   }

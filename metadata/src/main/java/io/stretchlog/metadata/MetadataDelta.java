@@ -107,6 +107,12 @@ public record MetadataDelta(
       putSetting(MetadataHistory.RESTORE_VERSION_KEY, Long.toString(version));
     }
 
+    /** See {@link MetadataHistory#isColdStartedSince}. It needs feature level 3. */
+    public void recordColdStart(long branchId) {
+      putSetting(
+          MetadataHistory.COLD_START_KEY, MetadataHistory.formatColdStart(version, branchId));
+    }
+
     /** Records that this delta recovers {@code source}. Call {@link #advanceCounters} first. */
     public void recordRecovery(MetadataImage source) {
       history = source.getHistory();

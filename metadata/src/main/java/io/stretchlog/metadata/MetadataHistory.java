@@ -17,12 +17,13 @@ public final class MetadataHistory {
   /** A recovery of the controllers continues at a multiple of this version, or above it. */
   public static final long VERSIONS_PER_EPOCH = 1_000_000_000_000L;
 
-  static final MetadataHistory EMPTY = new MetadataHistory(List.of(), 0, 0, List.of());
+  static final MetadataHistory EMPTY = new MetadataHistory(List.of(), 0, 0, Branch.NONE, List.of());
 
   // Settings, because every release preserves those that it does not know.
   static final String BRANCHES_KEY = "cluster/history";
   static final String RECOVERY_VERSION_KEY = "cluster/recovery_version";
   static final String RESTORE_VERSION_KEY = "cluster/restore_version";
+  static final String COLD_START_KEY = "cluster/cold_start";
 
   static final String RECOVERY_SOURCE_KEY = "cluster/recovery_source";
   private static final int MAX_BRANCH_COUNT = 128;
@@ -62,6 +63,9 @@ public final class MetadataHistory {
   private final long recoveryVersion;
   private final long restoreVersion;
 
+  /** The latest branch that has started while no process of its base was known to run. */
+  private final Branch coldStart;
+
   /** See {@link #findRecoverySource}. In ascending order, and at most one per epoch. */
   private final List<Wire.MetadataPosition> recoverySources;
 
@@ -69,22 +73,26 @@ public final class MetadataHistory {
       List<Branch> branches,
       long recoveryVersion,
       long restoreVersion,
+      Branch coldStart,
       List<Wire.MetadataPosition> recoverySources) {
     this.recoverySources = recoverySources;
     this.branches = branches;
     this.recoveryVersion = recoveryVersion;
     this.restoreVersion = restoreVersion;
+    this.coldStart = coldStart;
   }
 
   static MetadataHistory parse(
       @Nullable String branches,
       @Nullable String recoveryVersion,
       @Nullable String restoreVersion,
+      @Nullable String coldStart,
       @Nullable String recoverySources) {
     return new MetadataHistory(
         branches == null ? List.of() : Stream.of(branches.split(",")).map(Branch::parse).toList(),
         recoveryVersion == null ? 0 : Long.parseLong(recoveryVersion),
         restoreVersion == null ? 0 : Long.parseLong(restoreVersion),
+        coldStart == null ? Branch.NONE : Branch.parse(coldStart),
         recoverySources == null
             ? List.of()
             : Stream.of(recoverySources.split(",")).map(MetadataHistory::parsePosition).toList());
@@ -95,6 +103,23 @@ public final class MetadataHistory {
    */
   public boolean isRestoredSince(Wire.MetadataPosition position) {
     return position.getVersion() > 0 && position.getVersion() < restoreVersion;
+  }
+
+  /**
+   * Returns whether the whole cluster has started since {@code position}. Every copy of a cluster
+   * begins with such a start, and an exact copy cannot tell it from a restart.
+   */
+  public boolean isColdStartedSince(Wire.MetadataPosition position) {
+    return position.getVersion() > 0 && position.getVersion() < coldStart.startVersion();
+  }
+
+  /** Returns the random id of the latest start of the whole cluster, or 0. */
+  public long getColdStartId() {
+    return coldStart.id();
+  }
+
+  static String formatColdStart(long startVersion, long branchId) {
+    return new Branch(startVersion, branchId).format();
   }
 
   /** Returns the id of the first branch; 0 until a leader of release 0.2.1 has made a change. */

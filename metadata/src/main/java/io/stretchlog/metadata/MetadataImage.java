@@ -71,6 +71,7 @@ public final class MetadataImage {
                 settings.get(MetadataHistory.BRANCHES_KEY),
                 settings.get(MetadataHistory.RECOVERY_VERSION_KEY),
                 settings.get(MetadataHistory.RESTORE_VERSION_KEY),
+                settings.get(MetadataHistory.COLD_START_KEY),
                 settings.get(MetadataHistory.RECOVERY_SOURCE_KEY));
     permits = base.permits.minusAll(delta.removedPermitIds());
     delta.nodes().forEach(node -> nodes = nodes.plus(node.nodeId(), node));

@@ -8,7 +8,6 @@ import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.partition.TestBatches.DecodedRecord;
 import io.stretchlog.partition.remote.BucketOwner;
 import io.stretchlog.simulator.SimulatedObjectStore.Fault;
-import io.stretchlog.storage.SimulatedDisk;
 import io.stretchlog.storage.api.OffsetRange;
 import java.util.List;
 import java.util.Map;
@@ -17,10 +16,6 @@ import org.junit.jupiter.api.Test;
 
 /** A bucket outlives a fork of the history; see model/objects.pml. */
 class ObjectFencingTest extends TieredFixture {
-  private static final List<Integer> NODE_IDS = List.of(1001, 1002, 1003, 1, 2, 3);
-
-  private final Map<Integer, SimulatedDisk> backup = new TreeMap<>();
-
   @Test
   void objectsOfAnAbandonedHistoryAreNotAdoptedAtReusedOffsets() {
     startWithEvictedHistory();
@@ -188,11 +183,19 @@ class ObjectFencingTest extends TieredFixture {
     startWithEvictedHistory();
     takeBackup();
     List<String> keys = getBucket(1).listDataKeys();
+    // A claim before the start prevents a hold, so only the contest protects the objects.
+    getBucket(1).claimBucket("");
     restoreBackup();
     deleteTopic();
     cluster.scheduler.runForMillis(40_000);
     BucketOwner owner = readOwner();
-    writeOwner(new BucketOwner(owner.claimId(), "", owner.position(), /* isContested= */ true));
+    writeOwner(
+        new BucketOwner(
+            owner.claimId(),
+            "",
+            owner.position(),
+            /* isContested= */ true,
+            /* holdsDeletions= */ false));
     cluster.scheduler.runForMillis(180_000);
 
     assertThat(getStats(1).state()).isEqualTo(BucketState.NOT_OWNED);
@@ -293,7 +296,13 @@ class ObjectFencingTest extends TieredFixture {
   }
 
   private void writePosition(Wire.MetadataPosition position) {
-    writeOwner(new BucketOwner(readOwner().claimId(), "", position, /* isContested= */ false));
+    writeOwner(
+        new BucketOwner(
+            readOwner().claimId(),
+            "",
+            position,
+            /* isContested= */ false,
+            /* holdsDeletions= */ false));
   }
 
   private long createLaterTopic() {
@@ -308,17 +317,5 @@ class ObjectFencingTest extends TieredFixture {
     cluster.start(1);
     cluster.scheduler.runForMillis(15_000);
     admin.recoverFromSingleCopy(1, true);
-  }
-
-  /** Leaves the cluster stopped. */
-  private void takeBackup() {
-    NODE_IDS.forEach(cluster::kill);
-    NODE_IDS.forEach(nodeId -> backup.put(nodeId, cluster.getDisk(nodeId).copy()));
-  }
-
-  private void restoreBackup() {
-    backup.forEach((nodeId, disk) -> cluster.getDisk(nodeId).restore(disk));
-    NODE_IDS.forEach(cluster::start);
-    cluster.awaitInSync();
   }
 }

@@ -60,6 +60,12 @@ final class SimulatedObjectStore implements ObjectStore {
         BucketOwner.createClaim(scheduler.getRandom().nextLong(), instanceId).encode());
   }
 
+  /** As {@code stretchlog remote-storage release-deletions}. */
+  void releaseDeletions() {
+    BucketOwner owner = BucketOwner.parse(objects.get(BucketOwner.KEY));
+    objects.put(BucketOwner.KEY, owner.releaseDeletions(scheduler.getRandom().nextLong()).encode());
+  }
+
   /** Returns the keys of the objects with records. */
   List<String> listDataKeys() {
     return objects.keySet().stream().filter(key -> key.endsWith(".v1")).toList();

@@ -15,6 +15,7 @@ import io.stretchlog.partition.TestBatches;
 import io.stretchlog.partition.TestBatches.DecodedRecord;
 import io.stretchlog.partition.remote.RemoteStats;
 import io.stretchlog.partition.remote.RemoteStorage;
+import io.stretchlog.storage.SimulatedDisk;
 import io.stretchlog.storage.remote.RemoteObject;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class TieredFixture {
   static final String TOPIC = "history";
   static final List<Integer> BROKER_IDS = List.of(1, 2, 3);
+  static final List<Integer> NODE_IDS = List.of(1001, 1002, 1003, 1, 2, 3);
   static final long TIMEOUT_MILLIS = 180_000;
 
   final SimulatedCluster cluster;
@@ -53,6 +55,8 @@ abstract class TieredFixture {
 
   /** Every acknowledged record, by offset. */
   final TreeMap<Long, DecodedRecord> records = new TreeMap<>();
+
+  private final Map<Integer, SimulatedDisk> backup = new TreeMap<>();
 
   TieredFixture() {
     this(1);
@@ -276,6 +280,18 @@ abstract class TieredFixture {
     cluster.kill(brokerId);
     cluster.wipeDisk(brokerId);
     cluster.start(brokerId);
+  }
+
+  /** Leaves the cluster stopped. */
+  void takeBackup() {
+    NODE_IDS.forEach(cluster::kill);
+    NODE_IDS.forEach(nodeId -> backup.put(nodeId, cluster.getDisk(nodeId).copy()));
+  }
+
+  void restoreBackup() {
+    backup.forEach((nodeId, disk) -> cluster.getDisk(nodeId).restore(disk));
+    NODE_IDS.forEach(cluster::start);
+    cluster.awaitInSync();
   }
 
   PartitionHost getHost(int brokerId) {

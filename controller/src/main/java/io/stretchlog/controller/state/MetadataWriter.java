@@ -40,6 +40,7 @@ public final class MetadataWriter {
   private final EventLoop loop;
   private final Groups groups;
   private final MetadataStateMachine state;
+  private final NodeReports reports;
   private final long term;
   private final long branchId;
   private final boolean isRestored;
@@ -51,11 +52,17 @@ public final class MetadataWriter {
 
   /** {@code isRestored} says that the leader's directory is a copy that has met no other leader. */
   public MetadataWriter(
-      EventLoop loop, Groups groups, MetadataStateMachine state, long term, boolean isRestored) {
+      EventLoop loop,
+      Groups groups,
+      MetadataStateMachine state,
+      NodeReports reports,
+      long term,
+      boolean isRestored) {
     this.isRestored = isRestored;
     this.loop = loop;
     this.groups = groups;
     this.state = state;
+    this.reports = reports;
     this.term = term;
     branchId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
     pendingImage = state.getImage();
@@ -142,6 +149,10 @@ public final class MetadataWriter {
         builder.startBranch(branchId);
         if (isRestored) {
           builder.recordRestore();
+        }
+        if (image.getFeatureLevel() >= FeatureLevel.LEVEL_3
+            && !reports.hasRegisteredProcess(image)) {
+          builder.recordColdStart(branchId);
         }
       }
       proposeDelta(actor, image, LeaseVersion.buildDelta(image, builder), callback);

@@ -5,6 +5,7 @@ import io.stretchlog.agent.NodeAgent;
 import io.stretchlog.health.HealthView;
 import io.stretchlog.health.NodeStatus;
 import io.stretchlog.metadata.BucketState;
+import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.ReplicaSyncState;
 import io.stretchlog.metadata.wire.Wire;
@@ -130,6 +131,15 @@ public final class NodeReports {
   /** Returns whether the node is this controller or has a session with it. */
   public boolean isReachable(int nodeId) {
     return findProcess(nodeId) != null;
+  }
+
+  /** Returns whether {@code image} has this process or a connected one. No backup has either. */
+  boolean hasRegisteredProcess(MetadataImage image) {
+    return image.getNodes().stream()
+        .anyMatch(node -> {
+          NodeInfo process = findProcess(node.nodeId());
+          return process != null && process.incarnation() == node.incarnation();
+        });
   }
 
   public NodeStatus getStatus(int nodeId) {

@@ -158,6 +158,19 @@ final class Bucket {
     return isOwned() && ownership.isEstablished();
   }
 
+  boolean holdsDeletions() {
+    return isOwned() && ownership.holdsDeletions();
+  }
+
+  /** Returns whether only a new claim id permits the deletion of {@code key}. */
+  boolean isDeletionHeld(String key) {
+    return ownership.isDeletionHeld(key);
+  }
+
+  long createUploadId() {
+    return ownership.createUploadId();
+  }
+
   boolean isChecked() {
     return ownership.findState() != null;
   }

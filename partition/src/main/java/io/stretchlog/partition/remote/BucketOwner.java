@@ -11,12 +11,19 @@ import org.jspecify.annotations.Nullable;
  * The object that says which cluster may change a region's objects. It is text, in lines of {@code
  * key=value}, so that an operator can read it.
  *
- * @param claimId random for each claim. When it changes, replicas compare their objects again.
+ * @param claimId random for each claim and each release of deletions. When it changes, replicas
+ *     compare their objects again.
  * @param position of the newest metadata that the owner's brokers have seen; empty after a claim
  * @param isContested two histories of the cluster have used this claim, so neither owns the bucket
+ * @param holdsDeletions the whole cluster has started since the claim, so it may be a copy whose
+ *     original needs the earlier objects
  */
 public record BucketOwner(
-    long claimId, String instanceId, Wire.MetadataPosition position, boolean isContested) {
+    long claimId,
+    String instanceId,
+    Wire.MetadataPosition position,
+    boolean isContested,
+    boolean holdsDeletions) {
   public static final String KEY = "owner";
 
   private static final String FORMAT =
@@ -27,23 +34,39 @@ public record BucketOwner(
           + "branch_start_version=%s\n"
           + "version=%s\n"
           + "is_contested=%s\n";
-  private static final Pattern PATTERN = Pattern.compile(FORMAT.replace("%s", "(.*)"));
+
+  /** Only feature level 3 records a start of the whole cluster, so 0.3.0 never reads this line. */
+  private static final String HOLD_LINE = "holds_deletions=true\n";
+
+  private static final Pattern PATTERN =
+      Pattern.compile(FORMAT.replace("%s", "(.*)") + "(" + HOLD_LINE + ")?");
 
   public static BucketOwner createClaim(long claimId, String instanceId) {
     return new BucketOwner(
-        claimId, instanceId, Wire.MetadataPosition.getDefaultInstance(), /* isContested= */ false);
+        claimId,
+        instanceId,
+        Wire.MetadataPosition.getDefaultInstance(),
+        /* isContested= */ false,
+        /* holdsDeletions= */ false);
   }
 
-  BucketOwner withPosition(Wire.MetadataPosition newPosition) {
-    return new BucketOwner(claimId, instanceId, newPosition, isContested);
+  BucketOwner withPosition(Wire.MetadataPosition newPosition, boolean startsHold) {
+    return new BucketOwner(
+        claimId, instanceId, newPosition, isContested, holdsDeletions || startsHold);
+  }
+
+  /** Keeps the position, so that no other copy of the cluster can become the owner. */
+  public BucketOwner releaseDeletions(long newClaimId) {
+    return new BucketOwner(
+        newClaimId, instanceId, position, isContested, /* holdsDeletions= */ false);
   }
 
   BucketOwner toContested() {
-    return new BucketOwner(claimId, instanceId, position, /* isContested= */ true);
+    return new BucketOwner(claimId, instanceId, position, /* isContested= */ true, holdsDeletions);
   }
 
   public byte[] encode() {
-    return FORMAT
+    return (holdsDeletions ? FORMAT + HOLD_LINE : FORMAT)
         .formatted(
             claimId,
             instanceId,
@@ -71,7 +94,8 @@ public record BucketOwner(
               .setBranchStartVersion(Long.parseLong(fields.group(5)))
               .setVersion(Long.parseLong(fields.group(6)))
               .build(),
-          !fields.group(7).equals("false"));
+          !fields.group(7).equals("false"),
+          fields.group(8) != null);
     } catch (NumberFormatException _) {
       return null;
     }

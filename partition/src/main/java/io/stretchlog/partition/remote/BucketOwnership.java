@@ -5,6 +5,7 @@ import io.stretchlog.metadata.MetadataHistory.Relation;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.storage.remote.ObjectStore.VersionedObject;
+import io.stretchlog.storage.remote.RemoteObject;
 import io.stretchlog.storage.remote.StoreResult;
 import io.stretchlog.storage.remote.StoreResult.Status;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,11 @@ import org.slf4j.LoggerFactory;
  * <p>A copy of the cluster only reads if it has another instance id, lacks a change that the record
  * has, or has recognized its directories as copies. Any other copy advances the record. Its running
  * original then marks the record as contested, before the copy may delete.
+ *
+ * <p>A stopped original cannot do that. So from a start of the whole cluster until an operator
+ * releases the deletions, the owner deletes only the objects that it has uploaded since that start.
+ * The upper half of an object's upload id names the start. See
+ * journal/bugs/undetected-copy-deletes-objects.md.
  */
 final class BucketOwnership {
   private static final Logger LOG = LoggerFactory.getLogger(BucketOwnership.class);
@@ -37,6 +43,7 @@ final class BucketOwnership {
 
   private String cause = "";
   private long claimId;
+  private boolean holdsDeletions;
 
   /** An image whose position the record has had under {@link #claimId}. */
   private MetadataImage ownedImage = MetadataImage.EMPTY;
@@ -69,6 +76,35 @@ final class BucketOwnership {
         && services.loop().nanoTime() - ownedSinceNanos >= CONTEST_PERIOD_NANOS;
   }
 
+  boolean holdsDeletions() {
+    return holdsDeletions;
+  }
+
+  /** Returns whether an earlier run of the whole cluster may need the object with {@code key}. */
+  boolean isDeletionHeld(String key) {
+    if (!holdsDeletions) {
+      return false;
+    }
+    RemoteObject object =
+        RemoteObject.parseName(
+            key.substring(key.lastIndexOf('/') + 1).replace(ObjectLister.CORRUPT_SUFFIX, ""));
+    return object == null
+        || (int) (object.uploadId() >>> Integer.SIZE) != getStartTag(storage.metadata().get());
+  }
+
+  /**
+   * Names a start only once the record has it. Until then, the original of a copy is still the
+   * owner, and can evict the records of an object that the copy has uploaded.
+   */
+  long createUploadId() {
+    return ((long) getStartTag(ownedImage) << Integer.SIZE)
+        | (services.loop().getRandom().nextLong() >>> Integer.SIZE);
+  }
+
+  private static int getStartTag(MetadataImage image) {
+    return (int) image.getHistory().getColdStartId();
+  }
+
   void checkRecord(Runnable onComplete) {
     readRecord(/* mayWrite= */ true, onComplete);
   }
@@ -98,6 +134,7 @@ final class BucketOwnership {
             return;
           }
           setState(BucketState.HEALTHY, "");
+          setHoldsDeletions(owner.holdsDeletions());
           if (owner.position().getVersion() == image.getVersion()) {
             setOwnedImage(image);
           } else if (mayWrite && hasRegistration(image)) {
@@ -142,11 +179,18 @@ final class BucketOwnership {
 
   private void advanceRecord(
       BucketOwner owner, String version, MetadataImage image, Runnable onComplete) {
-    byte[] content = owner.withPosition(image.encodePosition()).encode();
+    // A process that was the owner before the controllers started proves that this is no copy.
+    BucketOwner advanced =
+        owner.withPosition(
+            image.encodePosition(),
+            image.getHistory().isColdStartedSince(owner.position())
+                && !hasRegistration(ownedImage));
+    byte[] content = advanced.encode();
     bucket.<String>callStore(
         (store, callback) -> store.replaceObject(BucketOwner.KEY, content, version, callback),
         result -> {
           if (result.isSuccess()) {
+            setHoldsDeletions(advanced.holdsDeletions());
             setOwnedImage(image);
             onComplete.run();
             return;
@@ -191,6 +235,17 @@ final class BucketOwnership {
       ownedSinceNanos = services.loop().nanoTime();
     }
     ownedImage = image;
+  }
+
+  private void setHoldsDeletions(boolean isHeld) {
+    if (isHeld && !holdsDeletions) {
+      LOG.warn(
+          "Object storage {} keeps all objects from before the last start of the whole cluster,"
+              + " which may be a copy. If no other copy of it is needed, run 'stretchlog"
+              + " remote-storage release-deletions'",
+          storage.store());
+    }
+    holdsDeletions = isHeld;
   }
 
   private static long getBranchId(MetadataImage image) {

@@ -14,7 +14,8 @@ import java.util.regex.Pattern;
 
 /**
  * Deletes the objects of topics that the metadata lacks. The brokers of a region divide the topic
- * ids among them. A pass follows each deletion of a topic, and an hourly one finds late uploads.
+ * ids among them. A pass follows each deletion of a topic and each claim, and an hourly one finds
+ * late uploads.
  */
 final class DeletedTopicCollector {
   private static final long TICK_MILLIS = 10_000;
@@ -30,6 +31,7 @@ final class DeletedTopicCollector {
   /** Every group id below the next one that has no partition belongs to a deleted topic. */
   private long collectedGroupCount = -1;
 
+  private long collectedClaimId;
   private long collectedNanos;
 
   DeletedTopicCollector(RemoteTier tier, int nodeId) {
@@ -45,9 +47,11 @@ final class DeletedTopicCollector {
   private void runTick() {
     MetadataImage image = getImage();
     long deletedGroupCount = image.getNextGroupId() - image.getPartitions().size();
+    long claimId = bucket.getClaimId();
     long nowNanos = bucket.getLoop().nanoTime();
     if (!bucket.isOwned()
         || (deletedGroupCount == collectedGroupCount
+            && claimId == collectedClaimId
             && nowNanos - collectedNanos < MAX_INTERVAL_NANOS)) {
       scheduleTick();
       return;
@@ -55,6 +59,7 @@ final class DeletedTopicCollector {
     Runnable onCollected =
         () -> {
           collectedGroupCount = deletedGroupCount;
+          collectedClaimId = claimId;
           collectedNanos = nowNanos;
         };
     bucket.<List<String>>sendRequest(
@@ -97,11 +102,18 @@ final class DeletedTopicCollector {
         result -> {
           if (!result.isSuccess()) {
             scheduleTick();
-          } else if (result.getValue().isEmpty()) {
+            return;
+          }
+          List<String> keys =
+              result.getValue().stream()
+                  .map(ListedObject::key)
+                  .filter(key -> !bucket.isDeletionHeld(key))
+                  .toList();
+          if (keys.isEmpty()) {
             collectTopics(prefixes, onCollected);
           } else {
             tier.deleteIfConfirmed(
-                result.getValue().stream().map(ListedObject::key).toList(),
+                keys,
                 () -> isCollectable(prefix),
                 // The next tick lists again, until the topic has no object.
                 _ -> collectTopics(prefixes, () -> {}));

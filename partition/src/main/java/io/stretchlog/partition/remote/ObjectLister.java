@@ -137,6 +137,8 @@ final class ObjectLister implements RemotePartition.PartitionJob {
     presentObjects.removeAll(corruptObjects);
     corruptObjects.forEach(this::writeMarker);
     updateCatalog(expectedObjects, presentObjects);
+    // Their release changes the claim id, which causes a listing.
+    expiredKeys.removeIf(bucket::isDeletionHeld);
     // The deletion can wait for a controller, which must not delay backfill and uploads.
     partition.runMaintenance();
     deleteExpiredObjects(expiredKeys, () -> callback.accept(false));

@@ -105,7 +105,7 @@ final class ObjectUploader implements RemotePartition.PartitionJob {
       callback.accept(false);
       return;
     }
-    long uploadId = bucket.getLoop().getRandom().nextLong();
+    long uploadId = bucket.createUploadId();
     bucket.runCodec(
         () -> builder.buildObject(epochId.get(), uploadId),
         encoded -> writeObject(encoded, callback));

@@ -101,7 +101,10 @@ public final class RemoteTier {
         .refreshMetadata()
         .accept(isCurrent ->
             bucket.checkOwner(() -> {
-              if (isCurrent && bucket.mayDeleteObjects() && condition.getAsBoolean()) {
+              if (isCurrent
+                  && bucket.mayDeleteObjects()
+                  && keys.stream().noneMatch(bucket::isDeletionHeld)
+                  && condition.getAsBoolean()) {
                 bucket.<Integer>sendRequest(
                     Bucket.Operation.DELETE,
                     (store, onResult) -> store.deleteObjects(keys, onResult),
@@ -115,6 +118,7 @@ public final class RemoteTier {
   public RemoteStats getStats() {
     return new RemoteStats(
         bucket.getState(),
+        bucket.holdsDeletions(),
         usage.objectCount(),
         usage.storedBytes(),
         usage.pendingBytes(),

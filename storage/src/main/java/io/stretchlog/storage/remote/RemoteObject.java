@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param logicalBytes the size of the batches in a raw segment
  * @param storedBytes the size of the object
  * @param epochId identifies the history of the partition that the batches belong to
- * @param uploadId random, so that a name never has two contents
+ * @param uploadId random in its lower half, so that a name never has two contents
  */
 public record RemoteObject(
     long fromOffset,
