@@ -46,7 +46,7 @@ A partition without an archive pays nothing but one small object per batch. With
 
 **KafkaJS.** [The hashes of displaced batches](bugs/kafkajs-retry-stored-twice.md) are now replicated, up to 4,096 per partition, and `apply` hashes only the batches of a producer that has one. The gateway used to drop a hash at its first refusal, so a lost response still caused the duplicate. It now drops it only when the same connection sends those records again. Below level 2 the hashes stay local to the gateway.
 
-**Java.** [A stored batch whose retry is invalid](bugs/invalid-timestamp-duplicates-idempotent-batch.md) is now acknowledged. The gateway proposes the bare header, which is ordered after its earlier attempts and finds an archived state like any batch. By reading, one race remains: a first attempt that another gateway still holds can be stored between the refusal and the client's new epoch.
+**Java.** [A stored batch whose retry is invalid](bugs/invalid-timestamp-duplicates-idempotent-batch.md) is now acknowledged. The gateway proposes the bare header, which is ordered after its earlier attempts and finds an archived state like any batch. A first attempt that another gateway still holds is [cancelled](bugs/held-batch-follows-its-refusal.md).
 
 ## Rules in 0.3.0
 

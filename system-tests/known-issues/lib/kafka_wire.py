@@ -78,6 +78,7 @@ def wrap_records(
     timestamps: list[int],
     producer_id: int = -1,
     sequence: int = -1,
+    epoch: int = 0,
 ) -> bytes:
     body = (
         pack_fields(
@@ -87,7 +88,7 @@ def wrap_records(
             timestamps[0],
             max(timestamps),
             producer_id,
-            min(producer_id, 0),
+            min(producer_id, epoch),
             sequence,
             record_count,
         )
@@ -103,6 +104,7 @@ def encode_batch(
     is_compressed: bool = False,
     producer_id: int = -1,
     sequence: int = -1,
+    epoch: int = 0,
 ) -> bytes:
     timestamps = timestamps or [int(time.time() * 1000)] * len(values)
     payload = b"".join(
@@ -116,6 +118,7 @@ def encode_batch(
         timestamps,
         producer_id,
         sequence,
+        epoch,
     )
 
 
@@ -167,9 +170,15 @@ class Connection:
         self.input = self.socket.makefile("rb")
 
     def send_request(self, api_key: int, version: int, body: bytes) -> Response:
+        self.write_request(api_key, version, body)
+        return self.read_response()
+
+    def write_request(self, api_key: int, version: int, body: bytes) -> None:
         self.socket.sendall(
             encode_bytes(pack_fields("hhi", api_key, version, 0) + encode_string("bar") + body)
         )
+
+    def read_response(self) -> Response:
         return Response(self.input.read(struct.unpack(">i", self.input.read(4))[0])[4:])
 
     def create_topic(
@@ -200,12 +209,19 @@ class Connection:
         )[2]
 
     def produce_batch(self, topic: str, batch: bytes, partition: int = 0) -> ProduceResult:
+        self.write_batch(topic, batch, partition)
+        return self.read_produce_result()
+
+    def write_batch(self, topic: str, batch: bytes, partition: int = 0) -> None:
         entry = encode_string(topic) + encode_array(
             [pack_fields("i", partition) + encode_bytes(batch)]
         )
-        response = self.send_request(
+        self.write_request(
             0, 7, encode_string(None) + pack_fields("hi", -1, 30000) + encode_array([entry])
         )
+
+    def read_produce_result(self) -> ProduceResult:
+        response = self.read_response()
         response.read_partition_count()
         return ProduceResult(*response.read_fields("4xhqqq"))
 

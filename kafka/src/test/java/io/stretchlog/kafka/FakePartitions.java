@@ -62,6 +62,7 @@ final class FakePartitions implements Partitions {
   final List<Runnable> heldLookups = new ArrayList<>();
   boolean holdsLookups;
   boolean checksSequences;
+  volatile int cancelledBatchCount;
   boolean holdsAppends;
   boolean refusesAppends;
   int remainingRefusalCount;
@@ -128,7 +129,9 @@ final class FakePartitions implements Partitions {
   }
 
   @Override
-  public void findDuplicate(long groupId, byte[] batch, AppendCallback callback) {
+  public void findDuplicate(
+      long groupId, byte[] batch, boolean cancelsBatch, AppendCallback callback) {
+    cancelledBatchCount += cancelsBatch ? 1 : 0;
     Log log = getLog(groupId);
     if (log.producers.tryAdmitBatch(BatchHeader.copyHeader(batch), log.endOffset, callback)) {
       callback.onComplete(PartitionError.OUT_OF_ORDER_SEQUENCE, UNKNOWN);

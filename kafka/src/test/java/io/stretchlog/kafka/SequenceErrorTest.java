@@ -273,6 +273,7 @@ class SequenceErrorTest {
 
     assertThat(produceInvalidBatch(0)).isEqualTo(Errors.NONE);
     assertThat(produceInvalidBatch(1)).isEqualTo(Errors.INVALID_TIMESTAMP);
+    assertThat(broker.partitions.cancelledBatchCount).isEqualTo(2);
   }
 
   @ParameterizedTest

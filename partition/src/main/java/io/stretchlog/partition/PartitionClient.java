@@ -81,8 +81,10 @@ public interface PartitionClient extends AgreedTime {
    * Answers as {@link #append} would if the idempotent {@code batch} is already stored, but reads
    * only its header and stores nothing. The error is OUT_OF_ORDER_SEQUENCE if it is not stored, and
    * below feature level 2.
+   *
+   * @param cancelsBatch from feature level 3, no attempt of the batch is stored after that error
    */
-  void findDuplicate(long groupId, byte[] batch, AppendCallback callback);
+  void findDuplicate(long groupId, byte[] batch, boolean cancelsBatch, AppendCallback callback);
 
   /**
    * Records that {@code sent} will be stored with the sequence that {@code stored} was sent with.

@@ -4,7 +4,9 @@ import io.stretchlog.metadata.wire.Wire.ObjectAvailability;
 import io.stretchlog.partition.backfill.Backfill;
 import io.stretchlog.partition.backfill.BackfillReplica;
 import io.stretchlog.partition.backfill.SourceGenerations;
+import io.stretchlog.partition.producer.CancelledBatches;
 import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
+import io.stretchlog.partition.proto.PartitionProto.ProducerCommand;
 import io.stretchlog.partition.remote.RemoteStats;
 import io.stretchlog.partition.remote.RemoteStorage;
 import io.stretchlog.partition.remote.RemoteTier;
@@ -293,7 +295,8 @@ public final class PartitionHost implements Partitions {
   }
 
   @Override
-  public void findDuplicate(long groupId, byte[] batch, AppendCallback callback) {
+  public void findDuplicate(
+      long groupId, byte[] batch, boolean cancelsBatch, AppendCallback callback) {
     if (transport.getFeatureLevel() < FeatureLevel.LEVEL_2
         || BatchHeader.getLastOffsetDelta(batch) < 0) {
       callback.onComplete(PartitionError.OUT_OF_ORDER_SEQUENCE, UNKNOWN);
@@ -301,8 +304,22 @@ public final class PartitionHost implements Partitions {
     }
     PartitionReplica replica = replicas.get(groupId);
     featureLevels.proposeIfNeeded(groupId, replica);
-    producerRestorer.proposeBatch(
-        groupId, replica, BatchHeader.copyHeader(batch), new ProposalAdapter(callback));
+    if (!cancelsBatch || transport.getFeatureLevel() < FeatureLevel.LEVEL_3) {
+      producerRestorer.proposeBatch(
+          groupId, replica, BatchHeader.copyHeader(batch), new ProposalAdapter(callback));
+      return;
+    }
+    groups.propose(
+        groupId,
+        ControlCommands.encodeCommand(
+            ProducerCommand.newBuilder().setCancelBatch(CancelledBatches.createBatchId(batch))),
+        new ProposalAdapter((error, _) -> {
+          if (error == PartitionError.NONE) {
+            findDuplicate(groupId, batch, /* cancelsBatch= */ false, callback);
+          } else {
+            callback.onComplete(error, UNKNOWN);
+          }
+        }));
   }
 
   @Override

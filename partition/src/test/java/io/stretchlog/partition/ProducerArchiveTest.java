@@ -175,7 +175,10 @@ class ProducerArchiveTest {
         fixture
             .getHost(4)
             .findDuplicate(
-                1, batch, (error, offset) -> callback.accept(new Appended(error, offset))));
+                1,
+                batch,
+                /* cancelsBatch= */ false,
+                (error, offset) -> callback.accept(new Appended(error, offset))));
   }
 
   private PartitionLog getArchive(int nodeId) {

@@ -111,7 +111,9 @@ final class ProducedBatch implements AppendCallback {
       result.setErrorMessage(cause.getMessage());
       handleResult(PartitionError.UNAVAILABLE, PartitionClient.UNKNOWN);
     } else {
-      context.partitions().findDuplicate(groupId, bytes, onLookup);
+      // Before 2.5, the client gives a refused batch's sequence to its next one.
+      boolean cancelsBatch = !ClientSoftware.of(request.getConnection()).isOlderThan(2, 5);
+      context.partitions().findDuplicate(groupId, bytes, cancelsBatch, onLookup);
     }
   }
 

@@ -178,9 +178,11 @@ public final class LoopPartitionClient implements PartitionClient {
   }
 
   @Override
-  public void findDuplicate(long groupId, byte[] batch, AppendCallback callback) {
+  public void findDuplicate(
+      long groupId, byte[] batch, boolean cancelsBatch, AppendCallback callback) {
     getChannel(groupId)
-        .runLookup((owner, relay) -> owner.findDuplicate(groupId, batch, relay), callback);
+        .runLookup(
+            (owner, relay) -> owner.findDuplicate(groupId, batch, cancelsBatch, relay), callback);
   }
 
   @Override

@@ -29,6 +29,7 @@ public final class ProducerRegistry {
 
   private final ProducerTable table;
   private final DisplacedBatches displacedBatches;
+  private final CancelledBatches cancelledBatches;
   private long archiveStartOffset;
   private long archiveEndOffset;
   private Consumer<StoredBatch> archiveWriter = block -> {};
@@ -37,6 +38,7 @@ public final class ProducerRegistry {
     ProducerSection section = snapshot.getProducerSection();
     table = ProducerTable.parseSnapshot(snapshot);
     displacedBatches = DisplacedBatches.parseSection(section);
+    cancelledBatches = new CancelledBatches(section);
     archiveStartOffset = section.getArchiveStartOffset();
     archiveEndOffset = section.getArchiveEndOffset();
   }
@@ -64,6 +66,7 @@ public final class ProducerRegistry {
               .getProducerSectionBuilder()
               .setArchiveStartOffset(archiveStartOffset)
               .setArchiveEndOffset(archiveEndOffset));
+      cancelledBatches.writeSection(snapshot.getProducerSectionBuilder());
     }
   }
 
@@ -84,6 +87,10 @@ public final class ProducerRegistry {
     if (BatchHeader.isHeaderOnly(batch)) {
       return table.findDuplicate(batch, endOffset);
     }
+    if (cancelledBatches.containsBatch(batch)
+        && table.findDuplicate(batch, endOffset) == endOffset) {
+      return BatchRefusal.OUT_OF_ORDER_SEQUENCE.encodeResult();
+    }
     if (displacedBatches.detectRenumberedRetry(producerId, batch, endOffset)) {
       return BatchRefusal.RENUMBERED_RETRY.encodeResult();
     }
@@ -99,7 +106,7 @@ public final class ProducerRegistry {
     }
   }
 
-  /** Applies a command of feature level 2. */
+  /** Applies a command of feature level 2 or above. */
   public void applyCommand(ProducerCommand command, long endOffset) {
     switch (command.getCommandCase()) {
       case ARCHIVE_BELOW -> archiveProducersBelow(command.getArchiveBelow());
@@ -112,6 +119,7 @@ public final class ProducerRegistry {
       case RESTORE -> restoreProducer(command.getRestore());
       case RECORD_DISPLACEMENT, REMOVE_DISPLACEMENT ->
           displacedBatches.applyCommand(command, endOffset);
+      case CANCEL_BATCH -> cancelledBatches.addBatch(command.getCancelBatch());
       case COMMAND_NOT_SET -> throw new IllegalStateException("unknown command: " + command);
     }
   }
