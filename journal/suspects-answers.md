@@ -7,6 +7,7 @@ Verdicts on suspected losses and wrong answers of 0.3.0. "By reading" means that
 | Suspect | Entry |
 | --- | --- |
 | A Java batch that another gateway holds is stored after the refusal of its invalid retry | [held-batch-follows-its-refusal](bugs/held-batch-follows-its-refusal.md) |
+| A delayed commit lowers an offset across two gateways | [slow-gateway-lowers-offset](bugs/slow-gateway-lowers-offset.md) |
 | A withheld offset acknowledges another batch | [withheld-offset-acknowledges-later-record](bugs/withheld-offset-acknowledges-later-record.md) |
 | A late deletion erases a recreated topic's offsets by name | They now have their topic id: [recreated-topic-inherits-sarama-offset](bugs/recreated-topic-inherits-sarama-offset.md). The late deletion itself was not run. |
 | A topic's deletion leaves pending offsets; a lost marker widens a deleted group's return | [deleted-group-returns-after-commit](bugs/deleted-group-returns-after-commit.md) |
@@ -42,7 +43,6 @@ name's next topic, which cannot help while none exists, and a final error, which
 
 | Suspect | What a fix needs |
 | --- | --- |
-| A delayed commit lowers an offset across two gateways | An exact order needs a refusal at every change of gateway, whose retry proves a later connection. It takes a client that gives up within the forwarding delay plus the clocks' difference. |
 | KafkaJS's retry is stored twice after 4,096 further reused sequences in its partition | Any bound on replicated state has this case; a full table could refuse new reuses instead of forgetting the oldest. The unknown outcome after a failed read-back is true, and its duplicate is `kafkajs-keyless-retry-stored-twice`. |
 | librdkafka without a rebalance callback commits a stale transaction after an eviction | See [evicted-member-rejoins-and-commits](bugs/evicted-member-rejoins-and-commits.md). |
 

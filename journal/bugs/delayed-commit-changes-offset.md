@@ -62,6 +62,6 @@ Script: `delayed-commit-of-newer-connection`. The failed attempt above was safe,
 
 **Test.** `CommitOrderTest.delayedFirstCommitOfANewerConnectionIsRefused` and the two after it.
 
-**Wrong guess.** The first version of that test abandoned its connection in the instant of opening it, and failed across two gateways and a move of the coordinator: the second forwarding delay was 10 ms longer. The comparison is exact on one gateway. Across gateways it needs the client to wait longer than that delay and the coordinators' clock difference before it gives up. An exact comparison would need a round trip at each change of gateway, and was not built.
+**Wrong guess.** The first version of that test abandoned its connection in the instant of opening it, and failed across two gateways and a move of the coordinator: the second forwarding delay was 10 ms longer. The comparison is exact on one gateway. Across gateways it needs the client to wait longer than that delay and the coordinators' clock difference before it gives up. An exact comparison would need a round trip at each change of gateway, which was [built later](slow-gateway-lowers-offset.md).
 
 **Cost.** Up to 10 more bytes per offset. A client that shares one connection per broker, such as KafkaJS, reconnects once whenever its coordinator's gateway changes; before, only when it moved to the older connection. A long-lived admin client reconnects once for a reset.

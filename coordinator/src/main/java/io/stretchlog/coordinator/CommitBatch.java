@@ -145,6 +145,7 @@ final class CommitBatch {
         .setGatewayIncarnation(gatewayIncarnation)
         .setConnectionId(openNanos)
         .setConnectionAgeNanos(nowNanos - openNanos)
+        .setMinOpenMillis(0)
         .build();
   }
 

@@ -12,10 +12,13 @@ import org.jspecify.annotations.Nullable;
  * after that commit. Any other may have been delayed, with its connection's close lost. Refusing it
  * tells the cases apart: only a live client repeats it, on a new connection.
  *
+ * @param minOpenMillis when the connection was opened at the earliest. The time in {@code origin}
+ *     is too late by the delay of the request. Without a bound from the gateway, it equals that
+ *     time.
  * @param nowMillis the coordinator's cluster clock
  * @param loadMillis when the coordinator loaded the shard, by the present value of that clock
  */
-record CommitOrder(CommitOrigin origin, long nowMillis, long loadMillis) {
+record CommitOrder(CommitOrigin origin, long minOpenMillis, long nowMillis, long loadMillis) {
   /** {@code waitNanos} is the time since {@code commit} has reached the coordinator. */
   static CommitOrder of(
       ShardRequest commit,
@@ -24,15 +27,19 @@ record CommitOrder(CommitOrigin origin, long nowMillis, long loadMillis) {
       long nowMillis,
       long coordinatorAgeMillis) {
     long ageNanos = commit.getConnectionAgeNanos() + waitNanos;
+    long openMillis = nowMillis - TimeUnit.NANOSECONDS.toMillis(ageNanos);
     return new CommitOrder(
         CommitOrigin.newBuilder()
             .setGatewayIncarnation(commit.getGatewayIncarnation())
             .setConnectionId(commit.getConnectionId())
-            .setOpenMillis(nowMillis - TimeUnit.NANOSECONDS.toMillis(ageNanos))
+            .setOpenMillis(openMillis)
             .setConnectionAgeNanos(ageNanos)
             .setGeneration(body.generationIdOrMemberEpoch())
             .setMemberIdHash(body.memberId().hashCode())
             .build(),
+        commit.getMinOpenMillis() == 0
+            ? openMillis
+            : Math.min(openMillis, commit.getMinOpenMillis()),
         nowMillis,
         nowMillis - coordinatorAgeMillis);
   }
@@ -55,11 +62,7 @@ record CommitOrder(CommitOrigin origin, long nowMillis, long loadMillis) {
 
   /** Returns whether the commit may have been sent before that of {@code stored}. */
   boolean mayPrecede(@Nullable CommitOrigin stored) {
-    if (stored == null || isOfSameConnection(stored) || isOfAnotherMember(stored)) {
-      return false;
-    }
-    // The group has changed in between, and the library has validated the commit against it.
-    if (origin.getGeneration() > stored.getGeneration()) {
+    if (stored == null || !isOrderedByOpenTime(stored)) {
       return false;
     }
     if (stored.hasReplacedConnectionId()
@@ -72,7 +75,21 @@ record CommitOrder(CommitOrigin origin, long nowMillis, long loadMillis) {
     long commitMillis =
         stored.getOpenMillis() + TimeUnit.NANOSECONDS.toMillis(stored.getConnectionAgeNanos());
     // A time in the future would refuse every new connection until the clock reaches it.
-    return origin.getOpenMillis() < (commitMillis > nowMillis ? loadMillis : commitMillis);
+    return minOpenMillis < (commitMillis > nowMillis ? loadMillis : commitMillis);
+  }
+
+  /** Returns whether {@link #mayPrecede} compares times that two gateways have measured. */
+  boolean needsMinOpenTime(@Nullable CommitOrigin stored) {
+    return stored != null
+        && isOrderedByOpenTime(stored)
+        && origin.getGatewayIncarnation() != stored.getGatewayIncarnation();
+  }
+
+  /** After a change of the group, the library has validated the commit against it. */
+  private boolean isOrderedByOpenTime(CommitOrigin stored) {
+    return !isOfSameConnection(stored)
+        && !isOfAnotherMember(stored)
+        && origin.getGeneration() <= stored.getGeneration();
   }
 
   /** Returns the origin that replaces {@code stored} when the commit is written. */

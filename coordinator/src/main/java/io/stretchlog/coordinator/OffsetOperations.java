@@ -104,6 +104,15 @@ final class OffsetOperations {
               .addAllReplacedOffsets(committedOffsets));
       return;
     }
+    if (call.getRequest().hasMinOpenMillis()
+        && call.getRequest().getMinOpenMillis() == 0
+        && storedOrigins.stream().anyMatch(order::needsMinOpenTime)) {
+      call.complete(
+          ShardResponse.newBuilder()
+              .setStatus(ShardStatus.SHARD_STATUS_OPEN_TIME_REQUIRED)
+              .setTimeMillis(order.nowMillis()));
+      return;
+    }
     runtime.write(result, order::createNextOrigin);
     runtime
         .getMemberRegions()

@@ -354,11 +354,29 @@ final class ShardRouter {
             callback.accept(response);
           }
         }
+        case SHARD_STATUS_OPEN_TIME_REQUIRED -> resendWithOpenTime(response.getTimeMillis());
         default -> {
           leaderHints.put(request.getRaftGroupId(), targetNodeId);
           callback.accept(response);
         }
       }
+    }
+
+    /** The response's delay only lowers the bound, whereas a request's would raise it. */
+    private void resendWithOpenTime(long coordinatorMillis) {
+      leaderHints.put(request.getRaftGroupId(), targetNodeId);
+      if (!isAwaited.getAsBoolean()) {
+        abandon();
+        return;
+      }
+      long ageNanos = loop.nanoTime() - request.getConnectionId();
+      request =
+          request.toBuilder()
+              .setConnectionAgeNanos(ageNanos)
+              .setMinOpenMillis(coordinatorMillis - TimeUnit.NANOSECONDS.toMillis(ageNanos))
+              .build();
+      attemptCount = 0;
+      sendAttempt();
     }
 
     void onFailure(RpcFailure failure) {

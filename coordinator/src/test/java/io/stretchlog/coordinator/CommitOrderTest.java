@@ -351,6 +351,22 @@ class CommitOrderTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"10", "200"})
+  void forwardingDelayDoesNotMakeAnAbandonedConnectionLookNew(long delayedOffset) {
+    cluster.network.setRoundTripMillis("a", "b", 150);
+    TestConnection current = cluster.connect(0);
+    current.commit(GROUP_ID, 5);
+    TestConnection abandoned = cluster.connect(1);
+    current.commit(GROUP_ID, 100);
+
+    assertThat(abandoned.await(abandoned.sendCommit(GROUP_ID, delayedOffset)))
+        .isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(current.fetchOffset(GROUP_ID)).isEqualTo(100);
+    TestConnection retry = cluster.connect(1);
+    assertThat(retry.await(retry.sendCommit(GROUP_ID, delayedOffset))).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"CLASSIC", "CONSUMER"})
   void delayedCommitWithoutAMemberIdDoesNotReplaceThoseOfLaterMembers(Protocol protocol) {
     TestConnection abandoned = cluster.connect(1);
