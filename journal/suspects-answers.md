@@ -28,6 +28,11 @@ Verdicts on suspected losses and wrong answers of 0.3.0. "By reading" means that
 a deleted topic's batches must be refused. Its tester saw the script fail against Apache Kafka 4.4 too. Not built: storing them in the
 name's next topic, which cannot help while none exists, and a final error, which would drop records that Apache Kafka stores.
 
+`kafkajs-forgotten-retry-stored-twice`, which sends the client's requests itself: with overlapping sends, KafkaJS retries a stored batch with
+a later sequence. A partition recognizes that for its latest 4,096 such batches, and stores the retry after 2,048 further reuses. Apache Kafka
+recognizes none. Not built: refusing reuses while the table is full. Entries stay for as long as their producer's state, at least a day,
+so that would bring back `kafkajs-stuck-after-failed-send` for applications that await each send.
+
 ## No server can decide
 
 | Suspect | Why |
@@ -43,7 +48,6 @@ name's next topic, which cannot help while none exists, and a final error, which
 
 | Suspect | What a fix needs |
 | --- | --- |
-| KafkaJS's retry is stored twice after 4,096 further reused sequences in its partition | Any bound on replicated state has this case; a full table could refuse new reuses instead of forgetting the oldest. The unknown outcome after a failed read-back is true, and its duplicate is `kafkajs-keyless-retry-stored-twice`. |
 | librdkafka without a rebalance callback commits a stale transaction after an eviction | See [evicted-member-rejoins-and-commits](bugs/evicted-member-rejoins-and-commits.md). |
 
 ## Not reached
