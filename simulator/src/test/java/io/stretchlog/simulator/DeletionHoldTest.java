@@ -39,7 +39,8 @@ class DeletionHoldTest extends TieredFixture {
     assertThat(getStats(1).state()).isEqualTo(BucketState.NOT_OWNED);
 
     buckets.values().forEach(bucket -> bucket.claimBucket(""));
-    assertNoHold();
+    deleteRecords(1, 300);
+    waitUntil("the objects are deleted", () -> listAllDataKeys().isEmpty());
   }
 
   @Test
