@@ -501,7 +501,7 @@ public final class Settings {
       register(
           Setting.ofInt(
               "controller.max_client_ramp_ms",
-              8_000,
+              4_000,
               0,
               600_000,
               "Time over which a busy broker takes its clients back after a restart and its"
