@@ -30,7 +30,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
  * journal/scale.md.
  */
 public final class StartupTraining {
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(120);
 
   private StartupTraining() {}
 
