@@ -37,6 +37,43 @@ commits after every poll and had its success just before the failure was noticed
 **The consumer protocol** allows one heartbeat in flight, which also carries acknowledgements, so it is not
 held. The coordinator sets the interval, and shortens it to 200 ms around an eviction.
 
+## The phases of a first delivery
+
+`takeover.properties` with one broker per region and Java members; two runs on four shared cores, from the brokers' logs.
+
+| Phase | Limit | Measured | Simulated |
+| --- | --- | --- | --- |
+| The sessions end | 0.25 s, half the heartbeat timeout | 0.26, 0.27 s | 0.27 to 0.34 s |
+| The last of 40 groups is evicted | 1.5 s, the eviction timeout | 1.50, 1.42 s | 1.42 to 1.47 s |
+| Rebalance, OffsetFetch and Fetch, up to the slowest record | 0.14 s: about seven round trips of 20 ms | 0.31, 0.32 s | To the assignment: 0.05 s; 0.16 to 0.2 s with the consumer protocol |
+| Total | 1.9 s | 2.07, 2.01 s | |
+
+Two further runs, on cold brokers and with a load generator that was short of CPU, took 4.8 and 5.9 s. Their evictions came 1.6 to 1.8 s after the end
+of the sessions; the rest was not traced. Earlier runs took 2.4 s, and 2.3 s for a killed region with the shape of `full-outage` at 100 messages/s.
+Its groups are evicted despite idle partitions, because Java's automatic commits cover those.
+
+Only the timeout is large. It stays, because a silence of 1 s must evict nobody, and each eviction costs redeliveries and late writes.
+
+**Wrong guess.** In simulation, one session with slow heartbeats kept a dark region healthy for up to 0.7 s longer, and `a801086f` removed that.
+But the simulated coordinator had only one fast session with the region. With two, as real brokers have, `RegionSilenceDetector` ends the slow
+ones too, and the times were equal with and without the slow session. The change was reverted.
+
+## Which groups are evicted
+
+An eviction removes a member that Apache Kafka would keep, so it needs a fence for each of the member's writers. Otherwise the group waits for the session timeout.
+
+| Writer or state | Fence | Without one |
+| --- | --- | --- |
+| OffsetCommit | The generation, and [`RejoinFence`](bugs/evicted-member-rejoins-and-commits.md) | |
+| A transaction | The generation, and an abort of the open one | Waits, if [a client rejoins in the background](bugs/evicted-member-commits-its-positions.md) or [names no member](bugs/evicted-kafkajs-member-commits.md) |
+| Kafka Streams | Its transactional id | [Waits](bugs/streams-counts-regress.md) |
+| A Connect task | None | [Waits](bugs/isolated-connect-worker-keeps-task.md) |
+| A position without a commit | [The log start](bugs/eviction-skips-uncommitted-partition.md) | Waits |
+| A producer without transactions | None | Is evicted: `evicted-member-writes-behind-successor` |
+
+The last row is the exception. Such a producer names no group, so no broker knows whether a member has one. Applying the rule to it
+would give every group without transactions a takeover of 45 s.
+
 ## A silent broker
 
 `harness/fault_matrix.py --workloads hot --faults silent`, with four groups, at 1,000 to 1,500 messages/s.

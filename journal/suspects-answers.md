@@ -13,6 +13,7 @@ Verdicts on suspected losses and wrong answers of 0.3.0. "By reading" means that
 | A topic's deletion leaves pending offsets; a lost marker widens a deleted group's return | [deleted-group-returns-after-commit](bugs/deleted-group-returns-after-commit.md) |
 | Orphans are invisible to the alert | [orphan-is-missing-from-age-metric](bugs/orphan-is-missing-from-age-metric.md) |
 | Old TxnOffsetCommit versions get `COORDINATOR_LOAD_IN_PROGRESS` | [kafkajs-offsets-refused-after-abort](bugs/kafkajs-offsets-refused-after-abort.md) |
+| librdkafka without a rebalance callback commits a stale transaction after an eviction | [evicted-member-commits-its-positions](bugs/evicted-member-commits-its-positions.md) |
 | A Java member fails fatally in a mixed group | [evicted-member-cannot-rejoin-mixed-group](bugs/evicted-member-cannot-rejoin-mixed-group.md) |
 
 ## Refuted
@@ -43,12 +44,6 @@ so that would bring back `kafkajs-stuck-after-failed-send` for applications that
 | Protocol 1 accepts a delayed second copy of a request on one connection | By reading: a second TxnOffsetCommit that arrives during the next transaction has the bytes of that transaction's own. A second EndTxn precedes the next registration on its connection, and changes nothing. KafkaJS 2.2.4 and kafka-python 2.3.0 send no such copy. |
 | A Connect worker that is cut off in a rebalance, or stops slowly, runs beside its successor | By reading: workers are never evicted, so the timing is Apache Kafka's. The worker's records name no task unless its source is exactly-once. No script. |
 | A group listing spans the restart of all brokers of its region, or over 60 s | A request names neither its listing nor the other brokers that are asked: [the two histories](bugs/list-groups-omits-groups.md#failed-attempts-at-the-two-remaining-cases). Records on disk would cover the restarts, but not the duration. Not run. |
-
-## Open, and not reproduced
-
-| Suspect | What a fix needs |
-| --- | --- |
-| librdkafka without a rebalance callback commits a stale transaction after an eviction | See [evicted-member-rejoins-and-commits](bugs/evicted-member-rejoins-and-commits.md). |
 
 ## Not reached
 

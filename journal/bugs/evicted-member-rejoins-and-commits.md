@@ -12,5 +12,5 @@ Found by an independent model tester, also as `evicted-platformatic-member-lower
   transaction regardless would make an application skip a fresh batch. Acknowledging without storing would be a wrong answer to a seek.
 - **Test:** `RejoinFenceTest`.
 - **Cost:** in those 5 minutes a deliberate lower commit of that member fails, and so do the transactions of a Java member that seeks
-  instead of fetching its offsets. By reading, librdkafka without a rebalance callback can still commit a stale transaction: it fetches
-  offsets in the background too.
+  instead of fetching its offsets. Groups of such clients that use transactions are
+  [no longer evicted](evicted-member-commits-its-positions.md).
