@@ -59,8 +59,7 @@ public final class Settings {
               0,
               20_000,
               "Least time between two polls of the sockets. A write waits for up to three; a longer"
-                  + " interval batches more and needs less CPU. A busy thread that runs all event"
-                  + " loops doubles it."));
+                  + " interval batches more and needs less CPU."));
 
   /** The value of a loop count with which each broker derives it from its processors. */
   public static final int AUTOMATIC_LOOP_COUNT = -1;

@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The thread polls the sockets at most once per interval, so that one wake-up, one WAL write and
  * one packet per peer serve everything that arrived in it. A thread that was idle, or that is busy
- * for longer than the interval, is not delayed. Timers may be late by one interval, which {@link
- * PollTimer} may double.
+ * for longer than the interval, is not delayed. Timers may be late by one interval.
  *
  * <p>A loop changes its thread only between two iterations: through the parent's task queue in one
  * direction, and through a semaphore in the other. {@link #inEventLoop} holds only while this loop
@@ -28,7 +27,7 @@ final class PacedLoop extends SingleThreadIoEventLoop {
   /** How long queued tasks may run before sockets are polled again; Netty's default is 1 s. */
   private static final long TASK_QUANTUM_MILLIS = 2;
 
-  private final PollTimer pollTimer;
+  private final long intervalNanos;
   private final boolean defersTasks;
   private final GuestLoops guests;
   private final PollContext pollContext = new PollContext();
@@ -43,6 +42,7 @@ final class PacedLoop extends SingleThreadIoEventLoop {
   private @Nullable Thread runningThread;
 
   private @Nullable PacedLoop invitingHost;
+  private long nextPollNanos = System.nanoTime();
 
   /**
    * Creates a loop whose thread starts with its first task.
@@ -59,7 +59,7 @@ final class PacedLoop extends SingleThreadIoEventLoop {
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_QUANTUM_MILLIS);
-    pollTimer = new PollTimer(intervalNanos, System.nanoTime());
+    this.intervalNanos = intervalNanos;
     this.defersTasks = defersTasks;
     guests = new GuestLoops(this, sharingPolicy);
   }
@@ -152,25 +152,23 @@ final class PacedLoop extends SingleThreadIoEventLoop {
     long waitStartNanos = System.nanoTime();
     pauseUntilPoll();
     long startNanos = System.nanoTime();
-    if (pollTimer.getRemainingNanos(startNanos) <= 0) {
-      pollTimer.startInterval(startNanos);
+    if (startNanos - nextPollNanos >= 0) {
+      nextPollNanos = startNanos + intervalNanos;
       pollContext.activeIoNanos = 0;
       ioHandler().run(pollContext);
       startNanos = System.nanoTime() - pollContext.activeIoNanos;
-      pollTimer.startWork(startNanos);
     }
     runTasks();
     if (!guests.isEmpty()) {
       leave();
       guests.runIteration();
       enter();
-      pollTimer.extendInterval(System.nanoTime());
     }
     guests.applyPolicy(startNanos - waitStartNanos);
   }
 
   private void pauseUntilPoll() {
-    long remainingNanos = pollTimer.getRemainingNanos(System.nanoTime());
+    long remainingNanos = nextPollNanos - System.nanoTime();
     if (remainingNanos > 0) {
       // Published before the check for tasks, so a task that is added later ends the pause.
       isPauseInterruptible = !defersTasks && guests.isEmpty();
