@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The child loops of one loop, and those of them that run on its thread. Confined to that thread.
+ * The loops that may run on one loop's thread, and those of them that do. Confined to that loop.
  */
 final class GuestLoops implements SharingPolicy.CpuClocks {
   private static final Logger LOG = LoggerFactory.getLogger(GuestLoops.class);
@@ -110,10 +110,9 @@ final class GuestLoops implements SharingPolicy.CpuClocks {
     releaseGuests();
   }
 
-  /** Returns all guests to their own threads, and accepts no others. */
-  void close() {
+  /** Returns all guests to their own threads, and accepts none before {@link #applyPolicy}. */
+  void stopSharing() {
     isSharing = false;
-    children.clear();
     releaseGuests();
   }
 
