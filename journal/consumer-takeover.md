@@ -52,7 +52,12 @@ Two further runs, on cold brokers and with a load generator that was short of CP
 of the sessions; the rest was not traced. Earlier runs took 2.4 s, and 2.3 s for a killed region with the shape of `full-outage` at 100 messages/s.
 Its groups are evicted despite idle partitions, because Java's automatic commits cover those.
 
-Only the timeout is large. It stays, because a silence of 1 s must evict nobody, and each eviction costs redeliveries and late writes.
+At full size (`5c90dcd6`, one run, on hosts that took a median of 7 to 12% of the cores), the sessions ended 0.2 to 0.4 s after the kill, and all 150
+groups had their eviction after 1.6 to 2.2 s. The longest first delivery was 2.5 to 3.2 s on 15 of 24 client machines, 3.7 to 4.4 s on six, and over 9 s on
+three that their hosts starved. Without a fault, that figure was already 0.6 to 1.5 s on the 21. The six were not traced; a hot topic's successor must
+first read up to 5 s of redeliveries, which may explain them.
+
+Of the servers' phases, only the timeout is large. It stays, because a silence of 1 s must evict nobody, and each eviction costs redeliveries and late writes.
 
 **Wrong guess.** In simulation, one session with slow heartbeats kept a dark region healthy for up to 0.7 s longer, and `a801086f` removed that.
 But the simulated coordinator had only one fast session with the region. With two, as real brokers have, `RegionSilenceDetector` ends the slow
