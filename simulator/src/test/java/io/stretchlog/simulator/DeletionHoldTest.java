@@ -71,7 +71,7 @@ class DeletionHoldTest extends TieredFixture {
   }
 
   @Test
-  void holdSurvivesRestartsAndOfRegions() {
+  void holdSurvivesRestartsOfRegionsAndAnEmptyDisk() {
     startWithEvictedHistory();
     List<String> keys = listAllDataKeys();
     restartCluster();
