@@ -219,6 +219,12 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
     return peer != null && peer.hasLinkFault(readClock());
   }
 
+  /** Returns by how much the latest probe to {@code nodeId} was later than its round trip. */
+  public long getProbeLagNanos(int nodeId) {
+    PeerMonitor peer = peers.find(nodeId);
+    return peer == null ? 0 : peer.getRecentLagNanos(readClock());
+  }
+
   @Override
   public boolean isCongested(int nodeId) {
     PeerMonitor peer = peers.find(nodeId);

@@ -186,26 +186,26 @@ class BacklogPriorityTest {
   }
 
   @Test
-  void backfillPausesOnlyWhileTheBacklogWaitsForSlowWrites() {
+  void backfillYieldsOnlyWhileTheBacklogWaitsForSlowWrites() {
     startLiveTraffic(1);
     scheduleLongTailedNoise(50);
     disconnectFor(3_000);
     simulation.scheduler.runForMillis(1_000);
-    assertThat(returning.congestion.shouldBackfillPause()).isFalse();
+    assertThat(returning.congestion.shouldBackfillYield()).isFalse();
 
     // The link between the other regions limits this backlog, and backfill does not use that.
     submitBacklog(30);
     simulation.scheduler.runForMillis(1_500);
-    assertThat(returning.congestion.shouldBackfillPause()).isFalse();
+    assertThat(returning.congestion.shouldBackfillYield()).isFalse();
 
-    returning.responseDelayMillis = 200;
+    returning.responseDelayMillis = 300;
     simulation.scheduler.runForMillis(1_000);
-    assertThat(returning.congestion.shouldBackfillPause()).isTrue();
+    assertThat(returning.congestion.shouldBackfillYield()).isTrue();
 
     simulation.scheduler.runUntil(() -> pendingBacklogCount == 0, 10_000);
     simulation.scheduler.runForMillis(100);
     assertThat(returning.congestion.hasBacklog()).isTrue();
-    assertThat(returning.congestion.shouldBackfillPause()).isFalse();
+    assertThat(returning.congestion.shouldBackfillYield()).isFalse();
   }
 
   @ParameterizedTest

@@ -36,8 +36,8 @@ final class FlowLog {
     // A longer interval includes idle time, so it has no rate.
     if (elapsedNanos < 2 * INTERVAL_NANOS) {
       LOG.info(
-          "Backfill from node {}: {} KB/s, {}; of the slices, {}% yielded to this broker's disk,"
-              + " {}% to the source's disk and {}% to waiting writes",
+          "Backfill from node {}: {} KB/s, {}; of the slices, {}% yielded to this broker's disk or"
+              + " writes, {}% to the source's disk and {}% to an overload",
           nodeId,
           receivedBytes * 1_000_000 / elapsedNanos,
           window.describeState(),

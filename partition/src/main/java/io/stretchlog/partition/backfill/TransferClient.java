@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +64,7 @@ final class TransferClient implements Transfers {
   private final Transport transport;
   private final Rpc<TransferRequest, TransferResponse> rpc;
   private final BooleanSupplier isDiskCongested;
-  private final BooleanSupplier areWritesDelayed;
+  private final IntPredicate areWritesDelayed;
   private final Map<Integer, Flow> flowsByNodeId = new HashMap<>();
   private volatile BackfillConfig config;
   private RateLimiter operatorCap;
@@ -74,7 +75,7 @@ final class TransferClient implements Transfers {
       Rpc<TransferRequest, TransferResponse> rpc,
       BackfillConfig config,
       BooleanSupplier isDiskCongested,
-      BooleanSupplier areWritesDelayed) {
+      IntPredicate areWritesDelayed) {
     this.loop = loop;
     this.transport = transport;
     this.rpc = rpc;
@@ -243,7 +244,7 @@ final class TransferClient implements Transfers {
       Flow flow, int nodeId, TransferWindow.Departure departure, TransferResponse response) {
     long nowNanos = loop.nanoTime();
     boolean isReceiverBusy = isDiskCongested.getAsBoolean();
-    boolean isPaused = areWritesDelayed.getAsBoolean();
+    boolean isPaused = areWritesDelayed.test(nodeId);
     flow.window.addSample(
         nowNanos,
         departure,

@@ -70,7 +70,12 @@ public final class TransferService {
     rpc.setHandler(server);
     client =
         new TransferClient(
-            loop, transport, rpc, config, disk::isCongested, congestion::shouldBackfillPause);
+            loop,
+            transport,
+            rpc,
+            config,
+            () -> disk.isCongested() || congestion.shouldBackfillYield(),
+            nodeId -> congestion.shouldBackfillPause(health.getProbeLagNanos(nodeId)));
     transport.addSessionListener(
         new SessionListener() {
           @Override

@@ -98,6 +98,7 @@ final class TransferWindow {
   private double unqueuedFraction = 1;
 
   private long lastSampleNanos;
+  private long lastYieldNanos;
   private long previousLinkRttNanos;
 
   /** The rounds in which the window grew. Each decrease halves it. */
@@ -200,10 +201,15 @@ final class TransferWindow {
     return rttNanos == 0 || nowNanos - lastSampleNanos > IDLE_RESTART_NANOS;
   }
 
-  /** Like {@link #restartGrowth}, because an overload delays live writes. */
+  /**
+   * Like {@link #restartGrowth}, because an overload delays live writes. The window halves in each
+   * round trip, so that a short pause does not cost all its growth.
+   */
   void yieldToWrites(long nowNanos) {
+    boolean isNextRound = Math.abs(nowNanos - lastYieldNanos) >= rttNanos;
+    lastYieldNanos = isNextRound ? nowNanos : lastYieldNanos;
     follower.recordPause(nowNanos);
-    restartGrowth(nowNanos);
+    restartGrowth(nowNanos, isNextRound ? Math.max(INITIAL_BYTES, windowBytes / 2) : windowBytes);
   }
 
   /**
@@ -218,8 +224,12 @@ final class TransferWindow {
 
   /** Returns to the initial window and to the fastest growth. */
   void restartGrowth(long nowNanos) {
+    restartGrowth(nowNanos, INITIAL_BYTES);
+  }
+
+  private void restartGrowth(long nowNanos, double maxBytes) {
     if (targetNanos != 0) {
-      windowBytes = Math.min(windowBytes, INITIAL_BYTES);
+      windowBytes = Math.min(windowBytes, maxBytes);
       growthRoundCount = MAX_GROWTH_ROUND_COUNT;
       previousLinkRttNanos = 0;
       noise.discardRounds();

@@ -97,6 +97,22 @@ class PacingTest {
   }
 
   @Test
+  void shortPausesDoNotLeaveBackfillSlowOnABusyReceiver() {
+    var simulation =
+        new SharedLinkSimulation(1, 1, LINK_BYTES_PER_SECOND * 2, 30, BackfillConfig.DEFAULT);
+    simulation.startBackfill(0);
+    simulation.pauseReceiversRandomly(20, 60_000);
+    for (int i = 0; i < 6; i++) {
+      simulation.measureFor(3_000);
+      simulation.setWritesDelayed(true);
+      simulation.measureFor(150);
+      simulation.setWritesDelayed(false);
+    }
+
+    assertThat(simulation.measureFor(3_000).bytesPerSecond()).isGreaterThan(3e6);
+  }
+
+  @Test
   void underNoiseBackfillFollowsChangesOfTheCapacity() {
     var simulation =
         new SharedLinkSimulation(1, 3, LINK_BYTES_PER_SECOND / 2, 40, BackfillConfig.DEFAULT);

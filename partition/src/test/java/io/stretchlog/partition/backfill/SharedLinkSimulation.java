@@ -210,7 +210,7 @@ final class SharedLinkSimulation {
             createRpc(receiver),
             config,
             () -> false,
-            () -> areWritesDelayed));
+            _ -> areWritesDelayed));
   }
 
   private static Rpc<TransferRequest, TransferResponse> createRpc(SimulatedNode node) {

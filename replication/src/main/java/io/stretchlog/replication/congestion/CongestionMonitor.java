@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.stretchlog.health.LinkLoad;
 import io.stretchlog.replication.proto.PeerBatch;
 import io.stretchlog.transport.EventLoop;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.DoubleSupplier;
@@ -45,8 +46,8 @@ public final class CongestionMonitor {
    */
   private static final int SHARING_INTERVAL_COUNT = 200;
 
-  /** A longer delay of probes on an overloaded connection, or of queued writes, pauses backfill. */
-  private static final long MAX_BACKFILL_LAG_NANOS = MILLISECONDS.toNanos(100);
+  /** Backfill yields to a longer delay of probes or writes. Busy hosts cause shorter ones. */
+  private static final long MAX_BACKFILL_LAG_NANOS = MILLISECONDS.toNanos(250);
 
   /** A delay above this multiple of its region's median is that of a stalled connection. */
   private static final long MAX_MEDIAN_RATIO = 4;
@@ -157,8 +158,12 @@ public final class CongestionMonitor {
 
   /** Returns whether requests wait for a window in every other region that has live writes. */
   private boolean hasWaitingPeerWrites() {
-    return findAgreedValue(header ->
-        header.hasLatencyRiseMillis() ? (header.getHasWaitingWrites() ? 1 : 0) : NOT_REPORTED)
+    return findAgreedValue(
+            header ->
+                header.hasLatencyRiseMillis()
+                    ? (header.getHasWaitingWrites() ? 1 : 0)
+                    : NOT_REPORTED,
+            IntArrayList::getLast)
         > 0;
   }
 
@@ -225,9 +230,7 @@ public final class CongestionMonitor {
 
   /** Returns how long writes take beyond their round trip, here or in both other regions. */
   public long getQueueingDelayNanos() {
-    int peerDelayMillis =
-        findAgreedValue(
-            header -> hasWrites(header) ? header.getQueueingDelayMillis() : NOT_REPORTED);
+    int peerDelayMillis = findAgreedValue(CongestionMonitor::getDelayMillis, IntArrayList::getLast);
     return MILLISECONDS.toNanos(Math.max(localDelayMillis, peerDelayMillis));
   }
 
@@ -237,26 +240,18 @@ public final class CongestionMonitor {
    * stalled connection throttles only its own ends.
    */
   public long getSharedQueueingDelayNanos() {
-    Map<String, IntArrayList> delaysByRegion = new HashMap<>();
-    for (PeerReport report : reports.values()) {
-      if (isRelevant(report) && hasWrites(report.header())) {
-        delaysByRegion
-            .computeIfAbsent(report.region(), _ -> new IntArrayList())
-            .addInt(report.header().getQueueingDelayMillis());
-      }
-    }
     int delayMillis = localDelayMillis;
-    for (IntArrayList delays : delaysByRegion.values()) {
-      delays.sort(null);
-      long maxDelayMillis = MAX_MEDIAN_RATIO * delays.getInt(delays.size() / 2);
+    for (IntArrayList delays : listValuesByRegion(CongestionMonitor::getDelayMillis)) {
+      long maxDelayMillis = MAX_MEDIAN_RATIO * getMedian(delays);
       delays.removeIfInt(peerDelayMillis -> peerDelayMillis > maxDelayMillis);
       delayMillis = Math.max(delayMillis, delays.getLast());
     }
     return MILLISECONDS.toNanos(delayMillis);
   }
 
-  private static boolean hasWrites(PeerBatch header) {
-    return header.hasLatencyRiseMillis() || header.getQueueingDelayMillis() > 0;
+  private static int getDelayMillis(PeerBatch header) {
+    boolean hasWrites = header.hasLatencyRiseMillis() || header.getQueueingDelayMillis() > 0;
+    return hasWrites ? header.getQueueingDelayMillis() : NOT_REPORTED;
   }
 
   /** Returns by how much the queue on this gateway's links exceeds what a backlog may build. */
@@ -272,7 +267,8 @@ public final class CongestionMonitor {
    */
   public int getPeerLatencyRiseMillis() {
     return findAgreedValue(
-        header -> header.hasLatencyRiseMillis() ? header.getLatencyRiseMillis() : NOT_REPORTED);
+        header -> header.hasLatencyRiseMillis() ? header.getLatencyRiseMillis() : NOT_REPORTED,
+        IntArrayList::getLast);
   }
 
   /** Returns the highest storage pressure, in [0, 1], of the nodes that writes depend on. */
@@ -288,15 +284,29 @@ public final class CongestionMonitor {
   }
 
   /**
-   * Returns whether a backlog or an overload delays writes. They then wait in gateways and sockets,
-   * where backfill sees no queue, so it would take the capacity that they need to catch up. Writes
-   * that wait only for the link between the other regions are fast, and do not pause it.
+   * Returns whether this gateway's writes wait and are slow, so that backfill must leave them the
+   * hosts. Writes that wait only for the link between the other regions are fast.
    */
-  public boolean shouldBackfillPause() {
+  public boolean shouldBackfillYield() {
+    return hasStandingQueue && MILLISECONDS.toNanos(localDelayMillis) > MAX_BACKFILL_LAG_NANOS;
+  }
+
+  /**
+   * Returns whether an overload delays live writes. They then wait in gateways and sockets, where
+   * backfill sees no queue, so it would take the capacity that they need to catch up.
+   *
+   * @param sourceLagNanos the lag of probes to backfill's source; another peer's may be its own
+   */
+  public boolean shouldBackfillPause(long sourceLagNanos) {
     LinkLoad linkLoad = getLinkLoad();
-    return linkLoad.queueingNanos() > MAX_BACKFILL_LAG_NANOS
-        || (hasStandingQueue && MILLISECONDS.toNanos(localDelayMillis) > MAX_BACKFILL_LAG_NANOS)
-        || (linkLoad.isClusterOverloaded() && hasWaitingPeerWrites());
+    return Math.min(linkLoad.queueingNanos(), sourceLagNanos) > MAX_BACKFILL_LAG_NANOS
+        || (linkLoad.isClusterOverloaded() && hasWaitingPeerWrites() && hasSlowPeerWrites());
+  }
+
+  private boolean hasSlowPeerWrites() {
+    int delayMillis =
+        findAgreedValue(CongestionMonitor::getDelayMillis, CongestionMonitor::getMedian);
+    return MILLISECONDS.toNanos(delayMillis) > MAX_BACKFILL_LAG_NANOS;
   }
 
   /** Adds this node's measurements to {@code header}, unless {@link #shouldYield} holds. */
@@ -320,16 +330,29 @@ public final class CongestionMonitor {
   /**
    * Returns the largest value that every region with live writes confirms. A queue between two
    * regions delays both, but a lossy or starved node delays only its own clients.
+   *
+   * @param selector selects a region's value from the sorted ones of its gateways
    */
-  private int findAgreedValue(ToIntFunction<PeerBatch> field) {
-    Map<String, Integer> maxByRegion = new HashMap<>();
+  private int findAgreedValue(
+      ToIntFunction<PeerBatch> field, ToIntFunction<IntArrayList> selector) {
+    return listValuesByRegion(field).stream().mapToInt(selector).min().orElse(NOT_REPORTED);
+  }
+
+  /** Returns the sorted values of each region, without {@link #NOT_REPORTED}. */
+  private Collection<IntArrayList> listValuesByRegion(ToIntFunction<PeerBatch> field) {
+    Map<String, IntArrayList> valuesByRegion = new HashMap<>();
     for (PeerReport report : reports.values()) {
       int value = field.applyAsInt(report.header());
       if (value >= 0 && isRelevant(report)) {
-        maxByRegion.merge(report.region(), value, Math::max);
+        valuesByRegion.computeIfAbsent(report.region(), _ -> new IntArrayList()).addInt(value);
       }
     }
-    return maxByRegion.values().stream().min(Integer::compare).orElse(NOT_REPORTED);
+    valuesByRegion.values().forEach(values -> values.sort(null));
+    return valuesByRegion.values();
+  }
+
+  private static int getMedian(IntArrayList sortedValues) {
+    return sortedValues.getInt(sortedValues.size() / 2);
   }
 
   private boolean isRelevant(PeerReport report) {
