@@ -8,7 +8,7 @@ Two bugs were part of it: [a skipped ramp](bugs/degraded-broker-skips-client-ram
 
 ## One restart, by phase
 
-The first five brokers of the full-size run of `5c90dcd6`, from their logs; later ones mostly took 1 to 3 s more to catch up. It had all changes below but the shorter ramp.
+The first five brokers of the full-size run of `5c90dcd6`, from their logs; later ones mostly took 1 to 3 s more to catch up. It lacked the shorter ramp and the discarding of pauses.
 
 | Phase | Limit | Seconds | What takes the time |
 | --- | --- | --- | --- |

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -52,20 +53,21 @@ class ReleaseArchiveIT {
   }
 
   @Test
-  void brokerUsesItsClassArchiveAfterTheJarsWereCopiedInAnotherOrder() throws IOException {
+  void brokerUsesTheClassArchiveThatTheReleaseCreates() {
     Release release = Release.unpack(directory);
     release.startCommand(directory, "--create-class-archives").awaitSuccess();
-    Path libDirectory = release.home().resolve("lib");
-    Path originalDirectory = Files.move(libDirectory, directory.resolve("original-lib"));
-    Files.createDirectory(libDirectory);
-    try (Stream<Path> files = Files.list(originalDirectory)) {
-      for (Path file : files.sorted().toList()) {
-        Files.move(file, libDirectory.resolve(file.getFileName()));
-      }
-    }
 
     assertThat(printBrokerHelp(release, "-Xlog:class+load"))
         .contains("io.stretchlog.cli.Main source: shared objects file");
+  }
+
+  @Test
+  void brokerClassPathDoesNotDependOnTheOrderOfTheDirectory() {
+    String output = printBrokerHelp(Release.unpack(directory), "-XshowSettings:properties");
+
+    assertThat(Pattern.compile("/\\S+\\.jar").matcher(output).results().map(MatchResult::group))
+        .hasSizeGreaterThan(10)
+        .isSorted();
   }
 
   private String printBrokerHelp(Release release, String jvmOptions) {
