@@ -18,6 +18,7 @@ from lib.default_producers import PARTITION_COUNT, count_anomalies, run_producer
 from lib.scenario import IS_CONTROL, run_scenario
 
 SLOW_DELAY_MS, DEGRADED_DELAY_MS = 70, 300
+DEGRADED_DURATION_S = 30
 WRITE_CALLS = "fsync,fdatasync,pwrite64"
 # In production, the refresh during a drain is caused by an error of any partition.
 FREQUENT_REFRESH = {"topic.metadata.refresh.interval.ms": 200, "metadata.max.age.ms": 900_000}
@@ -63,6 +64,9 @@ def count_duplicates(cluster: Cluster, topic: str, is_own_disk_slow: bool) -> in
         if not is_own_disk_slow:
             wait_until(lambda: not is_listed(draining["id"], other["address"]), 180, "the drain")
             faults.enter_context(delay_writes(other["pid"], DEGRADED_DELAY_MS))
+            # The gate withdraws the permit while no other broker could serve the region.
+            time.sleep(DEGRADED_DURATION_S)
+            faults.close()
         wait_until(lambda: not Path(f"/proc/{draining['pid']}").exists(), 180, "the broker's exit")
     restart.result()
     return count_anomalies(sent_values, cluster.consume_lines("b", topic)).duplicate_count
