@@ -10,6 +10,7 @@ Found by an independent model tester.
 - **Fix:** before an eviction, `StartOffsets` looks up the log start and the first record of each such partition. If no record is older
   than the group's last assignment, the owner has started at the log start with `earliest` and with `latest`, so the coordinator commits
   that offset. It needs no new format, and replaces an exemption for Kafka Streams' repartition topics.
+  It missed [offsets outside the log](eviction-skips-after-expired-offset.md).
 - **Tests:** `StartOffsetsTest`, and the script `eviction-skips-uncommitted-partition`: the first records of idle partitions arrived 2.1 s
   into a cut, and before the fix only after its end. With `--history` the group waits, and neither skips nor repeats.
 - **Cost:** one round of lookups, and offsets that no client has committed. A producer's timestamp in the future can deliver older records

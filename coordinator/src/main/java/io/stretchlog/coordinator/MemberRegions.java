@@ -249,6 +249,14 @@ final class MemberRegions {
   /** Evicts the members of impaired regions. Runs once per tick. */
   void evictMembers() {
     movedMembers.values().forEach(MemberSilence::countTick);
+    if (regions.hasImminentExclusion()) {
+      findMembers(member -> isPresent(member) && regions.isExclusionImminent(member.getRegion()))
+          .forEach((groupId, memberIds) -> {
+            if (listPresentMembers(groupId).size() > memberIds.size() && isEvictionSafe(groupId)) {
+              startOffsets.prefetchRanges(groupId);
+            }
+          });
+    }
     if (!regions.hasExcludedRegion()) {
       return;
     }
@@ -359,7 +367,7 @@ final class MemberRegions {
 
   private void evictFromGroup(
       String groupId, List<String> memberIds, String reason, Runnable onStart) {
-    startOffsets.runWithAllOffsets(
+    startOffsets.runWithValidOffsets(
         groupId,
         () -> {
           if (isEvictionSafe(groupId) && fenceMembers(groupId, memberIds, reason)) {

@@ -1,39 +1,44 @@
 package io.stretchlog.coordinator;
 
+import io.stretchlog.coordinator.proto.CommitOrigin;
+import io.stretchlog.coordinator.proto.OffsetsRecord;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.partition.OffsetResult;
 import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.partition.PartitionError;
 import io.stretchlog.transport.EventLoop;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
 import org.apache.kafka.coordinator.group.OffsetAndMetadata;
 
 /**
- * Commits a group's missing offsets before an eviction, after which such a partition would restart
- * at its end. If a partition has no record from before the group's assignment, its owner has
- * started at its log start, whatever its {@code auto.offset.reset}. Otherwise that position is
- * unknown. See journal/bugs/eviction-skips-uncommitted-partition.md.
+ * Replaces a group's invalid offsets before an eviction, after which such a partition would restart
+ * at its end. An offset is invalid if it is missing or outside the log. If a partition has no
+ * record from before the group's assignment, its owner has started at its log start, whatever its
+ * {@code auto.offset.reset}. Otherwise that position is unknown. See
+ * journal/bugs/eviction-skips-uncommitted-partition.md and eviction-skips-after-expired-offset.md.
  */
 final class StartOffsets {
-  private static final long FAILURE_BACKOFF_MILLIS = 200;
-
   /** Finding a partition's first record can read from object storage. */
   private static final long REFUSAL_BACKOFF_MILLIS = 10_000;
 
-  private record Lookup(
-      TopicPartition partition, Topic topic, OffsetResult start, OffsetResult first) {
+  /** An assigned partition and its committed {@code offset}, which is -1 if it has none. */
+  private record Position(TopicPartition partition, long raftGroupId, long offset) {}
+
+  private record Lookup(Position position, OffsetResult start, OffsetResult first) {
     boolean hasFailed() {
       return start.error() != PartitionError.NONE || first.error() != PartitionError.NONE;
     }
@@ -45,55 +50,85 @@ final class StartOffsets {
 
   private final EventLoop loop;
   private final ShardRuntime runtime;
-  private final OffsetLookup offsetLookup;
+  private final LogRanges ranges;
 
-  /** The groups with lookups in flight or in their backoff. */
+  /** The groups with lookups in flight or in the backoff after a failed one. */
   private final Set<String> busyGroupIds = new HashSet<>();
+
+  /** By group id, the invalid positions that cannot be replaced, until their backoff ends. */
+  private final Map<String, Set<Position>> refusedPositions = new HashMap<>();
 
   StartOffsets(EventLoop loop, ShardRuntime runtime, OffsetLookup offsetLookup) {
     this.loop = loop;
     this.runtime = runtime;
-    this.offsetLookup = offsetLookup;
+    ranges = new LogRanges(loop, offsetLookup);
   }
 
-  /** Returns whether each assigned partition of the group has a committed offset. */
+  /** Returns whether each assigned partition has an offset that is not known to be invalid. */
   boolean hasAllOffsets(String groupId) {
-    return listAssignedPartitions(groupId).allMatch(partition -> hasOffset(groupId, partition));
+    List<Position> positions = listPositions(groupId);
+    return positions.stream().allMatch(position -> position.offset() >= 0)
+        && !isRefused(groupId, positions);
   }
 
-  /** Tries to establish {@link #hasAllOffsets}, and runs {@code action} only if it succeeds. */
-  void runWithAllOffsets(String groupId, Runnable action) {
-    if (hasAllOffsets(groupId)) {
+  /** Starts the lookups that {@link #runWithValidOffsets} needs in every case. */
+  void prefetchRanges(String groupId) {
+    List<Position> positions = listPositions(groupId);
+    if (hasAnyOffset(positions)) {
+      for (Position position : positions) {
+        var _ = ranges.lookUpRange(groupId, position.raftGroupId(), position.offset());
+      }
+    }
+  }
+
+  /** Tries to give each assigned partition a valid offset, and only then runs {@code action}. */
+  void runWithValidOffsets(String groupId, Runnable action) {
+    List<Position> positions = listPositions(groupId);
+    if (areAllValid(groupId, positions)) {
       action.run();
       return;
     }
     // A group that never commits would return to these offsets at each later rebalance.
-    if (listAssignedPartitions(groupId).noneMatch(partition -> hasOffset(groupId, partition))
-        || !busyGroupIds.add(groupId)) {
+    if (!hasAnyOffset(positions) || isRefused(groupId, positions) || !busyGroupIds.add(groupId)) {
       return;
     }
     long assignmentMillis = runtime.getStoredMembers().getAssignmentMillis(groupId);
-    var lookups =
-        listAssignedPartitions(groupId)
-            .filter(partition -> !hasOffset(groupId, partition))
-            .map(partition -> lookUpPartition(partition).thenApply(List::of))
-            .toList();
+    var lookups = positions.stream().map(position -> lookUpIfInvalid(groupId, position)).toList();
     // Outside the future, which would hide an exception.
     GroupGateway.concatenate(lookups)
         .thenAccept(results ->
             loop.execute(() -> handleLookups(groupId, assignmentMillis, results, action)));
   }
 
-  private CompletableFuture<Lookup> lookUpPartition(TopicPartition partition) {
-    Topic topic = Objects.requireNonNull(getCatalog().image().findTopic(partition.topic()));
-    long raftGroupId = topic.getGroupId(partition.partition());
-    var start = new CompletableFuture<OffsetResult>();
-    var first = new CompletableFuture<OffsetResult>();
-    offsetLookup.listOffset(raftGroupId, PartitionClient.EARLIEST_TIMESTAMP, start::complete);
-    offsetLookup.listOffset(raftGroupId, 0, first::complete);
-    return start.thenCombine(
-        first,
-        (startResult, firstResult) -> new Lookup(partition, topic, startResult, firstResult));
+  private static boolean hasAnyOffset(List<Position> positions) {
+    return positions.stream().anyMatch(position -> position.offset() >= 0);
+  }
+
+  private boolean areAllValid(String groupId, List<Position> positions) {
+    return positions.stream()
+        .allMatch(
+            position -> ranges.containsOffset(groupId, position.raftGroupId(), position.offset()));
+  }
+
+  private boolean isRefused(String groupId, List<Position> positions) {
+    return positions.stream().anyMatch(refusedPositions.getOrDefault(groupId, Set.of())::contains);
+  }
+
+  /** Looks up the log start again, because retention may have advanced it past the cached one. */
+  private CompletableFuture<List<Lookup>> lookUpIfInvalid(String groupId, Position position) {
+    long raftGroupId = position.raftGroupId();
+    return ranges
+        .lookUpRange(groupId, raftGroupId, position.offset())
+        .thenCompose(range -> {
+          if (range.hasFailed() || range.containsOffset(position.offset())) {
+            return CompletableFuture.completedFuture(List.of());
+          }
+          return ranges
+              .listOffset(raftGroupId, PartitionClient.EARLIEST_TIMESTAMP)
+              .thenCombine(
+                  ranges.listOffset(raftGroupId, 0),
+                  (start, first) -> List.of(new Lookup(position, start, first)));
+        });
   }
 
   private void handleLookups(
@@ -101,46 +136,49 @@ final class StartOffsets {
     if (runtime.isClosed()) {
       return;
     }
-    Set<TopicPartition> assigned = new HashSet<>(listAssignedPartitions(groupId).toList());
+    Set<Position> current = new HashSet<>(listPositions(groupId));
+    Set<Position> refused = new HashSet<>();
     for (Lookup lookup : lookups) {
-      if (!lookup.hasFailed()
-          && !lookup.hasRecordBefore(assignmentMillis)
-          && assigned.contains(lookup.partition())) {
-        commitIfMissing(groupId, lookup);
+      if (lookup.hasRecordBefore(assignmentMillis)) {
+        refused.add(lookup.position());
+      } else if (!lookup.hasFailed() && current.contains(lookup.position())) {
+        commitOffset(groupId, lookup.position().partition(), lookup.start().offset());
       }
     }
-    if (hasAllOffsets(groupId)) {
+    if (areAllValid(groupId, listPositions(groupId))) {
       busyGroupIds.remove(groupId);
       action.run();
-    } else {
-      boolean isRefused =
-          lookups.stream().anyMatch(lookup -> lookup.hasRecordBefore(assignmentMillis));
-      loop.scheduleMillis(
-          isRefused ? REFUSAL_BACKOFF_MILLIS : FAILURE_BACKOFF_MILLIS,
-          () -> busyGroupIds.remove(groupId));
+      return;
+    }
+    loop.scheduleMillis(LogRanges.FAILURE_BACKOFF_MILLIS, () -> busyGroupIds.remove(groupId));
+    if (!refused.isEmpty()) {
+      refusedPositions.put(groupId, refused);
+      loop.scheduleMillis(REFUSAL_BACKOFF_MILLIS, () -> refusedPositions.remove(groupId, refused));
     }
   }
 
-  /** Unlike a client's commit, this one does not supersede the offset of an open transaction. */
-  private void commitIfMissing(String groupId, Lookup lookup) {
-    TopicPartition partition = lookup.partition();
-    if (hasOffset(groupId, partition)
-        || getCatalog().image().findTopic(lookup.topic().id()) == null) {
-      return;
-    }
-    var offset =
+  /**
+   * Unlike a client's commit, this one does not supersede the offset of an open transaction, and
+   * keeps the metadata and origin of the offset that it replaces.
+   */
+  private void commitOffset(String groupId, TopicPartition partition, long offset) {
+    var value =
         new OffsetAndMetadata(
-            lookup.start().offset(),
+            offset,
             OptionalInt.empty(),
-            "",
+            fetchOffset(groupId, partition).metadata(),
             runtime.getTimeMillis(),
             OptionalLong.empty(),
             getCatalog().getTopicId(partition.topic()));
-    var records =
-        List.of(
-            RecordCodec.serialize(
-                GroupCoordinatorRecordHelpers.newOffsetCommitRecord(
-                    groupId, partition.topic(), partition.partition(), offset)));
+    var record =
+        GroupCoordinatorRecordHelpers.newOffsetCommitRecord(
+            groupId, partition.topic(), partition.partition(), value);
+    OffsetsRecord.Builder builder = RecordCodec.serialize(record).toBuilder();
+    CommitOrigin origin = runtime.listStoredOrigins(List.of(record)).getFirst();
+    if (origin != null) {
+      builder.setOrigin(origin);
+    }
+    var records = List.of(builder.build());
     try {
       runtime.checkOffsetGrowth(records);
     } catch (InvalidCommitOffsetSizeException quotaExceeded) {
@@ -150,24 +188,32 @@ final class StartOffsets {
   }
 
   /** A classic group's leader can assign partitions that do not exist. */
-  private Stream<TopicPartition> listAssignedPartitions(String groupId) {
+  private List<Position> listPositions(String groupId) {
     return GroupMember.listMembers(runtime.getShard(), groupId).stream()
         .flatMap(member -> member.assignment().stream())
         .distinct()
         .filter(partition -> {
           TopicCatalog.Item topic = getCatalog().findTopic(partition.topic());
           return topic != null && topic.hasPartition(partition.partition());
-        });
+        })
+        .map(partition -> {
+          Topic topic = Objects.requireNonNull(getCatalog().image().findTopic(partition.topic()));
+          return new Position(
+              partition,
+              topic.getGroupId(partition.partition()),
+              fetchOffset(groupId, partition).committedOffset());
+        })
+        .toList();
   }
 
-  private boolean hasOffset(String groupId, TopicPartition partition) {
+  private OffsetFetchResponsePartitions fetchOffset(String groupId, TopicPartition partition) {
     var topic =
         new OffsetFetchRequestTopics()
             .setName(partition.topic())
             .setPartitionIndexes(List.of(partition.partition()));
     var request = new OffsetFetchRequestGroup().setGroupId(groupId).setTopics(List.of(topic));
     var response = runtime.getShard().fetchOffsets(request, ShardRuntime.LATEST_STATE);
-    return response.topics().getFirst().partitions().getFirst().committedOffset() >= 0;
+    return response.topics().getFirst().partitions().getFirst();
   }
 
   private TopicCatalog getCatalog() {

@@ -55,7 +55,7 @@ final class GroupCluster {
   static final List<String> REGIONS = List.of("a", "b", "c");
   static final String TOPIC = "events";
   static final int PARTITION_COUNT = 6;
-  static final long LOG_START_OFFSET = 7;
+  static final long LOG_END_OFFSET = 1_000;
   static final int BROKER_COUNT = 6;
   private static final int SHARD_COUNT = 3;
 
@@ -83,6 +83,9 @@ final class GroupCluster {
   /** Of the first record of every partition; null if all are empty. */
   Long firstRecordTimestamp = 0L;
 
+  long logStartOffset;
+  long offsetLookupMillis = 30;
+  int recordLookupCount;
   boolean failsOffsetLookups;
   boolean haveGatewaysBeenSilent;
   boolean areGatewaysDraining;
@@ -332,7 +335,8 @@ final class GroupCluster {
             groups,
             groups,
             (_, timestamp, callback) ->
-                loop.scheduleMillis(30, () -> callback.accept(findOffset(timestamp))),
+                loop.scheduleMillis(
+                    offsetLookupMillis, () -> callback.accept(findOffset(timestamp))),
             metadata,
             (_, callback) ->
                 loop.scheduleMillis(
@@ -367,11 +371,15 @@ final class GroupCluster {
       return OffsetResult.createFailure(PartitionError.UNAVAILABLE);
     }
     if (timestamp == PartitionClient.EARLIEST_TIMESTAMP) {
-      return OffsetResult.createForOffset(LOG_START_OFFSET);
+      return OffsetResult.createForOffset(logStartOffset);
     }
+    if (timestamp == PartitionClient.LATEST_TIMESTAMP) {
+      return OffsetResult.createForOffset(LOG_END_OFFSET);
+    }
+    recordLookupCount++;
     return firstRecordTimestamp == null
         ? OffsetResult.createForOffset(PartitionClient.UNKNOWN)
-        : new OffsetResult(PartitionError.NONE, LOG_START_OFFSET, firstRecordTimestamp);
+        : new OffsetResult(PartitionError.NONE, logStartOffset, firstRecordTimestamp);
   }
 
   private void registerBroker(int brokerIndex) {

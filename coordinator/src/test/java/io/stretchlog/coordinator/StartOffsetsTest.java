@@ -5,17 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.coordinator.TestMember.Protocol;
 import io.stretchlog.coordinator.TestProducer.Version;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Region c fails in a group that has committed only partition 0. */
+/** Region c fails in a group in which only partition 0 has a valid committed offset. */
 class StartOffsetsTest {
   private static final String GROUP_ID = GroupCluster.createGroupId(0);
+  private static final long LOG_START_OFFSET = 7;
   private static final long COMMITTED_OFFSET = 20;
 
   private final GroupCluster cluster = new GroupCluster(1);
+
+  @BeforeEach
+  void advanceLogStart() {
+    cluster.logStartOffset = LOG_START_OFFSET;
+  }
 
   @ParameterizedTest
   @CsvSource({"CLASSIC, true", "CLASSIC, false", "CONSUMER, true", "CONSUMER, false"})
@@ -29,7 +36,7 @@ class StartOffsetsTest {
 
     assertThat(fetchOffset(0)).isEqualTo(COMMITTED_OFFSET);
     for (int index = 1; index < GroupCluster.PARTITION_COUNT; index++) {
-      assertThat(fetchOffset(index)).isEqualTo(GroupCluster.LOG_START_OFFSET);
+      assertThat(fetchOffset(index)).isEqualTo(LOG_START_OFFSET);
     }
   }
 
@@ -41,6 +48,43 @@ class StartOffsetsTest {
     assertThat(measureTakeoverMillis(startMembers(protocol))).isGreaterThan(42_000);
 
     assertThat(fetchOffset(5)).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CLASSIC, 6", "CLASSIC, 1001", "CONSUMER, 6", "CONSUMER, 1001"})
+  void offsetOutsideTheLogIsReplacedByItsStart(Protocol protocol, long offset) {
+    List<TestMember> members = startMembers(protocol);
+    commitOtherPartitions(members.getFirst(), offset);
+    cluster.firstRecordTimestamp = getTimeMillis();
+
+    assertThat(measureTakeoverMillis(members)).isLessThan(3_000);
+
+    assertThat(fetchOffset(0)).isEqualTo(COMMITTED_OFFSET);
+    assertThat(fetchOffset(5)).isEqualTo(LOG_START_OFFSET);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CLASSIC, 6", "CLASSIC, 1001", "CONSUMER, 6", "CONSUMER, 1001"})
+  void offsetOutsideALogWithAnEarlierRecordPreventsEviction(Protocol protocol, long offset) {
+    List<TestMember> members = startMembers(protocol);
+    commitOtherPartitions(members.getFirst(), offset);
+
+    assertThat(measureTakeoverMillis(members)).isGreaterThan(42_000);
+
+    assertThat(fetchOffset(5)).isEqualTo(offset);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CLASSIC, 7", "CLASSIC, 1000", "CONSUMER, 7", "CONSUMER, 1000"})
+  void validOffsetsAreCheckedDuringTheEvictionTimeout(Protocol protocol, long offset) {
+    List<TestMember> members = startMembers(protocol);
+    commitOtherPartitions(members.getFirst(), offset);
+    cluster.offsetLookupMillis = 900;
+
+    assertThat(measureTakeoverMillis(members)).isLessThan(3_000);
+
+    assertThat(cluster.recordLookupCount).isZero();
+    assertThat(fetchOffset(5)).isEqualTo(offset);
   }
 
   @Test
@@ -90,6 +134,14 @@ class StartOffsetsTest {
     TestConnection connection = cluster.connect(0);
     connection.await(connection.sendCommit(members.getFirst(), COMMITTED_OFFSET));
     return members;
+  }
+
+  private void commitOtherPartitions(TestMember member, long offset) {
+    TestConnection connection = cluster.connect(0);
+    for (int index = 1; index < GroupCluster.PARTITION_COUNT; index++) {
+      connection.partitionIndex = index;
+      connection.await(connection.sendCommit(member, offset));
+    }
   }
 
   private long measureTakeoverMillis(List<TestMember> members) {
