@@ -50,8 +50,24 @@ final class SegmentWrite {
     return layout != null;
   }
 
+  /**
+   * Call it before the batches are encoded. They have left the processor's caches, and the misses
+   * of this short loop overlap, whereas those of the encoder would occur one after the other.
+   */
+  void checkByteCount() {
+    long actualBytes = 0;
+    for (int index = 0; index < batches.size(); index++) {
+      actualBytes += BatchFormat.getStoredBytes(batches.get(index));
+    }
+    if (actualBytes != byteCount) {
+      throw new IllegalStateException(
+          "the batches of a write have %d bytes, expected %d".formatted(actualBytes, byteCount));
+    }
+  }
+
   /** Runs on a worker, for a compressed file. */
   void compressBatches() throws IOException {
+    checkByteCount();
     BlockWriter writer = new BlockWriter(BLOCK_BUFFER.get().clear(), Salt.NONE, position);
     BlockWriter.Output output = (_, block) -> blocks.add(block);
     long batchPosition = position;
@@ -110,8 +126,10 @@ final class SegmentWrite {
   }
 
   SegmentWriter.Run toRun() {
-    return layout == null
-        ? new SegmentWriter.RawRun(file.salt, position, batches)
-        : new SegmentWriter.BlockRun(blocks);
+    if (layout != null) {
+      return new SegmentWriter.BlockRun(blocks);
+    }
+    checkByteCount();
+    return new SegmentWriter.RawRun(file.salt, position, batches);
   }
 }
