@@ -35,6 +35,9 @@ final class StartOffsets {
   /** Finding a partition's first record can read from object storage. */
   private static final long REFUSAL_BACKOFF_MILLIS = 10_000;
 
+  /** How far a producer's clock can be ahead before its timestamp counts as unknown. */
+  private static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
+
   /** An assigned partition and its committed {@code offset}, which is -1 if it has none. */
   private record Position(TopicPartition partition, long raftGroupId, long offset) {}
 
@@ -43,8 +46,11 @@ final class StartOffsets {
       return start.error() != PartitionError.NONE || first.error() != PartitionError.NONE;
     }
 
-    boolean hasRecordBefore(long timeMillis) {
-      return first.offset() != PartitionClient.UNKNOWN && first.timestamp() < timeMillis;
+    /** A timestamp after {@code nowMillis} does not tell when its record was appended. */
+    boolean mayHaveRecordBefore(long timeMillis, long nowMillis) {
+      return first.offset() != PartitionClient.UNKNOWN
+          && (first.timestamp() < timeMillis
+              || first.timestamp() > nowMillis + MAX_CLOCK_SKEW_MILLIS);
     }
   }
 
@@ -139,7 +145,7 @@ final class StartOffsets {
     Set<Position> current = new HashSet<>(listPositions(groupId));
     Set<Position> refused = new HashSet<>();
     for (Lookup lookup : lookups) {
-      if (lookup.hasRecordBefore(assignmentMillis)) {
+      if (lookup.mayHaveRecordBefore(assignmentMillis, runtime.getTimeMillis())) {
         refused.add(lookup.position());
       } else if (!lookup.hasFailed() && current.contains(lookup.position())) {
         commitOffset(groupId, lookup.position().partition(), lookup.start().offset());

@@ -88,6 +88,15 @@ class StartOffsetsTest {
   }
 
   @Test
+  void partitionWithAFutureTimestampGetsNoOffset() {
+    cluster.firstRecordTimestamp = getTimeMillis() + 600_000;
+
+    assertThat(measureTakeoverMillis(startMembers(Protocol.CLASSIC))).isGreaterThan(42_000);
+
+    assertThat(fetchOffset(5)).isEqualTo(-1);
+  }
+
+  @Test
   void groupThatNeverCommitsGetsNoOffset() {
     cluster.firstRecordTimestamp = null;
     List<TestMember> members = cluster.startMembers(Protocol.CLASSIC, GROUP_ID, 0, 2);
