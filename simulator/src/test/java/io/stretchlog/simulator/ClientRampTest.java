@@ -40,6 +40,12 @@ class ClientRampTest extends GateFixture {
         .forEach(loop -> loop.setTaskDurationNanos(durationNanos));
   }
 
+  private void setRoundTrips(double millis) {
+    cluster.network.setRoundTripMillis("a", "b", millis);
+    cluster.network.setRoundTripMillis("a", "c", millis);
+    cluster.network.setRoundTripMillis("b", "c", millis);
+  }
+
   @Test
   void overloadedBrokerTakesItsNextShareOnceItHasRecovered() {
     cluster.scheduler.setAfterStep(
@@ -49,6 +55,22 @@ class ClientRampTest extends GateFixture {
 
     setTaskDuration(0);
     cluster.waitUntil("the verdict ends", () -> !getStatus().isDegraded(), 8_000);
+    cluster.waitUntil("it takes all shares", () -> getStatus().withheldShareCount() == 0, 3_000);
+  }
+
+  @Test
+  void brokerWithSlowReadsTakesNoShareAlthoughItIsNotDegraded() {
+    setTaskDuration(0);
+    // No verdict blames one broker if all links are equally slow.
+    setRoundTrips(350);
+    cluster.scheduler.setAfterStep(() -> {
+      assertThat(getStatus().isDegraded()).isFalse();
+      assertThat(getStatus().withheldShareCount()).isEqualTo(6);
+    });
+    cluster.scheduler.runForMillis(3_000);
+    cluster.scheduler.setAfterStep(() -> {});
+
+    setRoundTrips(30);
     cluster.waitUntil("it takes all shares", () -> getStatus().withheldShareCount() == 0, 3_000);
   }
 
