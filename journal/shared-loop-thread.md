@@ -48,7 +48,18 @@ did not suffice for those clusters, so their latency is that of a starved machin
 | Four processors: server cores | 3.66 to 3.82 (six runs) | 3.40, 3.35, 3.31 | 3.43, 3.52, 3.40 |
 | Its p50 and p99, ms | 61 to 71; 108 to 179 | 53 to 59; 93 to 120 | 55 to 62; 108 to 136 |
 
-The middle arrangement, the quick merge and the capacity at 133,000 messages/s have not been timed.
+`harness/capacity.py` on `de529445`, with 8 cores per broker, tmpfs and steps of only 6 s; three alternating runs, all checked. The other build never shares. Its first run lost up to 3.8 cores to
+the host and collapsed (p99 8.6 s), and is left out.
+
+| Messages/s | µs per message: never shared | Shared | p99, ms: never shared | Shared |
+| --- | --- | --- | --- | --- |
+| 20,000 | 314, 295 | 301, 250, 278 | 64, 59 | 79, 68, 84 |
+| 70,000 | 169, 161 | 177, 166, 173 | 122, 73 | 85, 87, 88 |
+| 133,000, first step | 123, 125 | 122, 126, 123 | 146, 121 | 231, 350, 180 |
+| 133,000, second step | 112, 108 | 114, 114, 114 | 248, 124 | 161, 159, 125 |
+
+The rate holds. **The p99 is higher at 20,000/s, and just after the step to 133,000/s,** and the last step took 2 to 6 µs more. The likely cause, a thread that is shared until it is 40 ms behind, was not
+checked. The gain at 20,000/s overlaps the noise, so the middle arrangement's own gain is unproven. The quick merge was not timed alone.
 
 ## Failures and wrong guesses
 
