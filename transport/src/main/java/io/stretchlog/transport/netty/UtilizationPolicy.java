@@ -15,14 +15,7 @@ final class UtilizationPolicy implements SharingPolicy {
   private static final long MAX_ITERATION_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private static final long MAX_EXCESS_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  /**
-   * Below this fraction of the maximum load, the thread fell behind because of a stall or a short
-   * burst, so no backoff applies.
-   */
-  private static final double LOW_LOAD_FRACTION = 0.8;
-
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(8);
 
@@ -80,8 +73,7 @@ final class UtilizationPolicy implements SharingPolicy {
     double busyThreadCount =
         (totalCpuNanos - windowStartCpuNanos) / (double) (nowNanos - windowStartNanos);
     startWindow(nowNanos, totalCpuNanos);
-    double fraction = nowNanos - changeNanos < backoffNanos ? LOW_LOAD_FRACTION : 1;
-    if (busyThreadCount < fraction * maxBusyThreadCount) {
+    if (busyThreadCount < maxBusyThreadCount && nowNanos - changeNanos >= backoffNanos) {
       isSharing = true;
       changeNanos = nowNanos;
       excessNanos = 0;

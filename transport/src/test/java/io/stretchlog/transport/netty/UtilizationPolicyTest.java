@@ -14,8 +14,8 @@ class UtilizationPolicyTest implements SharingPolicy.CpuClocks {
   private boolean isSharing;
 
   @Test
-  void idleLoopsShareAThreadAfterOneWindow() {
-    assertThat(runUntilChange(100, 900, 0.2)).isEqualTo(250);
+  void idleLoopsShareAThreadAfterOneSecond() {
+    assertThat(runUntilChange(100, 900, 0.2)).isEqualTo(1_000);
     assertThat(runUntilChange(100, 900, 0.2)).isEqualTo(NEVER);
   }
 
@@ -47,15 +47,6 @@ class UtilizationPolicyTest implements SharingPolicy.CpuClocks {
   void burstEndsTheSharingWithinSixtyMilliseconds() {
     runUntilChange(100, 900, 0.2);
     assertThat(runUntilChange(10_000, 0, 1)).isEqualTo(60);
-  }
-
-  @Test
-  void loadThatFitsOneCoreIsSharedAgainWithoutBackoff() {
-    runUntilChange(100, 900, 0.2);
-    for (int stall = 0; stall < 5; stall++) {
-      runUntilChange(100_000, 0, 1);
-      assertThat(runUntilChange(500, 500, 0.95)).isEqualTo(250);
-    }
   }
 
   @Test
