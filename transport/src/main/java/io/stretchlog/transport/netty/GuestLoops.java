@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The loops that may run on one loop's thread, and those of them that do. Confined to that loop.
+ * The child loops of one loop, and those of them that run on its thread. Confined to that thread.
  */
 final class GuestLoops implements SharingPolicy.CpuClocks {
   private static final Logger LOG = LoggerFactory.getLogger(GuestLoops.class);
@@ -110,9 +110,10 @@ final class GuestLoops implements SharingPolicy.CpuClocks {
     releaseGuests();
   }
 
-  /** Returns all guests to their own threads, and accepts none before {@link #applyPolicy}. */
-  void stopSharing() {
+  /** Returns all guests to their own threads, and accepts no others. */
+  void close() {
     isSharing = false;
+    children.clear();
     releaseGuests();
   }
 

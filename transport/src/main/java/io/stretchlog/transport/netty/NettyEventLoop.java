@@ -7,9 +7,7 @@ import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.PublicationStage;
 import io.stretchlog.transport.Timer;
 import java.security.SecureRandom;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -17,7 +15,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
-
-  /** Above 1, because a shared thread saves the wake-ups and hand-offs between the roles. */
-  private static final double MAX_SHARED_CORES = 1.3;
-
-  private static final double MAX_SHARED_CORES_OF_ROLE = 0.9;
 
   private final PacedLoop loop;
 
@@ -45,31 +37,20 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final Runnable afterBatchPass = this::runAfterBatchTasks;
   private final List<NettyEventLoop> childLoops = new CopyOnWriteArrayList<>();
 
-  private final Map<String, PacedLoop> firstChildByRole = new HashMap<>();
-
-  /** Creates the policy by which a child loop's thread runs the later ones of its role. */
-  private final Supplier<SharingPolicy> rolePolicies;
-
   /** Shared with the parent and the child loops. */
   private final AtomicBoolean failed;
 
   private volatile @Nullable Thread suspendingThread;
   private boolean isAfterBatchPassScheduled;
 
-  NettyEventLoop(
-      PacedLoop loop, Supplier<SharingPolicy> rolePolicies, Consumer<Throwable> onFatalError) {
-    this(loop, loop, rolePolicies, onFatalError, new AtomicBoolean());
+  NettyEventLoop(PacedLoop loop, Consumer<Throwable> onFatalError) {
+    this(loop, loop, onFatalError, new AtomicBoolean());
   }
 
   private NettyEventLoop(
-      PacedLoop loop,
-      PacedLoop rootLoop,
-      Supplier<SharingPolicy> rolePolicies,
-      Consumer<Throwable> onFatalError,
-      AtomicBoolean failed) {
+      PacedLoop loop, PacedLoop rootLoop, Consumer<Throwable> onFatalError, AtomicBoolean failed) {
     this.loop = loop;
     this.rootLoop = rootLoop;
-    this.rolePolicies = rolePolicies;
     this.failed = failed;
     this.onFatalError = onFatalError;
   }
@@ -80,38 +61,27 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * @param onFatalError runs on the loop, and should stop the process
    */
   public static NettyEventLoop start(String name, Consumer<Throwable> onFatalError) {
-    return new NettyEventLoop(
-        new PacedLoop(name, 0, false, SharingPolicy.NEVER),
-        () -> SharingPolicy.NEVER,
-        onFatalError);
+    return new NettyEventLoop(new PacedLoop(name, 0, false, SharingPolicy.NEVER), onFatalError);
   }
 
   /**
    * Like {@link #start}, but polls the sockets at most once per {@code pollIntervalNanos}. Its
-   * thread also runs the child loops, until it falls behind. Then those whose names differ only in
-   * a final number, which have one role, share a thread until that falls behind too.
+   * thread also runs the child loops, until it falls behind.
    *
    * @param defersTasks whether tasks from other threads wait for the next poll
    */
   public static NettyEventLoop startPaced(
       String name, long pollIntervalNanos, boolean defersTasks, Consumer<Throwable> onFatalError) {
-    SharingPolicy policy = new UtilizationPolicy(MAX_SHARED_CORES, System.nanoTime());
+    SharingPolicy policy = new UtilizationPolicy(System.nanoTime());
     return new NettyEventLoop(
-        new PacedLoop(name, pollIntervalNanos, defersTasks, policy),
-        () -> new UtilizationPolicy(MAX_SHARED_CORES_OF_ROLE, System.nanoTime()),
-        onFatalError);
+        new PacedLoop(name, pollIntervalNanos, defersTasks, policy), onFatalError);
   }
 
   @Override
   public NettyEventLoop startChildLoop(String name, long pollIntervalNanos) {
-    PacedLoop childLoop = new PacedLoop(name, pollIntervalNanos, true, rolePolicies.get());
-    NettyEventLoop child =
-        new NettyEventLoop(childLoop, rootLoop, rolePolicies, onFatalError, failed);
+    PacedLoop childLoop = new PacedLoop(name, pollIntervalNanos, true, SharingPolicy.NEVER);
+    NettyEventLoop child = new NettyEventLoop(childLoop, rootLoop, onFatalError, failed);
     rootLoop.addChild(childLoop);
-    PacedLoop firstOfRole = firstChildByRole.putIfAbsent(name.replaceFirst("\\d+$", ""), childLoop);
-    if (firstOfRole != null) {
-      firstOfRole.addChild(childLoop);
-    }
     childLoops.add(child);
     return child;
   }
@@ -179,10 +149,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /**
    * Runs {@code task} on the calling thread: now, or after the other loops have had their turn if
-   * the caller shares a thread with them. One WAL write then serves them all.
+   * the caller shares this loop's thread with them. One WAL write then serves them all.
    */
   public void executeAfterGuests(Runnable task) {
-    PacedLoop.executeAfterGuests(() -> runGuarded(task));
+    loop.executeAfterGuests(() -> runGuarded(task));
   }
 
   @Override
@@ -206,12 +176,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     afterBatchTasks.add(stage, task);
     if (!isAfterBatchPassScheduled && !loop.isShutdown()) {
       isAfterBatchPassScheduled = true;
-      if (inEventLoop()) {
-        loop.executeAfterEventLoopIteration(afterBatchPass);
-      } else {
-        // Behind the task with which callBeforeChildLoops suspends this loop.
-        loop.executeUnlessClosed(afterBatchPass);
-      }
+      loop.executeAfterEventLoopIteration(afterBatchPass);
     }
   }
 

@@ -4,11 +4,8 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -16,14 +13,13 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Netty loop that runs on its own thread, or as a guest on the thread of a host loop. A guest has
- * no guests itself.
+ * A Netty loop that runs on its own thread, or as a guest on the thread of its parent loop.
  *
  * <p>The thread polls the sockets at most once per interval, so that one wake-up, one WAL write and
  * one packet per peer serve everything that arrived in it. A thread that was idle, or that is busy
  * for longer than the interval, is not delayed. Timers may be late by one interval.
  *
- * <p>A loop changes its thread only between two iterations: through the host's task queue in one
+ * <p>A loop changes its thread only between two iterations: through the parent's task queue in one
  * direction, and through a semaphore in the other. {@link #inEventLoop} holds only while this loop
  * runs, not while another loop of the same thread does. See {@code journal/shared-loop-thread.md}.
  */
@@ -31,14 +27,10 @@ final class PacedLoop extends SingleThreadIoEventLoop {
   /** How long queued tasks may run before sockets are polled again; Netty's default is 1 s. */
   private static final long TASK_QUANTUM_MILLIS = 2;
 
-  /** The loop for which the present thread was started. */
-  private static final FastThreadLocal<PacedLoop> THREAD_OWNER = new FastThreadLocal<>();
-
   private final long intervalNanos;
   private final boolean defersTasks;
   private final GuestLoops guests;
   private final PollContext pollContext = new PollContext();
-  private final SequencedSet<PacedLoop> invitingHosts = new LinkedHashSet<>();
   private final Semaphore releaseByHost = new Semaphore(0);
   private volatile @Nullable Thread ownThread;
   private volatile boolean isPauseInterruptible;
@@ -49,6 +41,7 @@ final class PacedLoop extends SingleThreadIoEventLoop {
   /** Not volatile: a thread finds itself here only between its own two writes. */
   private @Nullable Thread runningThread;
 
+  private @Nullable PacedLoop invitingHost;
   private long nextPollNanos = System.nanoTime();
 
   /**
@@ -71,7 +64,7 @@ final class PacedLoop extends SingleThreadIoEventLoop {
     guests = new GuestLoops(this, sharingPolicy);
   }
 
-  /** Lets {@code child} run on this loop's thread. Thread-safe. */
+  /** Lets {@code child}, which must have no children, run on this loop's thread. Thread-safe. */
   void addChild(PacedLoop child) {
     executeUnlessClosed(() -> guests.addChild(child));
   }
@@ -90,10 +83,9 @@ final class PacedLoop extends SingleThreadIoEventLoop {
   }
 
   /** See {@link NettyEventLoop#executeAfterGuests}. */
-  static void executeAfterGuests(Runnable task) {
-    PacedLoop owner = THREAD_OWNER.getIfExists();
-    if (owner != null && !owner.guests.isEmpty()) {
-      owner.guests.deferTask(task);
+  void executeAfterGuests(Runnable task) {
+    if (isOnOwnThread() && !guests.isEmpty()) {
+      guests.deferTask(task);
     } else {
       task.run();
     }
@@ -136,19 +128,18 @@ final class PacedLoop extends SingleThreadIoEventLoop {
   @Override
   protected void run() {
     ownThread = Thread.currentThread();
-    THREAD_OWNER.set(this);
     enter();
     ioHandler().initialize();
     try {
       while (!isShuttingDown()) {
         runIteration();
-        while (!invitingHosts.isEmpty()) {
-          runAsGuest(invitingHosts.removeFirst());
+        if (invitingHost != null) {
+          runAsGuest(invitingHost);
         }
       }
     } finally {
       enter();
-      guests.stopSharing();
+      guests.close();
     }
     do {
       ioHandler().prepareToDestroy();
@@ -200,16 +191,16 @@ final class PacedLoop extends SingleThreadIoEventLoop {
     runningThread = null;
   }
 
-  /** Asks this loop to move to the thread of {@code newHost}. Thread-safe. */
-  void invite(PacedLoop newHost) {
-    executeUnlessClosed(() -> invitingHosts.add(newHost));
+  /** Asks this loop to move to the thread of {@code parent}. Thread-safe. */
+  void invite(PacedLoop parent) {
+    executeUnlessClosed(() -> invitingHost = parent);
   }
 
-  /** Blocks the own thread until {@code newHost} has released this loop. */
-  private void runAsGuest(PacedLoop newHost) {
-    guests.stopSharing();
+  /** Blocks the own thread until {@code parent} has released this loop. */
+  private void runAsGuest(PacedLoop parent) {
+    invitingHost = null;
     leave();
-    if (newHost.executeUnlessClosed(() -> newHost.guests.addGuest(this))) {
+    if (parent.executeUnlessClosed(() -> parent.guests.addGuest(this))) {
       releaseByHost.acquireUninterruptibly();
     }
     enter();
@@ -225,8 +216,8 @@ final class PacedLoop extends SingleThreadIoEventLoop {
 
   // The host calls the following methods, on its thread.
 
-  void setHost(PacedLoop newHost) {
-    host = newHost;
+  void setHost(PacedLoop parent) {
+    host = parent;
   }
 
   /** Returns this loop to its own thread. */

@@ -15,6 +15,7 @@ final class UtilizationPolicy implements SharingPolicy {
   private static final long MAX_ITERATION_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private static final long MAX_EXCESS_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final double MAX_BUSY_THREAD_COUNT = 1.3;
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(8);
@@ -22,7 +23,6 @@ final class UtilizationPolicy implements SharingPolicy {
   /** A trial that ends sooner has failed. */
   private static final long TRIAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private final double maxBusyThreadCount;
   private boolean isSharing;
   private long changeNanos;
   private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -33,9 +33,7 @@ final class UtilizationPolicy implements SharingPolicy {
   /** The time that recent iterations took beyond their limit, less the idle time between them. */
   private long excessNanos;
 
-  /** Separate threads are shared again if they use fewer than {@code maxBusyThreadCount} cores. */
-  UtilizationPolicy(double maxBusyThreadCount, long nowNanos) {
-    this.maxBusyThreadCount = maxBusyThreadCount;
+  UtilizationPolicy(long nowNanos) {
     changeNanos = nowNanos;
     windowStartNanos = nowNanos;
   }
@@ -73,7 +71,7 @@ final class UtilizationPolicy implements SharingPolicy {
     double busyThreadCount =
         (totalCpuNanos - windowStartCpuNanos) / (double) (nowNanos - windowStartNanos);
     startWindow(nowNanos, totalCpuNanos);
-    if (busyThreadCount < maxBusyThreadCount && nowNanos - changeNanos >= backoffNanos) {
+    if (busyThreadCount < MAX_BUSY_THREAD_COUNT && nowNanos - changeNanos >= backoffNanos) {
       isSharing = true;
       changeNanos = nowNanos;
       excessNanos = 0;

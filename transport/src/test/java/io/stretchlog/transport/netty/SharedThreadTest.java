@@ -35,14 +35,12 @@ class SharedThreadTest {
 
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private volatile BooleanSupplier shouldShare = () -> true;
-  private volatile BooleanSupplier shouldRoleShare = () -> false;
   private final NettyEventLoop parent =
       new NettyEventLoop(
           new PacedLoop("parent", INTERVAL_NANOS, false, (_, _, _) -> shouldShare.getAsBoolean()),
-          () -> (_, _, _) -> shouldRoleShare.getAsBoolean(),
           fatalErrors::add);
-  private final NettyEventLoop first = parent.startChildLoop("child-1", INTERVAL_NANOS);
-  private final NettyEventLoop second = parent.startChildLoop("child-2", INTERVAL_NANOS);
+  private final NettyEventLoop first = parent.startChildLoop("first", INTERVAL_NANOS);
+  private final NettyEventLoop second = parent.startChildLoop("second", INTERVAL_NANOS);
 
   @AfterEach
   void closeLoops() {
@@ -56,20 +54,8 @@ class SharedThreadTest {
     waitForThread(first, "parent");
     waitForThread(second, "parent");
     shouldShare = () -> false;
-    waitForThread(first, "child-1");
-    waitForThread(second, "child-2");
-  }
-
-  @Test
-  void childrenOfOneRoleShareAThreadWhileTheParentDoesNot() {
-    shouldRoleShare = () -> true;
-    for (int round = 0; round < 20; round++) {
-      shouldShare = () -> false;
-      waitForThread(second, "child-1");
-      shouldShare = () -> true;
-      waitForThread(first, "parent");
-      waitForThread(second, "parent");
-    }
+    waitForThread(first, "first");
+    waitForThread(second, "second");
   }
 
   @Test
@@ -125,7 +111,6 @@ class SharedThreadTest {
   void frequentMovesKeepOneOwnerAndTheOrderOfMessagesAndBytes() throws Exception {
     Random decisions = new Random(1);
     shouldShare = decisions::nextBoolean;
-    shouldRoleShare = () -> decisions.nextInt(4) > 0;
     List<Sender> senders =
         List.of(new Sender(parent, first), new Sender(first, second), new Sender(second, first));
     senders.forEach(sender -> sender.loop.execute(sender::sendMessages));
@@ -217,9 +202,8 @@ class SharedThreadTest {
 
   private void waitForThread(NettyEventLoop loop, String namePrefix) {
     LoopbackNode.waitUntil(() -> {
-      // The policy is asked after an iteration of the host.
+      // The policy is asked after an iteration of the parent.
       parent.execute(() -> {});
-      first.execute(() -> {});
       return callOnLoop(loop, () -> Thread.currentThread().getName()).startsWith(namePrefix);
     });
   }

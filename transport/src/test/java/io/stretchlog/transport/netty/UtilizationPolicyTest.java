@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class UtilizationPolicyTest implements SharingPolicy.CpuClocks {
   private static final long NEVER = -1;
 
-  private final UtilizationPolicy policy = new UtilizationPolicy(1.3, 0);
+  private final UtilizationPolicy policy = new UtilizationPolicy(0);
   private long nowMicros;
   private long hostCpuNanos;
   private long totalCpuNanos;
