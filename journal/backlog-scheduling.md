@@ -75,9 +75,11 @@ A broker has about ten peers there, and one slow host among them paused every so
 The first case had the verdict `FAIL` in all six runs. Its waits exceed the workload's limit of 5 s, but the violations were not printed. The others passed. In the first case, the backfill is bound by the cold broker's core, and gained nothing.
 
 
+**The last row was a regression.** The returned gateway still yielded when `b` failed. Region `c`'s moved producers filled its own link, and `a` took that queue for its own and stayed at 0.5 to 1 MB/s. Another region's failure now ends a backlog after 1 s.
+In one local run each, `a` then waited 0.85 s instead of at least 12.9. Why the former code escaped was not traced.
+
 ## What stands in the way
 
-- **A second outage during a backlog is worse than before** (the table's last row). The returned gateway still yields when it gets the failed region's producers.
 - **A return at peak** makes survivors wait for seconds on real TCP, before and after. The waits start at about the time when leaderships return, and were not traced.
 - **Queues in sockets.** Heartbeats miss them, so they pass for host delay until the connection counts as overloaded. In one local run the survivors' median then rose from 54 to 220 ms for 2 s.
 - **Starved hosts.** At full size the median returned gateway queued requests for 30 to 70 ms. Those that lost two of four cores to their host committed in 450 to 560 ms, at which overload mode admits about 3 MB/s, and writes waited up to 15.7 s. Survivors on such hosts waited up to 13.7 s.

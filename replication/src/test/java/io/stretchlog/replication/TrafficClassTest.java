@@ -30,6 +30,16 @@ class TrafficClassTest {
   }
 
   @Test
+  void theFailureOfAnotherRegionEndsABacklog() {
+    lists.cluster.network.isolateRegion("a");
+    assertThat(healAndListNodesWithBacklog()).containsExactly(1);
+
+    lists.cluster.network.isolateRegion("b");
+    lists.runLoad(2_000, 1, 3);
+    assertThat(getMonitor(1).hasBacklog()).isFalse();
+  }
+
+  @Test
   void oneCutLinkLeavesNoBacklog() {
     lists.cluster.network.cut("a", "b");
     assertThat(healAndListNodesWithBacklog()).isEmpty();

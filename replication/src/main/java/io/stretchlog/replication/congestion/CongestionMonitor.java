@@ -103,6 +103,7 @@ public final class CongestionMonitor {
   private boolean hasWaitingWrites;
   private boolean hasStandingQueue;
   private long lastWaitNanos;
+  private int connectedRegionCount;
   private boolean isDisconnected;
   private long disconnectionNanos;
 
@@ -222,6 +223,23 @@ public final class CongestionMonitor {
       returnListener.run();
     }
     isDisconnected = !hasAnyPeer;
+  }
+
+  /**
+   * Records in how many other regions this node has a connected peer. The failure of one ends a
+   * backlog: this gateway then gets that region's live writes, and no third copy exists.
+   */
+  public void setConnectedRegionCount(int regionCount) {
+    if (regionCount == 1 && connectedRegionCount > 1) {
+      loop.scheduleNanos(
+          MIN_OUTAGE_NANOS,
+          () -> {
+            if (connectedRegionCount == 1) {
+              backlogDeadlineNanos = loop.nanoTime();
+            }
+          });
+    }
+    connectedRegionCount = regionCount;
   }
 
   public LinkLoad getLinkLoad() {

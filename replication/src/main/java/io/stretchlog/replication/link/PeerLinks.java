@@ -410,7 +410,19 @@ public final class PeerLinks implements GroupLinks, SessionListener {
   private void reportConnectivity(int changedNodeId) {
     if (history.getPeerNodeIds().contains(changedNodeId)) {
       congestion.setConnected(history.getPeerNodeIds().stream().anyMatch(this::isConnected));
+      congestion.setConnectedRegionCount(countConnectedRegions());
     }
+  }
+
+  private int countConnectedRegions() {
+    return (int)
+        links.values().stream()
+            .filter(
+                link -> link.isConnected() && history.getPeerNodeIds().contains(link.peer.nodeId()))
+            .map(link -> link.peer.region())
+            .filter(region -> !region.equals(transport.getLocalNode().region()))
+            .distinct()
+            .count();
   }
 
   private void scheduleFlush(Link link) {
