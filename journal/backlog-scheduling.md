@@ -52,7 +52,10 @@ Longer searches, a search whenever noise first shows, and seeding the noise from
 **Wrong guess:** that backfill should pause while its gateway's writes wait. It stalled consumers' gap reads for 19 to 46 s, because they share the window. It now falls to 2 MB/s per source, and only while those writes are slow too.
 
 **Wrong guess:** that the backlog was all that held backfill back. In the next full-size run it still took 49 to 132 s for 0.7 GB, and many 10 s periods had over half of their slices paused, also without local writes.
-A broker has about ten peers there, and one slow host among them paused every source. A pause now takes 250 ms of lag to the source itself, or of delay at each region's median gateway.
+A broker has about ten peers there, and one slow host among them paused every source. A pause for lag now takes 250 ms to the source itself.
+
+**Wrong guess:** that the survivors' waiting writes may be ignored below a delay of 250 ms (`cc1b587d`). At full size, backfill then never paused, and ended after 29 s. But its searches ran windows of 1 to 5 MiB at 20 to 100 MB/s, the survivors' median commit
+took 130 to 180 ms, their brokers were judged degraded about 50 times, and their writes waited up to 62 s. That cause is inferred from the logs. Any waiting writes in both other regions pause backfill again, which has not run at full size with the other changes.
 
 ## Measurements
 

@@ -318,13 +318,7 @@ public final class CongestionMonitor {
   public boolean shouldBackfillPause(long sourceLagNanos) {
     LinkLoad linkLoad = getLinkLoad();
     return Math.min(linkLoad.queueingNanos(), sourceLagNanos) > MAX_BACKFILL_LAG_NANOS
-        || (linkLoad.isClusterOverloaded() && hasWaitingPeerWrites() && hasSlowPeerWrites());
-  }
-
-  private boolean hasSlowPeerWrites() {
-    int delayMillis =
-        findAgreedValue(CongestionMonitor::getDelayMillis, CongestionMonitor::getMedian);
-    return MILLISECONDS.toNanos(delayMillis) > MAX_BACKFILL_LAG_NANOS;
+        || (linkLoad.isClusterOverloaded() && hasWaitingPeerWrites());
   }
 
   /** Adds this node's measurements to {@code header}, unless {@link #shouldYield} holds. */
