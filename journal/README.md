@@ -7,6 +7,7 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [apply-time-offsets](apply-time-offsets.md): Offsets and producer checks are decided at apply time
 - [audit-trail](audit-trail.md): The audit trail
 - [backfill-pacing](backfill-pacing.md): Pacing backfill
+- [backlog-scheduling](backlog-scheduling.md): Live writes, the backlog and backfill, without feedback between them
 - [balancing-by-bytes](balancing-by-bytes.md): Balancing by bytes
 - [baseline](baseline.md): The baseline
 - [batching](batching.md): Batching by pacing, and the collector
@@ -14,12 +15,14 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [broker-memory](broker-memory.md): A broker's memory
 - [brokers-fail](brokers-fail.md): Brokers fail, not partitions
 - [bulk-throughput](bulk-throughput.md): Bulk throughput, replay and overload
+- [cache-misses-and-codec](cache-misses-and-codec.md): Compression, cache misses and allocation
 - [capacity-profile](capacity-profile.md): Where the time goes at 133,000 messages/s
 - [client-loops](client-loops.md): Client loops
 - [clients-never-cross-the-wan](clients-never-cross-the-wan.md): Clients never cross the WAN
 - [cluster-clock](cluster-clock.md): Whose clock decides what expires
 - [cluster-formation](cluster-formation.md): Forming a new cluster
 - [cluster-instance-id](cluster-instance-id.md): A mandatory identity for restored copies
+- [cold-start](cold-start.md): The start of a broker, and its cold JVM
 - [compaction-head](compaction-head.md): The head of a compacted log
 - [compaction-intent](compaction-intent.md): Replicating the intent to compact
 - [compatibility-and-fuzzing](compatibility-and-fuzzing.md): Compatibility and fuzzing
@@ -38,6 +41,7 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [fault-catalog](fault-catalog.md): Known failure schedules, and the test of each
 - [fault-simulation](fault-simulation.md): The whole-cluster fault simulation
 - [feature-level](feature-level.md): The feature level
+- [fetch-pacing](fetch-pacing.md): Fetch pacing by the number of consumers
 - [follower-group-state](follower-group-state.md): K22: commits exhausted the heap of a follower
 - [forwarding](forwarding.md): Exactly-once forwarding
 - [fresh-evidence-and-leases](fresh-evidence-and-leases.md): Fresh evidence for every stop, and leases for requests
@@ -83,6 +87,7 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [security-defaults](security-defaults.md): Security defaults
 - [segment-layout](segment-layout.md): A file per partition, or shared files; and replay
 - [several-cores](several-cores.md): Using several cores in one broker
+- [shared-loop-thread](shared-loop-thread.md): Event loops that share a thread
 - [silent-brokers](silent-brokers.md): Moving the clients of a silent or degraded broker
 - [slow-disks](slow-disks.md): Slow disks
 - [snapshot-transfer](snapshot-transfer.md): Snapshots of any size

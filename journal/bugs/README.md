@@ -54,6 +54,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [decommission-waits-for-dead-target](decommission-waits-for-dead-target.md): A decommission waited for a target that had died
 - [decommissioned-broker-stays-impaired](decommissioned-broker-stays-impaired.md): A decommissioned broker stayed impaired
 - [decompression-ignores-pause](decompression-ignores-pause.md): A paused link still expanded every frame that it had read
+- [degraded-broker-skips-client-ramp](degraded-broker-skips-client-ramp.md): A restarted broker that was judged degraded skipped its client ramp
 - [delayed-commit-changes-offset](delayed-commit-changes-offset.md): K4: a delayed commit replaced a newer one
 - [delete-node-bypasses-gate](delete-node-bypasses-gate.md): kubectl delete node stopped pods without the gate
 - [delete-records-removes-later-records](delete-records-removes-later-records.md): A failed DeleteRecords removed later records
@@ -71,12 +72,13 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [duplicate-names-stall-broker](duplicate-names-stall-broker.md): One request with repeated names stalled a broker
 - [evicted-kafkajs-member-commits](evicted-kafkajs-member-commits.md): An evicted KafkaJS member committed its transaction
 - [evicted-member-cannot-rejoin-mixed-group](evicted-member-cannot-rejoin-mixed-group.md): An evicted member of the consumer protocol could not rejoin its mixed group
-- [evicted-member-commits-its-positions](evicted-member-commits-its-positions.md): An evicted Java member that commits its positions duplicates its batch
+- [evicted-member-commits-its-positions](evicted-member-commits-its-positions.md): An evicted Java member that committed its positions duplicated its batch
 - [evicted-member-dies-group-not-found](evicted-member-dies-group-not-found.md): An evicted member died with GroupIdNotFoundException
 - [evicted-member-rejoins-and-commits](evicted-member-rejoins-and-commits.md): An evicted member rejoined in the background, and committed its stale records
 - [evicted-streams-punctuator-commits](evicted-streams-punctuator-commits.md): An evicted Streams thread committed its punctuator's output
 - [eviction-at-free-space-limit-crashes-broker](eviction-at-free-space-limit-crashes-broker.md): A broker exited if its free space rose as an eviction started
 - [eviction-leaves-topic-unread](eviction-leaves-topic-unread.md): An eviction left a topic without a reader
+- [eviction-skips-after-expired-offset](eviction-skips-after-expired-offset.md): An eviction skipped records after an expired offset
 - [eviction-skips-uncommitted-partition](eviction-skips-uncommitted-partition.md): An eviction made a default group skip records
 - [exception-forges-log-line](exception-forges-log-line.md): An exception's message could forge a log line
 - [expired-intermediate-loaded](expired-intermediate-loaded.md): A chain with an expired intermediate was loaded
@@ -106,6 +108,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [gap-reader-waits-for-slow-source](gap-reader-waits-for-slow-source.md): A reader in a gap waited for a slow source beside a healthy one
 - [gate-checker-judges-withdrawn-permit](gate-checker-judges-withdrawn-permit.md): The simulator judged a stop by a withdrawn permit
 - [haproxy-restart-crashes-consumers](haproxy-restart-crashes-consumers.md): Behind HAProxy, a broker's restart made Java consumers' poll throw
+- [held-batch-follows-its-refusal](held-batch-follows-its-refusal.md): A held batch was stored after the refusal of its retry, and its successor twice
 - [idempotent-librdkafka-duplicates](idempotent-librdkafka-duplicates.md): A silent broker made idempotent librdkafka producers store records twice
 - [idle-java-reordered-after-pause](idle-java-reordered-after-pause.md): A pause reordered a Java producer that was idle during it
 - [idle-librdkafka-reordered-at-recovery](idle-librdkafka-reordered-at-recovery.md): A recovery reordered librdkafka that had been idle during the degradation
@@ -340,6 +343,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [slow-bucket-flaps-drain](slow-bucket-flaps-drain.md): A slow bucket made a restart drain its broker again and again
 - [slow-clock-expires-fresh-records](slow-clock-expires-fresh-records.md): An isolated broker stamped with its slow clock
 - [slow-clock-refuses-timestamps](slow-clock-refuses-timestamps.md): A broker with a slow clock refused correct records for good
+- [slow-gateway-lowers-offset](slow-gateway-lowers-offset.md): A delayed commit replaced a later one across two gateways
 - [slow-lookups-block-others](slow-lookups-block-others.md): Four slow lookups by time blocked all others
 - [slow-region-blocks-returning-region](slow-region-blocks-returning-region.md): A slow region formed no session with a returning one
 - [slow-region-exhausts-heap](slow-region-exhausts-heap.md): A slow region filled the heaps of the others' brokers
@@ -360,6 +364,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [stop-cluster-names-no-node](stop-cluster-names-no-node.md): A supervisor stopped its controller before `stop-cluster` had its answer
 - [stop-cluster-trusts-old-controller](stop-cluster-trusts-old-controller.md): `stop-cluster` took an earlier release's answer for a confirmation
 - [streams-counts-regress](streams-counts-regress.md): An evicted Streams instance overwrote its successor's state
+- [substitute-reads-from-starting-replica](substitute-reads-from-starting-replica.md): Substitutes forwarded reads to a restarted replica that could not answer yet
 - [substitute-refuses-list-offsets](substitute-refuses-list-offsets.md): After a recovery, a substitute refused librdkafka's ListOffsets without end
 - [supervisor-keeps-old-endpoint](supervisor-keeps-old-endpoint.md): A supervisor kept its controller's first address and CA
 - [supervisor-keeps-old-token](supervisor-keeps-old-token.md): The supervisor kept a replaced admin token
@@ -377,6 +382,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [two-brokers-reorder-at-neighbor-restart](two-brokers-reorder-at-neighbor-restart.md): With two brokers per region, a restart during the other's pause reordered records
 - [two-proxies-list-groups-twice](two-proxies-list-groups-twice.md): Behind two proxies, a healthy cluster listed every group twice
 - [uncompacted-leader-deletes-by-size](uncompacted-leader-deletes-by-size.md): A leader that had missed a compaction deleted live keys by its size
+- [undetected-copy-deletes-objects](undetected-copy-deletes-objects.md): An exact copy of a stopped cluster deleted its original's objects
 - [unordered-commits-fail](unordered-commits-fail.md): Commits that were out of order overflowed the queue
 - [unreadable-object-is-never-repaired](unreadable-object-is-never-repaired.md): An object that its server could not read was never repaired
 - [unreadable-sector-prevents-start](unreadable-sector-prevents-start.md): One unreadable sector kept a broker from starting
