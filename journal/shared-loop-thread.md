@@ -70,8 +70,8 @@ checked. The gain at 20,000/s overlaps the noise, so the middle arrangement's ow
 - **Merging without a backoff** (`38069f8d`, reverted). In the full-size run of `5c90dcd6`, brokers shared their thread only 3 to 17% of the time. The likely cause is the catch-up after a host had taken a core: the separate loops
   needed only 0.9 cores. On the 17 brokers with both states before the fault, the loops took 0.66 instead of 0.79 cores while shared, and waited for 0.12 instead of 0.50, but the hosts also took less then.
   So a load below 1.04 cores merged after 250 ms. With pauses of 200 ms on one machine, the client and replica threads then took 0.007 instead of 0.125 cores, at the same total; one run each.
-  But a shared thread may be 40 ms behind, and a probe is late from 30 ms. In the [next full-size run](where-the-time-goes.md), up to 27 brokers in 15 s of the rolling restart judged themselves degraded, most
-  for late responses, against at most 4 before. Nearly all that we examined had used both arrangements in the preceding 5 s. Their clients moved, which loaded the others.
+  But a shared thread may be 40 ms behind, and a probe is late from 30 ms. In the [next full-size run](where-the-time-goes.md), up to 26 brokers in 15 s of the rolling restart judged themselves degraded, most
+  for late responses, against at most 4 before. Their threads' CPU times suggest that they had used both arrangements in the preceding 5 s. Their clients moved, which loaded the others.
 - **"Hand-offs are 21 ms of a commit."** With free cores, removing all of them between loops lowered the median write by 2 ms. It stayed at 38, 48 and 48 ms in the three regions, probably because
   many writes have a leader in the farther region, and clients linger.
 
