@@ -174,3 +174,5 @@ One machine shows the returned region's wait and the cold broker only on cores t
 3. What a message costs when each broker has 650 connections and every packet passes a tunnel.
 
 The cluster is that of the tenth run: 90 brokers on 4 cores, three controllers on 2, and 36 client machines on 8.
+
+Three runs followed; [the table](where-the-time-goes.md) has them. They leave a fourth question: which of their waits the hosts caused, and which the new code. That needs both releases on the same machines.

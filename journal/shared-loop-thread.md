@@ -61,6 +61,9 @@ the host and collapsed (p99 8.6 s), and is left out.
 The rate holds. **The p99 is higher at 20,000/s, and just after the step to 133,000/s,** and the last step took 2 to 6 µs more. The likely cause, a thread that is shared until it is 40 ms behind, was not
 checked. The gain at 20,000/s overlaps the noise, so the middle arrangement's own gain is unproven. The quick merge was not timed alone.
 
+The released code (`6eb3f70e`) against 0.3.0, with `small` alone on an idle machine; three alternating runs, all changes together: 4.78, 4.59 and 4.55 server cores against 10.94, 11.02 and 11.01.
+Its p99 was 53.9 to 54.1 ms against 53.0 to 56.7. Its capacity was not timed.
+
 ## Failures and wrong guesses
 
 - **Elapsed time as the load.** Nine brokers on eight cores never merged, because waiting for a core counted as work. The policy reads CPU time.
@@ -72,6 +75,7 @@ checked. The gain at 20,000/s overlaps the noise, so the middle arrangement's ow
   So a load below 1.04 cores merged after 250 ms. With pauses of 200 ms on one machine, the client and replica threads then took 0.007 instead of 0.125 cores, at the same total; one run each.
   But a shared thread may be 40 ms behind, and a probe is late from 30 ms. In the [next full-size run](where-the-time-goes.md), up to 26 brokers in 15 s of the rolling restart judged themselves degraded, most
   for late responses, against at most 4 before. Their threads' CPU times suggest that they had used both arrangements in the preceding 5 s. Their clients moved, which loaded the others.
+  The run after the revert still had up to 15, so this was at most a part of the cause.
 - **"Hand-offs are 21 ms of a commit."** With free cores, removing all of them between loops lowered the median write by 2 ms. It stayed at 38, 48 and 48 ms in the three regions, probably because
   many writes have a leader in the farther region, and clients linger.
 

@@ -1,10 +1,79 @@
 # Where the time goes at full size
 
+Three runs of `full-outage` for 0.3.1: 400,000 JSON events/s on 90 brokers of 4 cores, with 36 client machines of 8 and default settings. The [run of 0.3.0](#the-run-of-030) follows them.
+**None lost, duplicated or reordered a message, and all are `FAIL` because of waits, the longest of which exceed those of 0.3.0.** Each is one run on other machines, whose hosts took
+far more of their cores than in that run, so they do not separate the code from the machines. 0.3.0 was not run again.
+
+Other differences: the windows had 600, 600 and 540 s instead of 840, light clients now spread their Metadata requests, and the heap is no longer allocated in advance. For the second run, the slowest seventh of
+the broker and client machines by a spin test was left out.
+
+## The table of 0.3.1
+
+The run of `6eb3f70e`, which has the release's code. 246 million messages were read back.
+
+| Phase | Limit | Half | 90% | Last | Long tail | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| A write without a fault, in `a`, `b`, `c` | 24, 24, 34 ms | 60, 72, 69 ms | p99: 375, 287, 254 ms | 1.4 s in `b` and `c` | | Hosts took up to 47% of a broker's cores. |
+| A write while `a` is down, in `b`, `c` | 44 ms | 97, 87 ms | p99: 594, 485 ms | 3.8 s | | At the kill |
+| Writes resume after the kill, by client machine | 0.58 s | 2.8 s | 3.7 s | 3.8 s | 0.1 s | All were slow. Not traced. |
+| First deliveries resume, by client machine | 1.9 s, with the eviction timeout | 3.7 s | 4.3 s | 4.5 s | 0.2 s | Not traced |
+| A write of `b`, `c` while `a` returns | 44 ms | 121, 114 ms | p99: 1.4, 3.3 s | 13 s | | Not traced |
+| A write of `a` once its producers are back | 24 ms | 180 ms | p99: 2.9 s | 14 s | | Not traced |
+| A returned broker is healthy | 2 s | 4.5 s | 7.1 s | 15 s | 8 s | Not traced |
+| Its backfill has ended, from the return | 5 s | 63 s | 86 s | 234 s | 148 s | It pauses while the other regions' writes wait. |
+| A broker has restarted, in the rolling restart | 36 s | 324 s | | 59 of 93 nodes in 390 s | | One cell collapsed for 150 s. |
+
+| The median broker's machine, and the one at 90% | No fault | `a` is down | `a` has returned | Its producers have returned | Rolling restart |
+| --- | --- | --- | --- | --- | --- |
+| Computing, % of all cores | 58, 64 | 62, 70 | 67, 74 | 65, 74 | 63, 69 |
+| Of that, the broker | 31, 36 | 34, 39 | 41, 50 | 36, 46 | 36, 40 |
+| Of that, its event loops | 22, 25 | 21, 24 | 21, 25 | 23, 25 | 24, 26 |
+| Taken by the host, % | 4.9, 16 | 4.9, 15 | 3.9, 16 | 5.4, 15 | 7.7, 16 |
+| Idle, % | 35, 46 | 30, 41 | 26, 35 | 28, 41 | 28, 35 |
+| Loops waiting for a core, % of all cores | 17, 27 | 22, 29 | 22, 30 | 23, 33 | 23, 28 |
+| Sending, MB/s | 25, 35 | 26, 38 | 28, 38 | 30, 64 | 26, 37 |
+| Disk busy, % | 59, 73 | 53, 65 | 45, 58 | 56, 67 | 55, 63 |
+| A Produce request's mean queue time, ms | 0.0, 0.0 | 1.4, 8.2 | 15, 359 | 1.0, 21 | 2.0, 11 |
+| Its commit time, ms | 50, 82 | 72, 118 | 115, 433 | 79, 147 | 83, 126 |
+
+## The runs side by side
+
+| | 0.3.0 | `5c90dcd6` | `de529445` | `6eb3f70e` |
+| --- | --- | --- | --- | --- |
+| New in it | | [Shared thread](shared-loop-thread.md), [backlog](backlog-scheduling.md), [start](cold-start.md), [Fetch pacing](fetch-pacing.md) | Quick merges of the loops, backfill without pauses, a ramp of 4 s, lookups before an eviction | Without the first two of those |
+| Taken by the host without a fault: median and worst broker, % | 0.6, 25 | 7, 55 | 3.6, 32 | 4.9, 47 |
+| Server cores | 128 | 120 | 116 | 125 |
+| Median write without a fault, ms | 65 to 72 | 70 to 89 | 67 to 73 | 60 to 72 |
+| Writes resume: half, last | 0.9, 1.0 s | 1.3, 1.7 s | 1.4, 2.5 s | 2.8, 3.8 s |
+| First deliveries resume: half, 90% | | 3.0, 9.3 s | 3.4, 4.5 s | 3.7, 4.3 s |
+| A returned broker is healthy: half, last | 18, 24 s | 5.0, 13 s | 4.6, 6.8 s | 4.5, 15 s |
+| Backfill: half, last | 55, 88 s | 72, 133 s | 29, 51 s | 63, 234 s |
+| Survivors' longest write while `a` returns | | 14 s | 63 s | 13 s |
+| Longest write of `a` in the 30 s after its producers' return | At most 21 s | 16 s | 34 s | 14 s |
+| Rolling restart | 525 s | 87 nodes in 450 s | 348 s | 59 nodes in 390 s |
+| Its longest write | 11 s | 28 s | 32 s | 139 s |
+| Most brokers that judged themselves degraded in 15 s: return, restart | | 12, 4 | 34, 26 | 17, 15 |
+| Failed sends | 8 | 0, and 60 duplicates that the light client miscounted | 1 | 904 |
+
+The second run's failed send got `INVALID_PRODUCER_EPOCH`, which was not traced. The third's timed out.
+
+## What stands in the way of 0.3.1
+
+| Gap | Measurement | Next step |
+| --- | --- | --- |
+| **A verdict turns a shortage of CPU time into a collapse** | In the third run, brokers 44 and 74 lost 1.3 to 2 of their 4 cores. From second 220, before their peer 14 restarted, the clients of all three moved to substitutes, which forwarded the same load to them. All 503 leaderships went to one starved broker, then to the other. Most sampled sends over 20 s were in that cell. | Move no clients or leaders when a cell has no faster replica. Let the gate wait for such a cell: it restarted broker 14, the only one with CPU time, at second 255. |
+| Verdicts spread | Forwarded reads rose from 12,000 to over 50,000 a second during the second run's bursts of verdicts. The third run had bursts too, so the quick merge was at most a part of their cause. | Compare with loops that never share a thread, and with the ramp of 8 s, on the same machines |
+| Writes resume later than in 0.3.0 | 2.8 s against 0.9. Suspects: the hosts, a shared thread in a burst of elections, and the 30,000 lookups before the evictions. | The same comparison |
+| Backfill and the survivors share the hosts | Without pauses it took 29 s and the survivors waited 63 s; with them 63 s and 13 s. The loops changed too. | Pace it by the hosts' idle time |
+| CPU time | Two profiles per run: 28% kernel, 16 to 19% zstd, 6% collector, and no Java method above about 2%. One thread saves at most a fifth of the loops' time. | None is known that halves it |
+
+## The run of 0.3.0
+
 One run of `full-outage` on `4b8757b8`, for 840 s: 400,000 JSON events/s on 90 brokers of 4 cores, with 36 client machines of 8 and default settings.
 `harness/time_table.py` computed the figures from each machine's counters. The machines are virtual: their traffic passes a tunnel that runs on their own cores, and their
 processors differ by up to a factor of two. The checker read back all 366 million messages without a loss, duplicate or reordering. The verdict is `FAIL`, because of waits.
 
-## The table
+### The table
 
 The job is a stream, so a phase's time is how long its requests or its recovery take.
 
@@ -28,7 +97,7 @@ How the limits are counted:
 
 Only the resumption of writes is within twice its limit. Typical writes take 2.0 to 2.8 times theirs.
 
-## What the brokers' machines did
+### What the brokers' machines did
 
 Each cell has the median machine and the one at 90%.
 
@@ -53,7 +122,7 @@ The other half of the computing is the tunnel and the kernel. The median client 
 So neither the links nor the disks are a limit. **The machines are busy with small requests, and the loops wait for a core as long as they run.** Default clients sent 337,000 Produce requests
 and 355,000 others a second, for 398,000 messages. The servers used 128 cores, or 320 µs per message, against a floor of 22 µs. Busier brokers batch more: 60 of them carried 450,000 messages/s on 102 cores.
 
-## What each change gained
+### What each change gained
 
 These are single runs on different machines, so small differences mean nothing.
 
@@ -69,7 +138,7 @@ These are single runs on different machines, so small differences mean nothing.
 
 The last column adds three loops instead of five, [backfill that ignores noise](backfill-pacing.md), the [fixes for restarts](rolling-restart.md), and idle sessions that do not count as flapping.
 
-## What stands in the way
+### What stands in the way
 
 | Gap | Measurement | Next step |
 | --- | --- | --- |

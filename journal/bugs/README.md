@@ -10,6 +10,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [added-broker-loses-directory](added-broker-loses-directory.md): Added brokers restarted on empty directories
 - [admin-api-ignores-unknown-input](admin-api-ignores-unknown-input.md): The admin API executed requests with unknown fields
 - [aws-config-file-prevents-start](aws-config-file-prevents-start.md): An unrelated AWS configuration file kept a broker from starting
+- [backlog-stalls-gap-readers](backlog-stalls-gap-readers.md): A returned region's backlog stalled its consumers
 - [backup-after-stop-cluster-fails](backup-after-stop-cluster-fails.md): `stop-cluster` exited with 0 while the nodes still wrote
 - [backup-lacks-deleted-tiered-topic](backup-lacks-deleted-tiered-topic.md): The runbook's backup lacked the buckets
 - [batch-consume-skips-at-eviction](batch-consume-skips-at-eviction.md): librdkafka 2.0.2's consume() skips records in a rebalance
