@@ -152,6 +152,31 @@ class DegradedNodeTest {
   }
 
   @Test
+  void aSubstituteResendsNothingToADegradedLeaderThatCannotBeReplaced() {
+    network.cut("a", "b");
+    list.runLoad(5000, 1, 2, 3, 4);
+    cluster.setIoDelay(3, 400);
+    list.runLoad(5000, 1, 2, 3, 4);
+    long resentCount = list.getHost(4).getStats().getResentProposalCount();
+
+    List<Write> writes = list.runLoad(10_000, 1, 2, 3, 4);
+
+    assertThat(list.getHost(4).getHealth().getStatus(3).isDegraded()).isTrue();
+    assertThat(listLeaders()).containsOnly(3);
+    assertThat(list.getHost(4).getStats().getResentProposalCount()).isEqualTo(resentCount);
+    list.assertAcknowledgedWithin(selectWrites(writes, 4), 2000);
+  }
+
+  @Test
+  void aSubstituteFindsTheSuccessorOfAHungLeader() {
+    list.runLoad(2000, 1, 2, 3, 4);
+    cluster.getNode(3).loop().pauseThread();
+    list.assertAcknowledgedWithin(selectWrites(list.runLoad(3000, 1, 2, 4), 4), 1300);
+    cluster.getNode(3).loop().resume();
+    list.assertConsistent(1, 2, 3);
+  }
+
+  @Test
   void leadershipsAvoidANodeThatIsCatchingUp() {
     list.getHost(3).getHealth().setBackfilling(true);
     cluster.setIoDelay(1, 100);

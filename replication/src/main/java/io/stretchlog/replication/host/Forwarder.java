@@ -193,6 +193,15 @@ public final class Forwarder {
     }
   }
 
+  /** Handles the response to {@link #queryLeader}. */
+  public void onLeaderFound(int leaderNodeId, long groupId) {
+    ProposalQueue queue = queues.get(groupId);
+    if (queue != null && queue.targetNodeId != leaderNodeId && hasDegradedTarget(queue)) {
+      queue.leaderHintNodeId = leaderNodeId;
+      reroute(groupId);
+    }
+  }
+
   public void onPeerDisconnected(int nodeId) {
     for (ProposalQueue queue : watchedQueues) {
       if (queue.targetNodeId == nodeId && !queue.proposals.isEmpty()) {
@@ -249,8 +258,7 @@ public final class Forwarder {
   private void sendAll(ProposalQueue queue) {
     Replica replica = findMemberReplica(queue.groupId);
     queue.isRemote = replica == null;
-    queue.retryNanos =
-        getNanoTime() + MILLISECONDS.toNanos(context.options().raft().electionTimeoutMillis());
+    resetRetryTime(queue);
     queue.attempt++;
     queue.targetNodeId = replica == null ? chooseRemoteTarget(queue) : replica.getLeaderNodeId();
     if (queue.targetNodeId != context.nodeId()
@@ -385,12 +393,8 @@ public final class Forwarder {
       failCommands(queue);
     } else if (!hasTarget && getNanoTime() - queue.retryNanos >= 0) {
       sendAll(queue);
-    } else if (queue.isRemote
-        && getNanoTime() - queue.retryNanos >= 0
-        && context.health().getStatus(queue.targetNodeId).isDegraded()) {
-      // The target may not know yet that the other replicas have replaced it.
-      queue.leaderHintNodeId = NO_NODE;
-      sendAll(queue);
+    } else if (getNanoTime() - queue.retryNanos >= 0 && hasDegradedTarget(queue)) {
+      queryLeader(queue);
     }
     if (oldest != null
         && queue.isHeld
@@ -403,6 +407,37 @@ public final class Forwarder {
         && hasElapsed(queue.proposals.getFirst().createdNanos, OutcomeQuery.TIMEOUT_MILLIS)) {
       removeFirst(queue).callback.onFailed(ProposalFailure.OUTCOME_UNKNOWN);
     }
+  }
+
+  private boolean hasDegradedTarget(ProposalQueue queue) {
+    return queue.isRemote && context.health().getStatus(queue.targetNodeId).isDegraded();
+  }
+
+  /**
+   * The target may not know yet that the other replicas have replaced it. Only a leader answers the
+   * membership query of a node that is no member. Resending the proposals instead would multiply
+   * the load of a target that is degraded by load.
+   */
+  private void queryLeader(ProposalQueue queue) {
+    resetRetryTime(queue);
+    Replica replica = replicas.get(queue.groupId);
+    GroupMessage query =
+        GroupMessage.newBuilder()
+            .setGroupId(queue.groupId)
+            .setSenderGeneration(replica == null ? 0 : replica.getRaft().getSelf().generation())
+            .setMembershipQuery(true)
+            .build();
+    for (int nodeId : locator.getReplicaNodeIds(queue.groupId)) {
+      if (nodeId != queue.targetNodeId && nodeId != context.nodeId()) {
+        remoteSessions.keepSession(nodeId);
+        context.links().send(nodeId, query);
+      }
+    }
+  }
+
+  private void resetRetryTime(ProposalQueue queue) {
+    queue.retryNanos =
+        getNanoTime() + MILLISECONDS.toNanos(context.options().raft().electionTimeoutMillis());
   }
 
   private boolean hasElapsed(long startNanos, long durationMillis) {

@@ -78,6 +78,9 @@ final class MessageDispatcher {
         } else if (replica != null) {
           replica.getLeaderTracker().onExcluded();
         }
+        if (!message.hasAbandonedGeneration()) {
+          forwarder.onLeaderFound(peer.nodeId(), groupId);
+        }
       }
       case LOG_END_QUERY -> answerLogEndQuery(peer.nodeId(), message, replica);
       case LOG_END -> {
