@@ -9,6 +9,7 @@ import io.stretchlog.agent.BrokerAgent;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.metadata.Permit.State;
+import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.raft.ReplicaId;
 import io.stretchlog.replication.api.GroupStatus;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,24 @@ class RemainingQuorumTest extends GateFixture {
     cluster.kill(1);
     cluster.start(1);
     awaitState(peerPermitId, State.GRANTED);
+  }
+
+  @Test
+  void drainEndsWithoutAGrantIfAPeerThatAwaitsItsOwnRestartBecomesDegraded() {
+    SimulatedCluster newCluster = new SimulatedCluster(2, 1);
+    newCluster.tuning = newCluster.tuning.with(Settings.CONTROLLER_CLIENT_DRAIN_MS, 3_000);
+    startCluster(newCluster, 1);
+    long permitId = admin.requestPermit(1);
+    awaitState(permitId, State.DRAINING);
+    long peerPermitId = admin.requestPermit(3);
+    cluster.network.setRoundTripMillis("a", "c", 150);
+    cluster.network.setRoundTripMillis("b", "c", 150);
+
+    awaitState(permitId, State.WAITING);
+
+    awaitState(peerPermitId, State.GRANTED);
+    assertThat(cluster.getProcess(1).getReplication().getHealth().getStatus(1).isDraining())
+        .isFalse();
   }
 
   @Test

@@ -455,6 +455,8 @@ public final class PermitCoordinator {
       if (permit.state() == Permit.State.WAITING) {
         decideWaitingPermit(image, permit, blockers);
       } else {
+        gate.checkDegradedPeers(
+            image, permit, pendingPlacements.getNodeGroups(image, permit.nodeId()), blockers);
         decideDrainingPermit(permit, evidence, blockers);
       }
     }

@@ -188,8 +188,12 @@ final class StopGate {
     nodeGroups
         .groupsByPeerId()
         .forEach((peerId, groups) -> {
-          // The peer's own permit waits for an active one, which then must not wait for its repair.
-          boolean blocksRepair = permit.state().isActive() && image.findOpenPermit(peerId) != null;
+          // The peer's own permit waits for a grant, which then must not wait for its repair. A
+          // blocked drain returns to WAITING instead.
+          boolean blocksRepair =
+              permit.state().isActive()
+                  && permit.state() != Permit.State.DRAINING
+                  && image.findOpenPermit(peerId) != null;
           if (isMoreDegraded(peerId, permit) && !blocksRepair) {
             String reason = reports.getStatus(peerId).reason().getDescription();
             blockers.addNodeForAll(peerId, "is degraded (" + reason + ")", groups);
