@@ -187,6 +187,8 @@ class StatusPageTest {
     try {
       openPage();
       browser.saveScreenshot(Path.of("target/status-page-390.png"));
+      browser.waitForText("#stages", "250.0 ms");
+      assertThat(browser.overflowsHorizontally("html")).isFalse();
       assertThat(browser.overflowsHorizontally("#permits")).isFalse();
       assertThat(browser.overflowsHorizontally("#moves")).isFalse();
     } finally {
