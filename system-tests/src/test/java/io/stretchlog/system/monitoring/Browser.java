@@ -91,6 +91,10 @@ final class Browser implements AutoCloseable {
             false));
   }
 
+  void executeScript(String script) {
+    driver.executeScript(script);
+  }
+
   boolean overflowsHorizontally(String selector) {
     var element = driver.findElement(By.cssSelector(selector));
     return !element.getDomProperty("scrollWidth").equals(element.getDomProperty("clientWidth"));

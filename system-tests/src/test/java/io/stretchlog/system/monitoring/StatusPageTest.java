@@ -196,6 +196,15 @@ class StatusPageTest {
     }
   }
 
+  @Test
+  void durationsDoNotDependOnTheBrowsersClock() {
+    browser.openUrl(uri.toString());
+    browser.executeScript("const now = Date.now; Date.now = () => now() - 300000");
+    browser.waitForText("#login", "needs a token");
+    browser.submitText("#token", ADMIN_TOKEN);
+    browser.waitForText("#states", "20 min");
+  }
+
   private Wire.ControllerResponse.Builder createResponse(String path) {
     return switch (path) {
       case "/v1/moves" -> AdminCall.encodeSuccess(createMoves());

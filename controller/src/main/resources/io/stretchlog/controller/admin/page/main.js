@@ -19,6 +19,7 @@ let samples = [];
 let pageLinks = null;
 let lastAnswerTime = null;
 let nextLoadPollMillis = 0;
+let controllerTimeMillis = 0;
 
 class AuthenticationError extends Error {}
 
@@ -44,6 +45,8 @@ async function fetchJson(path) {
   if (!response.ok) {
     throw [401, 403].includes(response.status) ? new AuthenticationError() : new Error(`HTTP status ${response.status}`);
   }
+  // Durations since the controller's timestamps must not depend on the browser's clock.
+  controllerTimeMillis = Date.parse(response.headers.get("Date"));
   return response.json();
 }
 
@@ -84,7 +87,7 @@ function renderStatus(status, moves) {
   const chartWidth = document.getElementById("throughput").clientWidth;
   setContent("throughput", drawChart(samples, "recordRate", formatCount, chartWidth));
   setContent("latency", drawChart(samples, "latencyMillis", formatMillis, chartWidth));
-  setContent("permits", panels.createPermits(status, lastAnswerTime.getTime()));
+  setContent("permits", panels.createPermits(status, controllerTimeMillis));
   setContent("backfill", panels.createBackfill(status));
   setContent("risks", panels.createRisks(status));
   setContent("moves", panels.createMoves(status, moves));
@@ -94,7 +97,7 @@ function renderStatus(status, moves) {
 function renderLoad(groups, traffic, events, latency) {
   setContent("stages", createStages(latency));
   setContent("events", createEvents(events));
-  setContent("states", createStates(events, Date.now()));
+  setContent("states", createStates(events, controllerTimeMillis));
   setContent("groups", createGroups(groups));
   for (const listName of TRAFFIC_LISTS) {
     setContent(`busiest-${listName}`, createTraffic(traffic, listName));
