@@ -34,6 +34,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -116,6 +117,7 @@ class StatusPageTest {
     browser.waitForText("#stages", "250.0 ms");
     browser.waitForText("#states", "20 min");
     browser.waitForText("#events", "<img src=x>");
+    browser.waitForText("#events", "and 10 older events");
     assertThat(browser.countElements("#brokers tbody tr")).isEqualTo(90);
     assertThat(browser.countElements("*")).isLessThan(5_000);
     System.out.println("Render time in ms: " + browser.getAttribute("main", "data-render-millis"));
@@ -229,7 +231,8 @@ class StatusPageTest {
   private static EventList createEvents() {
     String time = Instant.now().minus(Duration.ofMinutes(20)).toString();
     return new EventList(
-        List.of(new AuditEvent(2, time, "group.delete", "<img src=x>", "", "User:ann", "", "ok")),
+        Collections.nCopies(
+            60, new AuditEvent(2, time, "group.delete", "<img src=x>", "", "User:ann", "", "ok")),
         false,
         false,
         List.of(new AuditEvent(1, time, "region.down", "region us-west", "", "", "", "ok")));

@@ -1,7 +1,7 @@
 // The panels of the audit trail. Each takes null if the controller could not answer.
 
 import { createNote, createTable } from "./dom.js";
-import { formatSeconds } from "./format.js";
+import { formatQuantity, formatSeconds } from "./format.js";
 
 const MAX_ROW_COUNT = 50;
 
@@ -13,7 +13,7 @@ export function createEvents(list) {
   if (!list) {
     return createNote("Unknown. This needs a finalized upgrade.");
   }
-  return createTable(list.events.slice(0, MAX_ROW_COUNT), [
+  const table = createTable(list.events.slice(0, MAX_ROW_COUNT), [
     ["Time", formatTime],
     ["Action", (event) => event.action],
     ["Subject", (event) => event.subject, "text"],
@@ -22,6 +22,10 @@ export function createEvents(list) {
     ["Outcome", (event) => event.outcome],
     ["Details", (event) => event.details, "text"],
   ]);
+  const omittedCount = list.events.length - MAX_ROW_COUNT;
+  return omittedCount > 0
+    ? [table, createNote(`and ${list.hasMore ? "over " : ""}${formatQuantity(omittedCount, "older event")}: see "stretchlog events"`)]
+    : table;
 }
 
 /** Says since when each region, and each node that is not up, has had its state. */
