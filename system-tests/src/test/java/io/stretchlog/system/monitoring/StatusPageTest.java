@@ -157,6 +157,14 @@ class StatusPageTest {
     browser.waitForText("#verdict", "Unknown: the controller does not answer");
     browser.waitForText("#freshness", "Stale");
     browser.waitForText("#permits", "Unknown");
+    browser.waitForText("#regions .region:last-child .badge", "Unknown");
+    browser.waitForText("#events", "the controller does not answer");
+  }
+
+  @Test
+  void panelShowsTheErrorOfItsRequest() {
+    openPage();
+    browser.waitForText("#groups", "Unknown: /v1/groups");
   }
 
   @Test

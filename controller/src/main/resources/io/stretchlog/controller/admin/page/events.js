@@ -1,4 +1,4 @@
-// The panels of the audit trail. Each takes null if the controller could not answer.
+// The panels of the audit trail.
 
 import { createNote, createTable } from "./dom.js";
 import { formatQuantity, formatSeconds } from "./format.js";
@@ -10,9 +10,6 @@ function formatTime(event) {
 }
 
 export function createEvents(list) {
-  if (!list) {
-    return createNote("Unknown. This needs a finalized upgrade.");
-  }
   const table = createTable(list.events.slice(0, MAX_ROW_COUNT), [
     ["Time", formatTime],
     ["Action", (event) => event.action],
@@ -30,8 +27,8 @@ export function createEvents(list) {
 
 /** Says since when each region, and each node that is not up, has had its state. */
 export function createStates(list, nowMillis) {
-  if (!list || list.isStale) {
-    return createNote("Unknown. This needs a controller leader and a finalized upgrade.");
+  if (list.isStale) {
+    return createNote("Unknown without a controller leader.");
   }
   const isRegion = (state) => state.action.startsWith("region.");
   return createTable([...list.states.filter(isRegion), ...list.states.filter((state) => !isRegion(state) && !["node.up", "node.removed"].includes(state.action))], [

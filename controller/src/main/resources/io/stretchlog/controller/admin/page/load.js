@@ -1,4 +1,4 @@
-// The panels of consumer lag, traffic and latency. Each takes null if the controller could not answer.
+// The panels of consumer lag, traffic and latency.
 
 import { createNote, createTable } from "./dom.js";
 import { MISSING, formatByteRate, formatCount, formatList, formatQuantity, formatSeconds } from "./format.js";
@@ -17,18 +17,11 @@ const NAME_COLUMNS = {
 
 export const TRAFFIC_LISTS = Object.keys(NAME_COLUMNS);
 
-function createUnavailableNote() {
-  return createNote("Unknown. This needs a controller leader and a finalized upgrade.");
-}
-
 function markLowerBound(group, text) {
   return group.unknownPartitionCount > 0 ? `≥ ${text}` : text;
 }
 
 export function createGroups(listing) {
-  if (!listing) {
-    return createUnavailableNote();
-  }
   const { groups, unavailableShardCount, omittedGroupCount = 0 } = listing;
   return [
     unavailableShardCount > 0 && createNote(`The groups of ${formatQuantity(unavailableShardCount, "shard")} are missing.`),
@@ -45,9 +38,6 @@ export function createGroups(listing) {
 
 /** `listName` is one of TRAFFIC_LISTS. */
 export function createTraffic(traffic, listName) {
-  if (!traffic) {
-    return createUnavailableNote();
-  }
   const rows = traffic[listName].slice(0, MAX_ROW_COUNT);
   return [
     traffic.unavailableBrokerIds.length > 0 && createNote(`Brokers without an answer: ${formatList(traffic.unavailableBrokerIds)}.`),
@@ -56,9 +46,6 @@ export function createTraffic(traffic, listName) {
 }
 
 export function createStages(latency) {
-  if (!latency) {
-    return createNote("Unknown.");
-  }
   const formatDecimal = (value, unit = "") => (value == null ? MISSING : value.toFixed(1) + unit);
   return createTable(latency.stages, [
     ["Region", (row) => row.region, "text"],

@@ -1,7 +1,7 @@
 // Polls this controller's admin API and renders the page.
 
 import { HISTORY_MILLIS, drawChart, drawTopology } from "./charts.js";
-import { createBadge, setContent } from "./dom.js";
+import { createBadge, createNote, setContent } from "./dom.js";
 import { createEvents, createStates } from "./events.js";
 import { formatCount, formatMillis } from "./format.js";
 import { TRAFFIC_LISTS, createGroups, createStages, createTraffic } from "./load.js";
@@ -32,6 +32,12 @@ function storeTokenFromUrl() {
   }
 }
 
+/** A proxy's error response has no JSON body. */
+async function readError(response) {
+  const { message = `HTTP status ${response.status}` } = await response.json().catch(() => ({}));
+  return new Error(message);
+}
+
 async function fetchJson(path) {
   const token = sessionStorage.getItem(TOKEN_KEY);
   if (token && !/^[ -~]+$/.test(token)) {
@@ -43,7 +49,7 @@ async function fetchJson(path) {
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
   });
   if (!response.ok) {
-    throw [401, 403].includes(response.status) ? new AuthenticationError() : new Error(`HTTP status ${response.status}`);
+    throw [401, 403].includes(response.status) ? new AuthenticationError() : await readError(response);
   }
   // Durations since the controller's timestamps must not depend on the browser's clock.
   controllerTimeMillis = Date.parse(response.headers.get("Date"));
@@ -94,13 +100,16 @@ function renderStatus(status, moves) {
   setContent("brokers", panels.createBrokers(status));
 }
 
+/** Each argument is a response's body, or the Error of its request. */
 function renderLoad(groups, traffic, events, latency) {
-  setContent("stages", createStages(latency));
-  setContent("events", createEvents(events));
-  setContent("states", createStates(events, controllerTimeMillis));
-  setContent("groups", createGroups(groups));
+  const renderPanel = (id, result, createContent) =>
+    setContent(id, result instanceof Error ? createNote(`Unknown: ${result.message}`) : createContent(result));
+  renderPanel("stages", latency, createStages);
+  renderPanel("events", events, createEvents);
+  renderPanel("states", events, (list) => createStates(list, controllerTimeMillis));
+  renderPanel("groups", groups, createGroups);
   for (const listName of TRAFFIC_LISTS) {
-    setContent(`busiest-${listName}`, createTraffic(traffic, listName));
+    renderPanel(`busiest-${listName}`, traffic, (lists) => createTraffic(lists, listName));
   }
 }
 
@@ -108,7 +117,7 @@ function renderLoad(groups, traffic, events, latency) {
 async function pollLoad() {
   if (performance.now() >= nextLoadPollMillis && !document.hidden) {
     nextLoadPollMillis = performance.now() + LOAD_POLL_INTERVAL_MILLIS;
-    renderLoad(...await Promise.all(["v1/groups", "v1/traffic", "v1/events", "v1/latency"].map((path) => fetchJson(path).catch(() => null))));
+    renderLoad(...await Promise.all(["v1/groups", "v1/traffic", "v1/events", "v1/latency"].map((path) => fetchJson(path).catch((error) => error))));
   }
 }
 
@@ -121,7 +130,10 @@ function renderFailure(error) {
   for (const panel of ["permits", "risks", "moves"]) {
     setContent(panel, panels.createStaleNote());
   }
-  renderLoad(null, null, null, null);
+  for (const badge of document.querySelectorAll("#regions .badge")) {
+    badge.replaceWith(createBadge({ tone: "unknown", label: "Unknown" }));
+  }
+  renderLoad(...Array(4).fill(new Error("the controller does not answer")));
   const age = lastAnswerTime ? `The figures below are from ${lastAnswerTime.toLocaleTimeString()}. ` : "";
   renderVerdict({
     tone: "unknown",
