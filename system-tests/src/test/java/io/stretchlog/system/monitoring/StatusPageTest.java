@@ -215,6 +215,13 @@ class StatusPageTest {
     browser.waitForText("#states", "20 min");
   }
 
+  @Test
+  void callsNoReplicaOfALeaderlessPartitionOutOfSync() {
+    openPage();
+    browser.waitForText(
+        "#risks", "Unknown. Its replicas: broker 1, broker 31, broker 61 (backfilling)");
+  }
+
   private Wire.ControllerResponse.Builder createResponse(String path) {
     return switch (path) {
       case "/v1/moves" -> AdminCall.encodeSuccess(createMoves());
@@ -284,7 +291,10 @@ class StatusPageTest {
             .toList();
     List<PartitionRisk> risks =
         IntStream.range(0, 100)
-            .mapToObj(index -> new PartitionRisk(MARKUP + "-" + index, 1, List.of(61)))
+            .mapToObj(index -> 
+                index == 0
+                    ? new PartitionRisk("leaderless-0", -1, List.of(1, 31, 61))
+                    : new PartitionRisk(MARKUP + "-" + index, 1, List.of(61)))
             .toList();
     List<PermitInfo> permits =
         brokers.stream()

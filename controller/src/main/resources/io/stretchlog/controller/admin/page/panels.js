@@ -121,6 +121,15 @@ export function createBackfill(status) {
   ]);
 }
 
+/** Only a leader knows which replicas are in sync. Without one, `risk` lists them all. */
+function describeOutOfSyncReplicas(risk, status) {
+  const names = risk.outOfSyncBrokerIds.map((id) => {
+    const broker = status.brokers.find((each) => each.id === id);
+    return `broker ${id}${!broker?.isUp ? " (down)" : broker.gapReplicaCount > 0 ? " (backfilling)" : ""}`;
+  });
+  return (risk.leaderId < 0 ? "Unknown. Its replicas: " : "") + names.join(", ");
+}
+
 export function createRisks(status) {
   if (status.isStale) {
     return createStaleNote();
@@ -131,7 +140,7 @@ export function createRisks(status) {
   const table = createTable(status.partitionsAtRisk, [
     ["Partition", (risk) => risk.partition, "text"],
     ["Leader", (risk) => (risk.leaderId < 0 ? createBadge({ tone: isOnlyStarting(status) ? "unknown" : "bad", label: "None" }) : `broker ${risk.leaderId}`)],
-    ["Out of sync", (risk) => risk.outOfSyncBrokerIds.map((id) => `broker ${id}`).join(", ")],
+    ["Out of sync", (risk) => describeOutOfSyncReplicas(risk, status), "text"],
   ]);
   return [table, ...createRemainderNote(status.underReplicatedCount, status.partitionsAtRisk.length)];
 }
