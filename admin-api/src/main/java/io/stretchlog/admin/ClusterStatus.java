@@ -133,6 +133,9 @@ public record ClusterStatus(
    */
   public record Impairment(String state, String reason, String description) {}
 
-  /** An under-replicated partition; {@code leaderId} is -1 if it has no leader. */
+  /**
+   * An under-replicated partition. Without a leader, {@code leaderId} is -1 and all replicas are
+   * listed, because none is known to be in sync.
+   */
   public record PartitionRisk(String partition, int leaderId, List<Integer> outOfSyncBrokerIds) {}
 }

@@ -190,7 +190,7 @@ public final class ControllerNode {
     // the gate.
     groups.setPreferredLeader(GROUP_ID, Groups.NO_NODE);
     agent.start();
-    history.start();
+    history.start(controllers);
   }
 
   /** May be called on any thread. */
@@ -363,6 +363,8 @@ public final class ControllerNode {
       respond.accept(MetadataCodec.encodeResult(refusal));
     } else if (request.getMethod().equals("GET") && EventRoutes.matchesPath(request.getPath())) {
       respond.accept(events.listLocalEvents(request, false));
+    } else if (request.getMethod().equals("GET") && request.getPath().equals(StatusHistory.PATH)) {
+      respond.accept(AdminCall.encodeSuccess(history.getHistory()));
     } else {
       currentLeader.handleAdminRequest(request, respond);
     }

@@ -49,6 +49,17 @@ public final class AdminCall {
     return Wire.ControllerResponse.newBuilder().setAdminBody(ByteString.copyFrom(toJson(body)));
   }
 
+  /** The inverse of {@link #encodeSuccess}. Skips the fields that a later release has added. */
+  public static <T> T decodeSuccess(Wire.ControllerResponse response, Class<T> type) {
+    try {
+      return JSON.readerFor(type)
+          .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .readValue(response.getAdminBody().toStringUtf8());
+    } catch (JsonProcessingException e) {
+      throw new IllegalStateException("cannot parse " + type.getName(), e);
+    }
+  }
+
   static byte[] toJson(Object body) {
     try {
       return JSON.writeValueAsBytes(body);

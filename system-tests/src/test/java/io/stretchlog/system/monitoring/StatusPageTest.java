@@ -291,7 +291,7 @@ class StatusPageTest {
             .toList();
     List<PartitionRisk> risks =
         IntStream.range(0, 100)
-            .mapToObj(index -> 
+            .mapToObj(index ->
                 index == 0
                     ? new PartitionRisk("leaderless-0", -1, List.of(1, 31, 61))
                     : new PartitionRisk(MARKUP + "-" + index, 1, List.of(61)))
