@@ -73,7 +73,7 @@ An eviction removes a member that Apache Kafka would keep, so it needs a fence f
 | A transaction | The generation, and an abort of the open one | Waits, if [a client rejoins in the background](bugs/evicted-member-commits-its-positions.md) or [names no member](bugs/evicted-kafkajs-member-commits.md) |
 | Kafka Streams | Its transactional id | [Waits](bugs/streams-counts-regress.md) |
 | A Connect task | None | [Waits](bugs/isolated-connect-worker-keeps-task.md) |
-| A position without a commit | [The log start](bugs/eviction-skips-uncommitted-partition.md) | Waits |
+| A position without a commit | [The log start](bugs/eviction-replays-future-timestamps.md) | Waits |
 | A producer without transactions | None | Is evicted: `evicted-member-writes-behind-successor` |
 
 The last row is the exception. Such a producer names no group, so no broker knows whether a member has one. Applying the rule to it

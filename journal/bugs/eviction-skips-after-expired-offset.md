@@ -13,7 +13,7 @@ Found by an independent tester of [the previous fix](eviction-skips-uncommitted-
 - **Cost:** two lookups per group and partition when a region has been impaired for 0.5 s: 30,000 at full size, which was not measured.
   A partition that cannot answer delays its groups' evictions. A silent broker is reported once, so its members' eviction takes one
   more round of lookups, and is dropped if that fails.
-- **Remaining:** retention can pass an offset between its lookup and the successor's Fetch. An offset that was above the end looks valid once
+- **Remaining,** until [the lookups moved to the assignment](eviction-replays-future-timestamps.md): retention can pass an offset between its lookup and the successor's Fetch. An offset that was above the end looks valid once
   the log has grown past it, until its owner commits. A classic group shows no assignment during a rebalance, so an eviction then checks nothing.
 
 | Not built | Why |

@@ -15,7 +15,7 @@ Found by an independent model tester.
   into a cut, and before the fix only after its end. With `--history` the group waits, and neither skips nor repeats.
 - **Cost:** one round of lookups, and offsets that no client has committed. No timestamp can make a group skip a record, but one from a clock
   that is ahead delivered 3,000 older records to a `latest` group. A first timestamp over 1 s in the future now prevents the commit. One between the
-  assignment and the eviction still causes it (`eviction-replays-future-timestamps`): an exact test needs the append's time, which no lookup returns.
+  assignment and the eviction still caused it, so [positions have replaced the timestamps](eviction-replays-future-timestamps.md).
 - **Still waits for the session timeout:** a partition with older records, until it gets one or retention empties it; and a group with no
   committed offset, because one that never commits would return to the coordinator's offset at every rebalance.
 

@@ -340,6 +340,7 @@ final class CoordinatorHost implements OffsetsStateMachine.Listener {
     regions.sampleStatuses();
     boolean isSweepDue = ++tickCount % SWEEP_INTERVAL_TICKS == 0;
     forEachRuntime(runtime -> {
+      runtime.getStartOffsets().checkChangedGroups();
       runtime.getMemberRegions().evictMembers();
       evictedMemberCount += runtime.getMemberRegions().takeEvictedCount();
       if (isSweepDue) {

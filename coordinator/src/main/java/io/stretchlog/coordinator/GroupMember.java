@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData.Assignment;
 import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 
@@ -31,20 +32,25 @@ record GroupMember(
             .consumerGroupDescribe(List.of(groupId), ShardRuntime.LATEST_STATE)
             .getFirst()
             .members()) {
-      List<TopicPartition> assignment =
-          member.assignment().topicPartitions().stream()
-              .flatMap(topic ->
-                  topic.partitions().stream()
-                      .map(index -> new TopicPartition(topic.topicName(), index)))
-              .toList();
       members.add(
-          new GroupMember(member.memberId(), member.clientId(), member.clientHost(), assignment));
+          new GroupMember(
+              member.memberId(),
+              member.clientId(),
+              member.clientHost(),
+              listPartitions(member.assignment())));
     }
     return members;
   }
 
+  static List<TopicPartition> listPartitions(Assignment assignment) {
+    return assignment.topicPartitions().stream()
+        .flatMap(topic ->
+            topic.partitions().stream().map(index -> new TopicPartition(topic.topicName(), index)))
+        .toList();
+  }
+
   /** The bytes come from the group's leader, and are empty during a rebalance. */
-  private static List<TopicPartition> parseAssignment(byte[] bytes) {
+  static List<TopicPartition> parseAssignment(byte[] bytes) {
     try {
       return ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(bytes)).partitions();
     } catch (SchemaException e) {

@@ -16,9 +16,6 @@ import java.util.stream.Stream;
 final class ImpairedRegions {
   static final int TICK_MILLIS = 100;
 
-  /** How long before a region's exclusion the lookups for its members' eviction start. */
-  static final int PREFETCH_MILLIS = 1_000;
-
   /** How well a region can serve a group's members, from best to worst. */
   enum Rank {
     HEALTHY,
@@ -68,18 +65,6 @@ final class ImpairedRegions {
     return Stream.concat(
             tickCountsByRegion.values().stream(), unreachableTickCountsByRegion.values().stream())
         .anyMatch(count -> count > 0 && count < 2L * evictionTickCount);
-  }
-
-  boolean hasImminentExclusion() {
-    return tickCountsByRegion.keySet().stream().anyMatch(this::isExclusionImminent);
-  }
-
-  /** Returns whether the region's eviction timeout ends within {@link #PREFETCH_MILLIS}. */
-  boolean isExclusionImminent(String region) {
-    long count = tickCountsByRegion.getOrDefault(region, 0L);
-    return count > 0
-        && count < evictionTickCount
-        && (evictionTickCount - count) * TICK_MILLIS <= PREFETCH_MILLIS;
   }
 
   /** Returns whether the region has been impaired for the eviction timeout. */

@@ -1,78 +1,134 @@
 package io.stretchlog.coordinator;
 
+import io.stretchlog.coordinator.AssignedOffsets.Position;
 import io.stretchlog.partition.OffsetResult;
 import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.partition.PartitionError;
 import io.stretchlog.transport.EventLoop;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicPartition;
 
 /**
- * Caches the log start and end of a group's partitions, so that their lookups can run during the
- * eviction timeout. Neither lookup reads a record.
+ * Looks up the log start and end of some partitions, until each has answered or has been deleted.
+ * Neither lookup reads a record.
  */
 final class LogRanges {
-  static final long FAILURE_BACKOFF_MILLIS = 200;
+  private static final long FAILURE_BACKOFF_MILLIS = 500;
 
-  /** Exceeds {@link ImpairedRegions#PREFETCH_MILLIS}; a later log start is unseen for this long. */
-  private static final long MAX_AGE_MILLIS = 3_000;
+  /** The default session timeout, after which Apache Kafka would have reassigned the partition. */
+  private static final long MAX_WAIT_MILLIS = 45_000;
 
-  /**
-   * @param priorOffset the group's committed offset before the lookup. A later commit can exceed
-   *     {@code end}, because the log has grown.
-   */
-  record Range(OffsetResult start, OffsetResult end, long priorOffset) {
-    boolean hasFailed() {
-      return start.error() != PartitionError.NONE || end.error() != PartitionError.NONE;
-    }
+  interface Listener {
+    void onRange(Position position, long startOffset, long endOffset);
 
-    boolean containsOffset(long offset) {
-      return !hasFailed()
-          && offset >= start.offset()
-          && Math.min(offset, priorOffset) <= end.offset();
-    }
+    void onCompletion();
   }
 
-  private record Key(String groupId, long raftGroupId) {}
+  private record Waiter(Set<TopicPartition> partitions, Runnable action) {}
 
   private final EventLoop loop;
+  private final AssignedOffsets offsets;
   private final OffsetLookup offsetLookup;
-  private final Map<Key, CompletableFuture<Range>> ranges = new HashMap<>();
+  private final Listener listener;
+  private final long startNanos;
+  private final Set<TopicPartition> pendingPartitions = new HashSet<>();
+  private final List<Waiter> waiters = new ArrayList<>();
+  private boolean isCancelled;
 
-  LogRanges(EventLoop loop, OffsetLookup offsetLookup) {
+  LogRanges(EventLoop loop, AssignedOffsets offsets, OffsetLookup offsetLookup, Listener listener) {
     this.loop = loop;
+    this.offsets = offsets;
     this.offsetLookup = offsetLookup;
+    this.listener = listener;
+    startNanos = loop.nanoTime();
   }
 
-  /** Starts a lookup, unless one is cached or in flight. */
-  CompletableFuture<Range> lookUpRange(String groupId, long raftGroupId, long committedOffset) {
-    return ranges.computeIfAbsent(
-        new Key(groupId, raftGroupId), key -> startLookup(key, committedOffset));
+  void startLookups(List<Position> positions) {
+    positions.forEach(position -> pendingPartitions.add(position.partition()));
+    positions.forEach(this::lookUpRange);
+    if (positions.isEmpty()) {
+      listener.onCompletion();
+    }
   }
 
-  /** Returns false also if the range is not cached. */
-  boolean containsOffset(String groupId, long raftGroupId, long offset) {
-    CompletableFuture<Range> range = ranges.get(new Key(groupId, raftGroupId));
-    return range != null && range.isDone() && range.join().containsOffset(offset);
+  long getAgeMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNanos);
   }
 
-  CompletableFuture<OffsetResult> listOffset(long raftGroupId, long timestamp) {
+  boolean isPending() {
+    return !pendingPartitions.isEmpty();
+  }
+
+  /** Runs {@code action} when none of {@code partitions} is pending, or after a timeout. */
+  void runAfterLookups(Set<TopicPartition> partitions, Runnable action) {
+    partitions.retainAll(pendingPartitions);
+    if (partitions.isEmpty() || getAgeMillis() >= MAX_WAIT_MILLIS) {
+      action.run();
+    } else {
+      waiters.add(new Waiter(partitions, action));
+    }
+  }
+
+  /** Ends the lookups. The waiting actions wait for {@code successor} instead. */
+  void transferWaiters(LogRanges successor) {
+    isCancelled = true;
+    waiters.forEach(waiter -> successor.runAfterLookups(waiter.partitions(), waiter.action()));
+    waiters.clear();
+  }
+
+  void cancelLookups() {
+    isCancelled = true;
+    runWaiters();
+  }
+
+  private void lookUpRange(Position position) {
+    var _ =
+        listOffset(position, PartitionClient.EARLIEST_TIMESTAMP)
+            .thenAcceptBoth(
+                listOffset(position, PartitionClient.LATEST_TIMESTAMP),
+                // Outside the future, which would hide an exception.
+                (start, end) -> loop.execute(() -> handleRange(position, start, end)));
+  }
+
+  private CompletableFuture<OffsetResult> listOffset(Position position, long timestamp) {
     var result = new CompletableFuture<OffsetResult>();
-    offsetLookup.listOffset(raftGroupId, timestamp, result::complete);
+    offsetLookup.listOffset(position.raftGroupId(), timestamp, result::complete);
     return result;
   }
 
-  private CompletableFuture<Range> startLookup(Key key, long committedOffset) {
-    return listOffset(key.raftGroupId(), PartitionClient.EARLIEST_TIMESTAMP)
-        .thenCombine(
-            listOffset(key.raftGroupId(), PartitionClient.LATEST_TIMESTAMP),
-            (start, end) -> {
-              Range range = new Range(start, end, committedOffset);
-              loop.scheduleMillis(
-                  range.hasFailed() ? FAILURE_BACKOFF_MILLIS : MAX_AGE_MILLIS,
-                  () -> ranges.remove(key));
-              return range;
-            });
+  private void handleRange(Position position, OffsetResult start, OffsetResult end) {
+    if (isCancelled || offsets.runtime().isClosed()) {
+      return;
+    }
+    if (offsets.hasPartition(position)) {
+      if (start.error() != PartitionError.NONE || end.error() != PartitionError.NONE) {
+        loop.scheduleMillis(FAILURE_BACKOFF_MILLIS, () -> lookUpRange(position));
+        if (getAgeMillis() >= MAX_WAIT_MILLIS) {
+          runWaiters();
+        }
+        return;
+      }
+      listener.onRange(position, start.offset(), end.offset());
+    }
+    pendingPartitions.remove(position.partition());
+    if (pendingPartitions.isEmpty()) {
+      listener.onCompletion();
+    }
+    for (Waiter waiter : waiters) {
+      if (waiter.partitions().remove(position.partition()) && waiter.partitions().isEmpty()) {
+        waiter.action().run();
+      }
+    }
+    waiters.removeIf(waiter -> waiter.partitions().isEmpty());
+  }
+
+  private void runWaiters() {
+    waiters.forEach(waiter -> waiter.action().run());
+    waiters.clear();
   }
 }

@@ -240,7 +240,7 @@ final class MemberRegions {
         mayBeStalled && !regions.isExcluded(region) ? Rank.DEGRADED : regions.getRank(region);
     if (rank != Rank.HEALTHY
         && createTakeoverTest(groupId, rank, Set.of(memberId)).test(subscription)
-        && startOffsets.hasAllOffsets(groupId)) {
+        && startOffsets.mayHaveKnownPositions(groupId)) {
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
           "region " + region + " is degraded; its members can join when it has recovered");
     }
@@ -249,14 +249,6 @@ final class MemberRegions {
   /** Evicts the members of impaired regions. Runs once per tick. */
   void evictMembers() {
     movedMembers.values().forEach(MemberSilence::countTick);
-    if (regions.hasImminentExclusion()) {
-      findMembers(member -> isPresent(member) && regions.isExclusionImminent(member.getRegion()))
-          .forEach((groupId, memberIds) -> {
-            if (listPresentMembers(groupId).size() > memberIds.size() && isEvictionSafe(groupId)) {
-              startOffsets.prefetchRanges(groupId);
-            }
-          });
-    }
     if (!regions.hasExcludedRegion()) {
       return;
     }
@@ -367,13 +359,9 @@ final class MemberRegions {
 
   private void evictFromGroup(
       String groupId, List<String> memberIds, String reason, Runnable onStart) {
-    startOffsets.runWithValidOffsets(
-        groupId,
-        () -> {
-          if (isEvictionSafe(groupId) && fenceMembers(groupId, memberIds, reason)) {
-            onStart.run();
-          }
-        });
+    if (startOffsets.commitStartOffsets(groupId) && fenceMembers(groupId, memberIds, reason)) {
+      onStart.run();
+    }
   }
 
   /** Returns false, and evicts nobody, if one of the members has a writer that is unknown. */
@@ -404,6 +392,7 @@ final class MemberRegions {
 
   private void evictFencedMembers(String groupId, List<String> memberIds, String reason) {
     LOG.info("Evicting {} members of group {}: {}", memberIds.size(), groupId, reason);
+    startOffsets.recordEviction(groupId);
     List<MemberRecord> departures =
         memberIds.stream()
             .map(memberId -> findPresentMember(new MemberKey(groupId, memberId)))

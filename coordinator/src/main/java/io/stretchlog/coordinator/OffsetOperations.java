@@ -135,16 +135,28 @@ final class OffsetOperations {
     }
     // A read needs no fencing, and UNKNOWN_MEMBER_ID would make an evicted consumer's poll throw.
     request.setMemberId(null).setMemberEpoch(-1);
-    OffsetFetchResponseGroup response;
     if (OffsetFetchRequest.requestAllOffsets(request)) {
-      response = fetchAllOffsets(runtime, request, catalog);
-    } else {
-      Iterator<String> topicIds = call.getRequest().getTopicIdsList().iterator();
-      request
-          .topics()
-          .forEach(topic -> topic.setTopicId(parseTopicId(topic.name(), topicIds.next(), catalog)));
-      response = readOffsets(runtime, request);
+      respondWithOffsets(runtime, call, body, fetchAllOffsets(runtime, request, catalog));
+      return;
     }
+    Iterator<String> topicIds = call.getRequest().getTopicIdsList().iterator();
+    request
+        .topics()
+        .forEach(topic -> topic.setTopicId(parseTopicId(topic.name(), topicIds.next(), catalog)));
+    runtime
+        .getStartOffsets()
+        .runAfterCheck(
+            request,
+            () ->
+                call.runIfOpen(
+                    () -> respondWithOffsets(runtime, call, body, readOffsets(runtime, request))));
+  }
+
+  private static void respondWithOffsets(
+      ShardRuntime runtime,
+      ShardCall call,
+      OffsetFetchRequestData body,
+      OffsetFetchResponseGroup response) {
     if (body.requireStable()) {
       TransactionalOffsets.hideUnstableOffsets(runtime.getPendingOffsets(), response);
     }

@@ -73,7 +73,8 @@ final class ShardRuntime {
   private final RebalanceWatches rebalanceWatches;
   private final ReplicaQuotas quotas;
   private final ResponseBudget responseBudget;
-  private final StoredMembers storedMembers = new StoredMembers();
+  private final StoredMembers storedMembers;
+  private final StartOffsets startOffsets;
   private final OffsetRenewal offsetRenewal;
   private final PendingOffsets pendingOffsets = new PendingOffsets();
 
@@ -111,6 +112,8 @@ final class ShardRuntime {
     timers = new ShardTimers(loop, library.getWorker(), clock, this::writeTimerResult);
     EvictedMembers evictedMembers = new EvictedMembers();
     shard = library.createShard(leadership.raftGroupId(), timers, evictedMembers::isEmpty);
+    startOffsets = new StartOffsets(loop, this, writer, offsetLookup);
+    storedMembers = new StoredMembers(startOffsets::recordGroupChange);
     memberRegions =
         new MemberRegions(
             loop,
@@ -123,7 +126,7 @@ final class ShardRuntime {
             storedMembers,
             evictedMembers,
             new MemberFencer(transactions, this::isClosed),
-            new StartOffsets(loop, this, offsetLookup));
+            startOffsets);
     offsetRenewal = new OffsetRenewal(shard, writer, clock);
     joinSizes = new JoinSizes(leadership.state().getQuotas().members());
     unusedMemberIds = new UnusedMemberIds(loop, memberRegions::removeUnusedId);
@@ -134,6 +137,10 @@ final class ShardRuntime {
     for (OffsetsRecord record : leadership.state().getRecords()) {
       if (PendingOffsets.isOwnRecord(record)) {
         pendingOffsets.applyRecord(record);
+        continue;
+      }
+      if (OffsetCheckRecords.isOwnRecord(record)) {
+        startOffsets.loadRecord(record);
         continue;
       }
       CoordinatorRecord decoded = RecordCodec.deserialize(record);
@@ -156,6 +163,10 @@ final class ShardRuntime {
 
   MemberRegions getMemberRegions() {
     return memberRegions;
+  }
+
+  StartOffsets getStartOffsets() {
+    return startOffsets;
   }
 
   UnusedMemberIds getUnusedMemberIds() {

@@ -1,228 +1,281 @@
 package io.stretchlog.coordinator;
 
-import io.stretchlog.coordinator.proto.CommitOrigin;
+import io.stretchlog.coordinator.AssignedOffsets.Position;
+import io.stretchlog.coordinator.proto.InvalidOffset;
+import io.stretchlog.coordinator.proto.OffsetCheckRecord;
 import io.stretchlog.coordinator.proto.OffsetsRecord;
-import io.stretchlog.metadata.Topic;
-import io.stretchlog.partition.OffsetResult;
-import io.stretchlog.partition.PartitionClient;
-import io.stretchlog.partition.PartitionError;
 import io.stretchlog.transport.EventLoop;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
-import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
-import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
-import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
-import org.apache.kafka.coordinator.group.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces a group's invalid offsets before an eviction, after which such a partition would restart
- * at its end. An offset is invalid if it is missing or outside the log. If a partition has no
- * record from before the group's assignment, its owner has started at its log start, whatever its
- * {@code auto.offset.reset}. Otherwise that position is unknown. See
- * journal/bugs/eviction-skips-uncommitted-partition.md and eviction-skips-after-expired-offset.md.
+ * Keeps a partition's next owner from starting by its {@code auto.offset.reset} because of an
+ * eviction. See journal/bugs/eviction-replays-future-timestamps.md.
+ *
+ * <p>Each assignment is <i>checked</i>: its committed offsets are compared with their logs. An
+ * owner's position is <i>known</i> if it has started at a valid offset or has committed since, or
+ * if the log has no record from before the check. An eviction needs all positions, and the checks
+ * that follow it move each into its log before OffsetFetch returns it.
  */
 final class StartOffsets {
-  /** Finding a partition's first record can read from object storage. */
+  /**
+   * Covers the rebalance of an eviction, which takes up to {@code max.poll.interval.ms}, and that
+   * of the members' return before their session timeout.
+   */
+  private static final long EVICTION_PERIOD_MILLIS = TimeUnit.MINUTES.toMillis(5);
+
+  /** Bounds the lookups of a large group whose members join one by one. */
+  private static final long BACKOFF_MILLIS_PER_PARTITION = 1;
+
+  /** At this age, a check that is still pending gives way to that of a later assignment. */
+  private static final long MIN_REPLACEMENT_AGE_MILLIS = 1_000;
+
+  /** Retention can make a position known, so a refused eviction repeats its lookups. */
   private static final long REFUSAL_BACKOFF_MILLIS = 10_000;
-
-  /** How far a producer's clock can be ahead before its timestamp counts as unknown. */
-  private static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
-
-  /** An assigned partition and its committed {@code offset}, which is -1 if it has none. */
-  private record Position(TopicPartition partition, long raftGroupId, long offset) {}
-
-  private record Lookup(Position position, OffsetResult start, OffsetResult first) {
-    boolean hasFailed() {
-      return start.error() != PartitionError.NONE || first.error() != PartitionError.NONE;
-    }
-
-    /** A timestamp after {@code nowMillis} does not tell when its record was appended. */
-    boolean mayHaveRecordBefore(long timeMillis, long nowMillis) {
-      return first.offset() != PartitionClient.UNKNOWN
-          && (first.timestamp() < timeMillis
-              || first.timestamp() > nowMillis + MAX_CLOCK_SKEW_MILLIS);
-    }
-  }
 
   private final EventLoop loop;
   private final ShardRuntime runtime;
-  private final LogRanges ranges;
+  private final OffsetLookup offsetLookup;
+  private final AssignedOffsets offsets;
+  private final OffsetCheckRecords records;
 
-  /** The groups with lookups in flight or in the backoff after a failed one. */
-  private final Set<String> busyGroupIds = new HashSet<>();
+  /** The groups that may have an unchecked assignment, or no members. */
+  private final Set<String> changedGroupIds = new LinkedHashSet<>();
 
-  /** By group id, the invalid positions that cannot be replaced, until their backoff ends. */
-  private final Map<String, Set<Position>> refusedPositions = new HashMap<>();
+  private final Map<String, Check> lastChecksByGroupId = new HashMap<>();
 
-  StartOffsets(EventLoop loop, ShardRuntime runtime, OffsetLookup offsetLookup) {
+  StartOffsets(
+      EventLoop loop, ShardRuntime runtime, ShardWriter writer, OffsetLookup offsetLookup) {
     this.loop = loop;
     this.runtime = runtime;
-    ranges = new LogRanges(loop, offsetLookup);
+    this.offsetLookup = offsetLookup;
+    offsets = new AssignedOffsets(runtime);
+    records = new OffsetCheckRecords(runtime, writer);
   }
 
-  /** Returns whether each assigned partition has an offset that is not known to be invalid. */
-  boolean hasAllOffsets(String groupId) {
-    List<Position> positions = listPositions(groupId);
-    return positions.stream().allMatch(position -> position.offset() >= 0)
-        && !isRefused(groupId, positions);
+  void loadRecord(OffsetsRecord record) {
+    recordGroupChange(records.loadRecord(record));
   }
 
-  /** Starts the lookups that {@link #runWithValidOffsets} needs in every case. */
-  void prefetchRanges(String groupId) {
-    List<Position> positions = listPositions(groupId);
-    if (hasAnyOffset(positions)) {
-      for (Position position : positions) {
-        var _ = ranges.lookUpRange(groupId, position.raftGroupId(), position.offset());
+  void recordGroupChange(String groupId) {
+    changedGroupIds.add(groupId);
+  }
+
+  /** Runs once per tick. */
+  void checkChangedGroups() {
+    List.copyOf(changedGroupIds).forEach(this::checkGroup);
+  }
+
+  /** Returns false if the group's last check shows that it cannot be evicted. */
+  boolean mayHaveKnownPositions(String groupId) {
+    List<Position> positions = offsets.listPositions(groupId);
+    return commitsOffsets(positions) && listUnknownPositions(groupId, positions).isEmpty();
+  }
+
+  /** Returns whether each assigned partition then has a committed offset that is its position. */
+  boolean commitStartOffsets(String groupId) {
+    List<Position> positions = offsets.listPositions(groupId);
+    if (positions.isEmpty()) {
+      return true;
+    }
+    OffsetCheckRecord record = records.getRecord(groupId);
+    if (record.getAssignmentEpoch() != getAssignmentEpoch(groupId) || !commitsOffsets(positions)) {
+      return false;
+    }
+    List<Position> unknownPositions = listUnknownPositions(groupId, positions);
+    if (!unknownPositions.isEmpty()) {
+      Check last = lastChecksByGroupId.get(groupId);
+      if (last == null || last.ranges.getAgeMillis() >= REFUSAL_BACKOFF_MILLIS) {
+        startCheck(groupId, record.toBuilder(), unknownPositions);
+      }
+      return false;
+    }
+    OffsetCheckRecord.Builder next = record.toBuilder().clearInvalidOffsets();
+    for (Position position : positions) {
+      InvalidOffset invalid = findInvalidOffset(record, position);
+      if (invalid != null
+          && !offsets.replaceOffset(groupId, position, invalid.getLogStartOffset())) {
+        return false;
       }
     }
+    records.putRecord(groupId, next.build());
+    return true;
   }
 
-  /** Tries to give each assigned partition a valid offset, and only then runs {@code action}. */
-  void runWithValidOffsets(String groupId, Runnable action) {
-    List<Position> positions = listPositions(groupId);
-    if (areAllValid(groupId, positions)) {
+  void recordEviction(String groupId) {
+    var record = records.getRecord(groupId).toBuilder().setEvictionMillis(runtime.getTimeMillis());
+    records.putRecord(groupId, record.build());
+    recordGroupChange(groupId);
+    // The next check must not wait for the backoff of an earlier one.
+    lastChecksByGroupId.computeIfPresent(
+        groupId, (_, check) -> check.ranges.isPending() ? check : null);
+  }
+
+  /** Runs {@code action} once the offsets that {@code request} names can be returned. */
+  void runAfterCheck(OffsetFetchRequestGroup request, Runnable action) {
+    String groupId = request.groupId();
+    if (!followsEviction(groupId)) {
       action.run();
       return;
     }
-    // A group that never commits would return to these offsets at each later rebalance.
-    if (!hasAnyOffset(positions) || isRefused(groupId, positions) || !busyGroupIds.add(groupId)) {
+    checkGroup(groupId);
+    Check check = lastChecksByGroupId.get(groupId);
+    if (check == null) {
+      action.run();
       return;
     }
-    long assignmentMillis = runtime.getStoredMembers().getAssignmentMillis(groupId);
-    var lookups = positions.stream().map(position -> lookUpIfInvalid(groupId, position)).toList();
-    // Outside the future, which would hide an exception.
-    GroupGateway.concatenate(lookups)
-        .thenAccept(results ->
-            loop.execute(() -> handleLookups(groupId, assignmentMillis, results, action)));
+    Set<TopicPartition> partitions = new HashSet<>();
+    for (var topic : request.topics()) {
+      topic
+          .partitionIndexes()
+          .forEach(index -> partitions.add(new TopicPartition(topic.name(), index)));
+    }
+    check.ranges.runAfterLookups(partitions, action);
   }
 
-  private static boolean hasAnyOffset(List<Position> positions) {
-    return positions.stream().anyMatch(position -> position.offset() >= 0);
+  private void checkGroup(String groupId) {
+    Check last = lastChecksByGroupId.get(groupId);
+    if (!runtime.getStoredMembers().hasMembers(groupId)) {
+      changedGroupIds.remove(groupId);
+      records.removeRecord(groupId);
+      if (lastChecksByGroupId.remove(groupId) instanceof Check removed) {
+        removed.ranges.cancelLookups();
+      }
+      return;
+    }
+    int epoch = getAssignmentEpoch(groupId);
+    if (epoch == (last == null ? records.getRecord(groupId).getAssignmentEpoch() : last.epoch)) {
+      changedGroupIds.remove(groupId);
+    } else if (last == null || last.hasBackoffEnded()) {
+      changedGroupIds.remove(groupId);
+      List<Position> positions = offsets.listPositions(groupId);
+      var result = OffsetCheckRecord.newBuilder().setAssignmentEpoch(epoch);
+      positions.stream().map(StartOffsets::getTopic).distinct().forEach(result::addTopics);
+      startCheck(groupId, result, positions);
+    }
   }
 
-  private boolean areAllValid(String groupId, List<Position> positions) {
+  private void startCheck(
+      String groupId, OffsetCheckRecord.Builder result, List<Position> positions) {
+    Check check = new Check(groupId, result, positions.size());
+    Check previous = lastChecksByGroupId.put(groupId, check);
+    check.ranges.startLookups(positions);
+    if (previous != null) {
+      previous.ranges.transferWaiters(check.ranges);
+    }
+  }
+
+  /** A group that never commits would return to the coordinator's offsets at each rebalance. */
+  private static boolean commitsOffsets(List<Position> positions) {
+    return positions.isEmpty() || positions.stream().anyMatch(position -> position.offset() >= 0);
+  }
+
+  private List<Position> listUnknownPositions(String groupId, List<Position> positions) {
+    OffsetCheckRecord record = records.getRecord(groupId);
     return positions.stream()
-        .allMatch(
-            position -> ranges.containsOffset(groupId, position.raftGroupId(), position.offset()));
-  }
-
-  private boolean isRefused(String groupId, List<Position> positions) {
-    return positions.stream().anyMatch(refusedPositions.getOrDefault(groupId, Set.of())::contains);
-  }
-
-  /** Looks up the log start again, because retention may have advanced it past the cached one. */
-  private CompletableFuture<List<Lookup>> lookUpIfInvalid(String groupId, Position position) {
-    long raftGroupId = position.raftGroupId();
-    return ranges
-        .lookUpRange(groupId, raftGroupId, position.offset())
-        .thenCompose(range -> {
-          if (range.hasFailed() || range.containsOffset(position.offset())) {
-            return CompletableFuture.completedFuture(List.of());
-          }
-          return ranges
-              .listOffset(raftGroupId, PartitionClient.EARLIEST_TIMESTAMP)
-              .thenCombine(
-                  ranges.listOffset(raftGroupId, 0),
-                  (start, first) -> List.of(new Lookup(position, start, first)));
-        });
-  }
-
-  private void handleLookups(
-      String groupId, long assignmentMillis, List<Lookup> lookups, Runnable action) {
-    if (runtime.isClosed()) {
-      return;
-    }
-    Set<Position> current = new HashSet<>(listPositions(groupId));
-    Set<Position> refused = new HashSet<>();
-    for (Lookup lookup : lookups) {
-      if (lookup.mayHaveRecordBefore(assignmentMillis, runtime.getTimeMillis())) {
-        refused.add(lookup.position());
-      } else if (!lookup.hasFailed() && current.contains(lookup.position())) {
-        commitOffset(groupId, lookup.position().partition(), lookup.start().offset());
-      }
-    }
-    if (areAllValid(groupId, listPositions(groupId))) {
-      busyGroupIds.remove(groupId);
-      action.run();
-      return;
-    }
-    loop.scheduleMillis(LogRanges.FAILURE_BACKOFF_MILLIS, () -> busyGroupIds.remove(groupId));
-    if (!refused.isEmpty()) {
-      refusedPositions.put(groupId, refused);
-      loop.scheduleMillis(REFUSAL_BACKOFF_MILLIS, () -> refusedPositions.remove(groupId, refused));
-    }
-  }
-
-  /**
-   * Unlike a client's commit, this one does not supersede the offset of an open transaction, and
-   * keeps the metadata and origin of the offset that it replaces.
-   */
-  private void commitOffset(String groupId, TopicPartition partition, long offset) {
-    var value =
-        new OffsetAndMetadata(
-            offset,
-            OptionalInt.empty(),
-            fetchOffset(groupId, partition).metadata(),
-            runtime.getTimeMillis(),
-            OptionalLong.empty(),
-            getCatalog().getTopicId(partition.topic()));
-    var record =
-        GroupCoordinatorRecordHelpers.newOffsetCommitRecord(
-            groupId, partition.topic(), partition.partition(), value);
-    OffsetsRecord.Builder builder = RecordCodec.serialize(record).toBuilder();
-    CommitOrigin origin = runtime.listStoredOrigins(List.of(record)).getFirst();
-    if (origin != null) {
-      builder.setOrigin(origin);
-    }
-    var records = List.of(builder.build());
-    try {
-      runtime.checkOffsetGrowth(records);
-    } catch (InvalidCommitOffsetSizeException quotaExceeded) {
-      return;
-    }
-    runtime.writeSerialized(records);
-  }
-
-  /** A classic group's leader can assign partitions that do not exist. */
-  private List<Position> listPositions(String groupId) {
-    return GroupMember.listMembers(runtime.getShard(), groupId).stream()
-        .flatMap(member -> member.assignment().stream())
-        .distinct()
-        .filter(partition -> {
-          TopicCatalog.Item topic = getCatalog().findTopic(partition.topic());
-          return topic != null && topic.hasPartition(partition.partition());
-        })
-        .map(partition -> {
-          Topic topic = Objects.requireNonNull(getCatalog().image().findTopic(partition.topic()));
-          return new Position(
-              partition,
-              topic.getGroupId(partition.partition()),
-              fetchOffset(groupId, partition).committedOffset());
+        .filter(position -> {
+          InvalidOffset invalid = findInvalidOffset(record, position);
+          return invalid == null
+              ? position.offset() < 0
+              : invalid.getLogStartOffset() < invalid.getLogEndOffset();
         })
         .toList();
   }
 
-  private OffsetFetchResponsePartitions fetchOffset(String groupId, TopicPartition partition) {
-    var topic =
-        new OffsetFetchRequestTopics()
-            .setName(partition.topic())
-            .setPartitionIndexes(List.of(partition.partition()));
-    var request = new OffsetFetchRequestGroup().setGroupId(groupId).setTopics(List.of(topic));
-    var response = runtime.getShard().fetchOffsets(request, ShardRuntime.LATEST_STATE);
-    return response.topics().getFirst().partitions().getFirst();
+  /** Returns null if the offset was valid, or the owner has committed a position since. */
+  private static @Nullable InvalidOffset findInvalidOffset(
+      OffsetCheckRecord record, Position position) {
+    InvalidOffset invalid = record.getInvalidOffsetsMap().get(position.raftGroupId());
+    return invalid != null
+            && (position.offset() == invalid.getOffset()
+                || position.offset() < invalid.getLogStartOffset())
+        ? invalid
+        : null;
   }
 
-  private TopicCatalog getCatalog() {
-    return runtime.getCatalog();
+  private boolean followsEviction(String groupId) {
+    long evictionMillis = records.getRecord(groupId).getEvictionMillis();
+    return evictionMillis != 0
+        && Math.abs(runtime.getTimeMillis() - evictionMillis) < EVICTION_PERIOD_MILLIS;
+  }
+
+  private int getAssignmentEpoch(String groupId) {
+    return runtime.getStoredMembers().getAssignmentEpoch(groupId);
+  }
+
+  private static String getTopic(Position position) {
+    return position.partition().topic();
+  }
+
+  /** Builds the group's next record from the ranges of its partitions. */
+  private final class Check implements LogRanges.Listener {
+    final int epoch;
+    final LogRanges ranges;
+    private final String groupId;
+    private final OffsetCheckRecord.Builder result;
+    private final Set<String> previousTopics;
+    private final long backoffMillis;
+
+    Check(String groupId, OffsetCheckRecord.Builder result, int partitionCount) {
+      this.groupId = groupId;
+      this.result = result;
+      epoch = result.getAssignmentEpoch();
+      previousTopics = Set.copyOf(records.getRecord(groupId).getTopicsList());
+      backoffMillis = partitionCount * BACKOFF_MILLIS_PER_PARTITION;
+      ranges = new LogRanges(loop, offsets, offsetLookup, this);
+    }
+
+    boolean hasBackoffEnded() {
+      return ranges.getAgeMillis()
+          >= Math.max(backoffMillis, ranges.isPending() ? MIN_REPLACEMENT_AGE_MILLIS : 0);
+    }
+
+    @Override
+    public void onRange(Position position, long startOffset, long endOffset) {
+      OffsetCheckRecord previous = records.getRecord(groupId);
+      InvalidOffset invalid = findInvalidOffset(previous, position);
+      long offset = position.offset();
+      if (invalid == null && offset >= startOffset && offset <= endOffset) {
+        return;
+      }
+      // An application may add 1 to its position. Any higher offset, as of a truncated log, is
+      // none.
+      boolean wasKnown =
+          invalid == null
+              ? offset >= 0
+                  && offset <= endOffset + 1
+                  && previousTopics.contains(getTopic(position))
+              : startOffset >= invalid.getLogEndOffset();
+      long validOffset = invalid == null && offset >= startOffset ? endOffset : startOffset;
+      if (wasKnown
+          && followsEviction(groupId)
+          && offsets.replaceOffset(groupId, position, validOffset)) {
+        result.removeInvalidOffsets(position.raftGroupId());
+        return;
+      }
+      boolean isRepeated = previous.getAssignmentEpoch() == epoch;
+      result.putInvalidOffsets(
+          position.raftGroupId(),
+          InvalidOffset.newBuilder()
+              .setOffset(offset)
+              .setLogStartOffset(startOffset)
+              .setLogEndOffset(
+                  invalid != null && isRepeated ? invalid.getLogEndOffset() : endOffset)
+              .build());
+    }
+
+    @Override
+    public void onCompletion() {
+      long evictionMillis = records.getRecord(groupId).getEvictionMillis();
+      records.putRecord(groupId, result.setEvictionMillis(evictionMillis).build());
+    }
   }
 }

@@ -8,8 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataKey;
@@ -32,7 +35,7 @@ final class StoredMembers {
   private static final class GroupEntry {
     @Nullable String classicProtocolType;
     @Nullable String classicProtocolName;
-    long assignmentMillis;
+    int classicGeneration;
     final Map<String, GroupMetadataValue.MemberMetadata> classicMembers = new HashMap<>();
 
     /** Includes the classic members of a group that uses the consumer protocol. */
@@ -74,6 +77,13 @@ final class StoredMembers {
   /** The groups of {@link #needsClassicJoin} whose topics may have changed since a join. */
   private final Set<String> outdatedGroupIds = new HashSet<>();
 
+  /** Gets the id of each group whose members or assignment a record may have changed. */
+  private final Consumer<String> changeListener;
+
+  StoredMembers(Consumer<String> changeListener) {
+    this.changeListener = changeListener;
+  }
+
   /**
    * Applies {@code records}, and returns by group id the topics that have lost their last
    * subscriber.
@@ -93,6 +103,7 @@ final class StoredMembers {
         outdatedGroupIds.remove(groupId);
       }
     });
+    topicsByGroupId.keySet().forEach(changeListener);
     topicsByGroupId.values().removeIf(Set::isEmpty);
     return topicsByGroupId;
   }
@@ -109,10 +120,26 @@ final class StoredMembers {
     return group != null && STREAMS_PROTOCOL_NAME.equals(group.classicProtocolName);
   }
 
-  /** Returns the cluster clock's time at the group's last assignment, or else the latest time. */
-  long getAssignmentMillis(String groupId) {
+  boolean hasMembers(String groupId) {
+    return groups.containsKey(groupId);
+  }
+
+  /** Returns the epoch of the group's target assignment, or its last completed generation. */
+  int getAssignmentEpoch(String groupId) {
     GroupEntry group = groups.get(groupId);
-    return group == null || group.assignmentMillis <= 0 ? Long.MAX_VALUE : group.assignmentMillis;
+    return group == null || group.classicMembers.isEmpty()
+        ? assignmentEpochs.getOrDefault(groupId, 0)
+        : group.classicGeneration;
+  }
+
+  /** Returns the partitions of a classic group's last completed generation. */
+  List<TopicPartition> listClassicPartitions(String groupId) {
+    GroupEntry group = groups.get(groupId);
+    return group == null || !ConsumerProtocol.PROTOCOL_TYPE.equals(group.classicProtocolType)
+        ? List.of()
+        : group.classicMembers.values().stream()
+            .flatMap(member -> GroupMember.parseAssignment(member.assignment()).stream())
+            .toList();
   }
 
   boolean isConnectGroup(String groupId) {
@@ -206,7 +233,7 @@ final class StoredMembers {
       if (value instanceof GroupMetadataValue metadata) {
         group.classicProtocolType = metadata.protocolType();
         group.classicProtocolName = metadata.protocol();
-        group.assignmentMillis = metadata.currentStateTimestamp();
+        group.classicGeneration = metadata.generation();
         metadata.members().forEach(member -> group.classicMembers.put(member.memberId(), member));
       }
     } else if (record.key() instanceof ConsumerGroupMetadataKey key) {
@@ -220,10 +247,7 @@ final class StoredMembers {
               value instanceof ConsumerGroupTargetAssignmentMetadataValue assignment
                   ? assignment.assignmentEpoch()
                   : null);
-      if (value instanceof ConsumerGroupTargetAssignmentMetadataValue assignment) {
-        replacedTopics.computeIfAbsent(key.groupId(), _ -> new HashSet<>());
-        getGroup(key.groupId()).assignmentMillis = assignment.assignmentTimestamp();
-      }
+      replacedTopics.computeIfAbsent(key.groupId(), _ -> new HashSet<>());
     } else if (record.key() instanceof ConsumerGroupMemberMetadataKey key) {
       var members = getGroup(key.groupId()).consumerMembers;
       var previous =

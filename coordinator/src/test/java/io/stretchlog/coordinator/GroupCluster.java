@@ -55,7 +55,6 @@ final class GroupCluster {
   static final List<String> REGIONS = List.of("a", "b", "c");
   static final String TOPIC = "events";
   static final int PARTITION_COUNT = 6;
-  static final long LOG_END_OFFSET = 1_000;
   static final int BROKER_COUNT = 6;
   private static final int SHARD_COUNT = 3;
 
@@ -80,12 +79,12 @@ final class GroupCluster {
   /** The groups whose members each commit once, as an automatic commit does. */
   final Set<String> committingGroupIds = new HashSet<>();
 
-  /** Of the first record of every partition; null if all are empty. */
-  Long firstRecordTimestamp = 0L;
-
+  /** Of every partition. */
   long logStartOffset;
+
+  long logEndOffset = 1_000;
   long offsetLookupMillis = 30;
-  int recordLookupCount;
+  int offsetLookupCount;
   boolean failsOffsetLookups;
   boolean haveGatewaysBeenSilent;
   boolean areGatewaysDraining;
@@ -176,7 +175,7 @@ final class GroupCluster {
     return members;
   }
 
-  /** Commits offset 0 of every partition, so that evictions need no offset lookup. */
+  /** Commits offset 0 of every partition, so that its position is known at an eviction. */
   void commitInitialOffsets(String groupId) {
     committingGroupIds.add(groupId);
     TestConnection connection = connect(0);
@@ -367,19 +366,14 @@ final class GroupCluster {
   }
 
   private OffsetResult findOffset(long timestamp) {
+    offsetLookupCount++;
     if (failsOffsetLookups) {
       return OffsetResult.createFailure(PartitionError.UNAVAILABLE);
     }
-    if (timestamp == PartitionClient.EARLIEST_TIMESTAMP) {
-      return OffsetResult.createForOffset(logStartOffset);
-    }
-    if (timestamp == PartitionClient.LATEST_TIMESTAMP) {
-      return OffsetResult.createForOffset(LOG_END_OFFSET);
-    }
-    recordLookupCount++;
-    return firstRecordTimestamp == null
-        ? OffsetResult.createForOffset(PartitionClient.UNKNOWN)
-        : new OffsetResult(PartitionError.NONE, logStartOffset, firstRecordTimestamp);
+    assertThat(timestamp)
+        .isIn(PartitionClient.EARLIEST_TIMESTAMP, PartitionClient.LATEST_TIMESTAMP);
+    return OffsetResult.createForOffset(
+        timestamp == PartitionClient.EARLIEST_TIMESTAMP ? logStartOffset : logEndOffset);
   }
 
   private void registerBroker(int brokerIndex) {

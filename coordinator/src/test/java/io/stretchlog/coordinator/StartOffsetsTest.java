@@ -4,17 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.coordinator.TestMember.Protocol;
 import io.stretchlog.coordinator.TestProducer.Version;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Region c fails in a group in which only partition 0 has a valid committed offset. */
+/** Region c fails in a group whose members commit only partition 0. */
 class StartOffsetsTest {
   private static final String GROUP_ID = GroupCluster.createGroupId(0);
   private static final long LOG_START_OFFSET = 7;
+  private static final long LOG_END_OFFSET = 1_000;
   private static final long COMMITTED_OFFSET = 20;
 
   private final GroupCluster cluster = new GroupCluster(1);
@@ -25,16 +28,16 @@ class StartOffsetsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"CLASSIC, true", "CLASSIC, false", "CONSUMER, true", "CONSUMER, false"})
-  void partitionWithoutEarlierRecordsIsTakenOverAtItsStart(Protocol protocol, boolean isEmpty) {
+  @CsvSource({"CLASSIC, 7", "CLASSIC, 1000", "CONSUMER, 7", "CONSUMER, 1000"})
+  void partitionWithoutEarlierRecordsIsTakenOverAtItsStart(Protocol protocol, long endOffset) {
+    cluster.logEndOffset = LOG_START_OFFSET;
     List<TestMember> members = startMembers(protocol);
-    cluster.firstRecordTimestamp = isEmpty ? null : getTimeMillis();
+    cluster.logEndOffset = endOffset;
     cluster.moveCoordinator(0, 0, 2);
     assertThat(fetchOffset(5)).isEqualTo(-1);
 
     assertThat(measureTakeoverMillis(members)).isLessThan(3_000);
 
-    assertThat(fetchOffset(0)).isEqualTo(COMMITTED_OFFSET);
     for (int index = 1; index < GroupCluster.PARTITION_COUNT; index++) {
       assertThat(fetchOffset(index)).isEqualTo(LOG_START_OFFSET);
     }
@@ -43,19 +46,30 @@ class StartOffsetsTest {
   @ParameterizedTest
   @EnumSource(names = {"CLASSIC", "CONSUMER"})
   void partitionWithAnEarlierRecordGetsNoOffset(Protocol protocol) {
-    cluster.firstRecordTimestamp = getTimeMillis();
-
     assertThat(measureTakeoverMillis(startMembers(protocol))).isGreaterThan(42_000);
 
     assertThat(fetchOffset(5)).isEqualTo(-1);
   }
 
+  @Test
+  void partitionWhoseEarlierRecordsHaveExpiredIsTakenOverAtItsStart() {
+    List<TestMember> members = startMembers(Protocol.CLASSIC);
+    cluster.scheduler.runForMillis(10_000);
+    cluster.logStartOffset = LOG_END_OFFSET;
+    cluster.logEndOffset = LOG_END_OFFSET + 5;
+
+    assertThat(measureTakeoverMillis(members)).isLessThan(3_000);
+
+    assertThat(fetchOffset(5)).isEqualTo(LOG_END_OFFSET);
+  }
+
   @ParameterizedTest
   @CsvSource({"CLASSIC, 6", "CLASSIC, 1001", "CONSUMER, 6", "CONSUMER, 1001"})
-  void offsetOutsideTheLogIsReplacedByItsStart(Protocol protocol, long offset) {
+  void offsetOutsideAnEmptyLogIsReplacedByItsStart(Protocol protocol, long offset) {
+    commitAllPartitions(offset);
+    cluster.logEndOffset = LOG_START_OFFSET;
     List<TestMember> members = startMembers(protocol);
-    commitOtherPartitions(members.getFirst(), offset);
-    cluster.firstRecordTimestamp = getTimeMillis();
+    cluster.logEndOffset = LOG_END_OFFSET;
 
     assertThat(measureTakeoverMillis(members)).isLessThan(3_000);
 
@@ -66,8 +80,11 @@ class StartOffsetsTest {
   @ParameterizedTest
   @CsvSource({"CLASSIC, 6", "CLASSIC, 1001", "CONSUMER, 6", "CONSUMER, 1001"})
   void offsetOutsideALogWithAnEarlierRecordPreventsEviction(Protocol protocol, long offset) {
+    commitAllPartitions(offset);
     List<TestMember> members = startMembers(protocol);
-    commitOtherPartitions(members.getFirst(), offset);
+    TestConnection connection = cluster.connect(0);
+    connection.partitionIndex = 5;
+    connection.await(connection.sendCommit(members.getFirst(), offset));
 
     assertThat(measureTakeoverMillis(members)).isGreaterThan(42_000);
 
@@ -75,30 +92,109 @@ class StartOffsetsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"CLASSIC, 7", "CLASSIC, 1000", "CONSUMER, 7", "CONSUMER, 1000"})
-  void validOffsetsAreCheckedDuringTheEvictionTimeout(Protocol protocol, long offset) {
+  @EnumSource(names = {"CLASSIC", "CONSUMER"})
+  void offsetAboveTheEndStaysInvalidWhenTheLogGrows(Protocol protocol) {
+    commitAllPartitions(LOG_END_OFFSET + 1);
     List<TestMember> members = startMembers(protocol);
-    commitOtherPartitions(members.getFirst(), offset);
-    cluster.offsetLookupMillis = 900;
+    cluster.logEndOffset = 2 * LOG_END_OFFSET;
+    cluster.moveCoordinator(0, 0, 2);
+
+    assertThat(measureTakeoverMillis(members)).isGreaterThan(42_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CLASSIC, 7", "CLASSIC, 1000", "CONSUMER, 7", "CONSUMER, 1000"})
+  void evictionWithValidOffsetsWaitsForNoLookup(Protocol protocol, long offset) {
+    commitAllPartitions(offset);
+    List<TestMember> members = startMembers(protocol);
+    cluster.offsetLookupMillis = 4_000;
+    cluster.offsetLookupCount = 0;
 
     assertThat(measureTakeoverMillis(members)).isLessThan(3_000);
 
-    assertThat(cluster.recordLookupCount).isZero();
     assertThat(fetchOffset(5)).isEqualTo(offset);
+    assertThat(cluster.offsetLookupCount).isEqualTo(2 * GroupCluster.PARTITION_COUNT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CLASSIC", "CONSUMER"})
+  void offsetThatRetentionPassesDuringTheEvictionIsRaised(Protocol protocol) {
+    commitAllPartitions(COMMITTED_OFFSET);
+    List<TestMember> members = startMembers(protocol);
+    cluster.network.isolateRegion("c");
+    cluster.scheduler.runForMillis(1_500);
+    cluster.logStartOffset = COMMITTED_OFFSET + 1;
+
+    cluster.awaitBalance(members.subList(0, 1), 3_000);
+
+    assertThat(fetchOffset(5)).isEqualTo(COMMITTED_OFFSET + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1001, 1000", "1002, 1002"})
+  void ownersOffsetIsLoweredToTheEndOnlyByOne(long offset, long expectedOffset) {
+    commitAllPartitions(COMMITTED_OFFSET);
+    List<TestMember> members = startMembers(Protocol.CLASSIC);
+    TestConnection connection = cluster.connect(0);
+    connection.await(connection.sendCommit(members.getFirst(), offset));
+
+    measureTakeoverMillis(members);
+
+    assertThat(fetchOffset(0)).isEqualTo(expectedOffset);
   }
 
   @Test
-  void partitionWithAFutureTimestampGetsNoOffset() {
-    cluster.firstRecordTimestamp = getTimeMillis() + 600_000;
+  void offsetIsRaisedAgainWhenTheEvictedMemberReturns() {
+    commitAllPartitions(COMMITTED_OFFSET);
+    List<TestMember> members = startMembers(Protocol.CLASSIC);
+    measureTakeoverMillis(members);
+    assertThat(fetchOffset(5)).isEqualTo(COMMITTED_OFFSET);
+    cluster.moveCoordinator(0, 0, 1);
+    cluster.logStartOffset = COMMITTED_OFFSET + 1;
+    cluster.network.heal();
 
-    assertThat(measureTakeoverMillis(startMembers(Protocol.CLASSIC))).isGreaterThan(42_000);
+    cluster.awaitBalance(members, 30_000);
 
-    assertThat(fetchOffset(5)).isEqualTo(-1);
+    assertThat(fetchOffset(5)).isEqualTo(COMMITTED_OFFSET + 1);
+  }
+
+  @Test
+  void rebalanceWithoutAnEvictionChangesNoOffset() {
+    commitAllPartitions(COMMITTED_OFFSET);
+    List<TestMember> members = new ArrayList<>(startMembers(Protocol.CLASSIC));
+    cluster.logStartOffset = COMMITTED_OFFSET + 1;
+    members.add(TestMember.start(cluster, Protocol.CLASSIC, 1, GROUP_ID));
+
+    cluster.awaitBalance(members, 15_000);
+
+    cluster.scheduler.runForMillis(1_000);
+    assertThat(fetchOffset(5)).isEqualTo(COMMITTED_OFFSET);
+  }
+
+  /** The library clears the assignments when a join interrupts a rebalance before its sync. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void unknownPositionPreventsEvictionDuringARebalance(int joinCount) {
+    List<TestMember> members = startMembers(Protocol.CLASSIC);
+    if (joinCount > 1) {
+      int generation = members.getFirst().epoch;
+      members.forEach(member -> ((ClassicTestMember) member).withholdsSync = true);
+      TestMember.start(cluster, Protocol.CLASSIC, 1, GROUP_ID);
+      cluster.scheduler.runUntil(
+          () -> members.stream().allMatch(member -> member.epoch > generation), 5_000);
+      members.forEach(member -> ((ClassicTestMember) member).withholdsSync = false);
+    }
+    cluster.network.isolateRegion("c");
+    TestMember newMember = TestMember.start(cluster, Protocol.CLASSIC, 1, GROUP_ID);
+
+    long takeoverMillis = cluster.scheduler.runUntil(() -> !newMember.partitions.isEmpty(), 50_000);
+
+    assertThat(takeoverMillis).isGreaterThan(42_000);
   }
 
   @Test
   void groupThatNeverCommitsGetsNoOffset() {
-    cluster.firstRecordTimestamp = null;
+    cluster.logEndOffset = LOG_START_OFFSET;
     List<TestMember> members = cluster.startMembers(Protocol.CLASSIC, GROUP_ID, 0, 2);
 
     assertThat(measureTakeoverMillis(members)).isGreaterThan(42_000);
@@ -108,9 +204,9 @@ class StartOffsetsTest {
 
   @Test
   void evictionWaitsForASuccessfulLookup() {
-    List<TestMember> members = startMembers(Protocol.CLASSIC);
-    cluster.firstRecordTimestamp = null;
+    commitAllPartitions(COMMITTED_OFFSET);
     cluster.failsOffsetLookups = true;
+    List<TestMember> members = startMembers(Protocol.CLASSIC);
     cluster.network.isolateRegion("c");
     cluster.scheduler.runForMillis(10_000);
     cluster.awaitBalance(members, 0);
@@ -120,13 +216,33 @@ class StartOffsetsTest {
     cluster.awaitBalance(members.subList(0, 1), 1_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10000, 21", "46000, 20"})
+  void offsetFetchWaitsForALookupUntilTheSessionTimeout(long failureMillis, long expectedOffset) {
+    commitAllPartitions(COMMITTED_OFFSET);
+    List<TestMember> members = startMembers(Protocol.CLASSIC);
+    cluster.failsOffsetLookups = true;
+    cluster.logStartOffset = COMMITTED_OFFSET + 1;
+    measureTakeoverMillis(members);
+    cluster.scheduler.runForMillis(failureMillis - 5_000);
+    TestConnection connection = cluster.connect(1);
+    var response = connection.sendFetch(GROUP_ID, 9);
+
+    cluster.scheduler.runForMillis(5_000);
+    cluster.failsOffsetLookups = false;
+
+    assertThat(TestConnection.getOffset(connection.await(response))).isEqualTo(expectedOffset);
+  }
+
   @Test
   void startOffsetKeepsTheOffsetOfAnOpenTransaction() {
+    cluster.logEndOffset = LOG_START_OFFSET;
     List<TestMember> members = cluster.startMembers(Protocol.CLASSIC, GROUP_ID, 0, 2);
+    cluster.scheduler.runForMillis(1_000);
+    cluster.logEndOffset = LOG_END_OFFSET;
     TestConnection connection = cluster.connect(0);
     connection.partitionIndex = 1;
     connection.await(connection.sendCommit(members.getFirst(), COMMITTED_OFFSET));
-    cluster.firstRecordTimestamp = getTimeMillis();
     TestProducer producer = TestProducer.start(cluster, Version.V2, 0, "survivor");
     producer.sendOffset(members.getFirst(), 30);
     assertThat(measureTakeoverMillis(members)).isLessThan(3_000);
@@ -138,18 +254,18 @@ class StartOffsetsTest {
   }
 
   private List<TestMember> startMembers(Protocol protocol) {
-    cluster.scheduler.runForMillis(100);
     List<TestMember> members = cluster.startMembers(protocol, GROUP_ID, 0, 2);
+    cluster.scheduler.runForMillis(1_000);
     TestConnection connection = cluster.connect(0);
     connection.await(connection.sendCommit(members.getFirst(), COMMITTED_OFFSET));
     return members;
   }
 
-  private void commitOtherPartitions(TestMember member, long offset) {
+  private void commitAllPartitions(long offset) {
     TestConnection connection = cluster.connect(0);
-    for (int index = 1; index < GroupCluster.PARTITION_COUNT; index++) {
+    for (int index = 0; index < GroupCluster.PARTITION_COUNT; index++) {
       connection.partitionIndex = index;
-      connection.await(connection.sendCommit(member, offset));
+      connection.commit(GROUP_ID, offset);
     }
   }
 
@@ -163,9 +279,5 @@ class StartOffsetsTest {
     TestConnection connection = cluster.connect(1);
     connection.partitionIndex = partitionIndex;
     return connection.fetchOffset(GROUP_ID);
-  }
-
-  private long getTimeMillis() {
-    return cluster.getBroker(0).node().getLoop().currentTimeMillis();
   }
 }

@@ -324,7 +324,7 @@ class TransactionalOffsetsTest {
   void emptyRepartitionTopicDoesNotDelayTheEvictionOfAStreamsThread() {
     uncommittedTopic = GROUP_ID + "-counts-repartition";
     cluster.putTopic(uncommittedTopic, 1);
-    cluster.firstRecordTimestamp = null;
+    cluster.logEndOffset = 0;
     List<TestMember> members = startMembers("stream");
     TestProducer.start(cluster, Version.V2, 2, ID).sendOffset(members.getLast(), 10);
 
