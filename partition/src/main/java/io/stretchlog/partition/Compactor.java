@@ -71,9 +71,13 @@ final class Compactor {
     if (!canCompact(replica)) {
       return;
     }
-    if (isRetentionBlocked(replica)) {
+    boolean isCompactEnabled = replica.getSettings().isCompactEnabled();
+    boolean isRetentionBlocked = isRetentionBlocked(replica);
+    // A full follower receives no records, so its own dirty ratio would never start that pass.
+    if (isRetentionBlocked || (isCompactEnabled && replica.hasGaps())) {
       requestMissedPass(replica);
-    } else if (replica.getSettings().isCompactEnabled()) {
+    }
+    if (isCompactEnabled && !isRetentionBlocked) {
       requestNewPass(replica, confirmedTimeMillis);
     }
   }
@@ -89,14 +93,15 @@ final class Compactor {
   private void requestMissedPass(PartitionReplica replica) {
     long limitOffset =
         Math.min(
-            replica.getState().getCleanup().getCompactionOffset(), getCompactableOffset(replica));
-    CommittedPass pass = new CommittedPass(replica, replica.getSettings(), limitOffset);
-    confirmer.runIfConfirmed(replica, pass.settings(), () -> addCommittedPass(pass));
+            replica.getState().getCleanup().getCompactionOffset(), replica.getLastStableOffset());
+    if (hasWorkBelow(replica, limitOffset)) {
+      CommittedPass pass = new CommittedPass(replica, replica.getSettings(), limitOffset);
+      confirmer.runIfConfirmed(replica, pass.settings(), () -> addCommittedPass(pass));
+    }
   }
 
   private void requestNewPass(PartitionReplica replica, long confirmedTimeMillis) {
-    long headOffset =
-        Math.min(findHeadOffset(replica, confirmedTimeMillis), getCompactableOffset(replica));
+    long headOffset = limitNewPass(replica, findHeadOffset(replica, confirmedTimeMillis));
     if (mayBeOverdue(replica, confirmedTimeMillis) || isPassNeeded(replica, headOffset)) {
       Candidate candidate =
           new Candidate(
@@ -129,19 +134,29 @@ final class Compactor {
 
   /**
    * A replica with a gap waits for backfill, except on a full disk, where backfill waits for space.
-   * It then compacts up to its first gap.
    */
   private boolean canCompact(PartitionReplica replica) {
     return !replica.hasGaps() || isDiskFull.getAsBoolean();
   }
 
-  /** A record of an open transaction may yet be aborted, and so supersedes none. */
-  private static long getCompactableOffset(PartitionReplica replica) {
-    return Math.min(replica.getReplicaLog().getGapFreeOffset(), replica.getLastStableOffset());
+  /**
+   * A record of an open transaction may yet be aborted, and so supersedes none. The age of the
+   * records in a gap is unknown unless a held record follows them.
+   */
+  private static long limitNewPass(PartitionReplica replica, long offset) {
+    return replica
+        .getReplicaLog()
+        .excludeTrailingGap(Math.min(offset, replica.getLastStableOffset()));
   }
 
   private static long getDirtyOffset(PartitionReplica replica) {
-    return Math.max(replica.getCompaction().getCompactedOffset(), replica.getLogStartOffset());
+    return CompactionPass.getStartOffset(replica);
+  }
+
+  private static boolean hasWorkBelow(PartitionReplica replica, long limitOffset) {
+    return replica.getReplicaLog().excludeTrailingGap(limitOffset) > getDirtyOffset(replica)
+        || hasPurgeableTombstones(replica, limitOffset)
+        || !GapTombstoneReader.listUnreadGaps(replica, limitOffset).isEmpty();
   }
 
   private static boolean mayBeOverdue(PartitionReplica replica, long confirmedTimeMillis) {
@@ -187,11 +202,9 @@ final class Compactor {
     }
     long sizeBytes = replica.getLog().getSizeBytes();
     long dirtyBytes =
-        progress.getCompactedOffset() <= replica.getLogStartOffset()
-            ? sizeBytes
-            : progress.getDirtyBytes();
-    double eligibleFraction =
-        (double) (limitOffset - dirtyOffset) / (replica.getEndOffset() - dirtyOffset);
+        dirtyOffset <= replica.getLogStartOffset() ? sizeBytes : progress.getDirtyBytes();
+    long heldEndOffset = replica.getReplicaLog().excludeTrailingGap(replica.getEndOffset());
+    double eligibleFraction = (double) (limitOffset - dirtyOffset) / (heldEndOffset - dirtyOffset);
     double cleanableBytes = dirtyBytes * eligibleFraction;
     double cleanBytes = Math.max(0, sizeBytes - dirtyBytes);
     return cleanableBytes
@@ -244,7 +257,7 @@ final class Compactor {
         candidate, ageMillis, offset -> callback.accept(Math.max(offset, appendedOffset)));
   }
 
-  /** Passes the offset below which all timestamps are at least {@code lagMillis} old. */
+  /** Passes the offset below which all held timestamps are at least {@code lagMillis} old. */
   private static void findOffsetByLag(Candidate candidate, long lagMillis, LongConsumer callback) {
     if (lagMillis == 0) {
       callback.accept(candidate.endOffset());
@@ -254,7 +267,7 @@ final class Compactor {
       candidate
           .replica()
           .getReplicaLog()
-          .findOffsetByTimestamp(
+          .findHeldOffsetByTimestamp(
               candidate.confirmedTimeMillis() - lagMillis,
               offset -> callback.accept(Math.min(offset, candidate.endOffset())));
     }
@@ -262,10 +275,8 @@ final class Compactor {
 
   private void startPass(Candidate candidate, long maxOffset, boolean isOverdue) {
     PartitionReplica replica = candidate.replica();
-    long limitOffset = Math.min(maxOffset, getCompactableOffset(replica));
-    if (!isOverdue) {
-      limitOffset = Math.min(limitOffset, candidate.headOffset());
-    }
+    long limitOffset =
+        limitNewPass(replica, isOverdue ? maxOffset : Math.min(maxOffset, candidate.headOffset()));
     boolean isForced = isOverdue && limitOffset > getDirtyOffset(replica);
     if (!replica.isOpenWith(candidate.settings())
         || !canCompact(replica)
@@ -307,11 +318,10 @@ final class Compactor {
 
   private void runPermittedPass(CommittedPass pass, Runnable onEnded) {
     PartitionReplica replica = pass.replica();
-    long limitOffset = Math.min(pass.limitOffset(), getCompactableOffset(replica));
+    long limitOffset = Math.min(pass.limitOffset(), replica.getLastStableOffset());
     if (!replica.isOpenWith(pass.settings())
         || !canCompact(replica)
-        || (limitOffset <= getDirtyOffset(replica)
-            && !hasPurgeableTombstones(replica, limitOffset))) {
+        || !hasWorkBelow(replica, limitOffset)) {
       onEnded.run();
       return;
     }

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class KeyOffsetMap {
   record KeyDigest(long high, long low) {}
 
+  /** About 40 MB of heap. A range with more keys takes several passes. */
+  private static final int MAX_KEY_COUNT = 500_000;
+
   private final Map<KeyDigest, Long> offsetsByKey = new HashMap<>();
   private final MessageDigest sha256 = BatchRecords.createSha256();
 
@@ -29,7 +32,7 @@ final class KeyOffsetMap {
   }
 
   void putOffset(KeyDigest key, long offset) {
-    offsetsByKey.put(key, offset);
+    offsetsByKey.merge(key, offset, Math::max);
   }
 
   /** Returns whether {@code key} has an offset above {@code offset}. */
@@ -37,7 +40,11 @@ final class KeyOffsetMap {
     return offsetsByKey.getOrDefault(key, offset) > offset;
   }
 
-  int getKeyCount() {
-    return offsetsByKey.size();
+  boolean isEmpty() {
+    return offsetsByKey.isEmpty();
+  }
+
+  boolean isFull() {
+    return offsetsByKey.size() >= MAX_KEY_COUNT;
   }
 }

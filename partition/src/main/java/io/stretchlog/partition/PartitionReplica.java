@@ -347,7 +347,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
 
   @Override
   public void onBackfilled(long sizeBytes) {
-    compaction.addDirtyBytes(sizeBytes);
+    compaction.recordBackfill(sizeBytes);
     gaps.updateGapFreeIndex();
   }
 

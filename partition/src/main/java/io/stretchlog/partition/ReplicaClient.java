@@ -109,9 +109,10 @@ final class ReplicaClient {
                 remainingNodeIds,
                 new OffsetRange(read.offset(), response.getEndOffset()),
                 ReplicaReader.limitBytes(read.maxBytes()),
-                batches ->
+                result ->
                     callback.accept(
-                        decodeResult(response, filter.filterBatches(read.offset(), batches))));
+                        decodeResult(
+                            response, filter.filterBatches(read.offset(), result.batches()))));
           } else {
             callback.accept(
                 decodeResult(response, BatchCodec.decodeBatches(response.getBatchesList())));

@@ -124,6 +124,37 @@ final class ReplicaLog {
         () -> callback.accept(0));
   }
 
+  /**
+   * As {@link #findOffsetByTimestamp}, but the offset can follow gaps, if an older record that the
+   * log holds follows them too.
+   */
+  void findHeldOffsetByTimestamp(long timestamp, LongConsumer callback) {
+    long endOffset = replica.getEndOffset();
+    List<OffsetRange> skippedGaps = replica.getLogGaps();
+    log.findBatchByTimestamp(
+        0,
+        timestamp,
+        batch ->
+            callback.accept(
+                excludeTrailingGap(
+                    batch == null ? endOffset : Math.min(endOffset, batch.baseOffset()),
+                    OffsetRange.uniteRanges(skippedGaps, replica.getLogGaps()))),
+        () -> callback.accept(0));
+  }
+
+  /** Returns the start of the gap that has {@code endOffset - 1}, or else {@code endOffset}. */
+  long excludeTrailingGap(long endOffset) {
+    return replica.hasGaps() ? excludeTrailingGap(endOffset, replica.getLogGaps()) : endOffset;
+  }
+
+  private static long excludeTrailingGap(long endOffset, List<OffsetRange> gaps) {
+    return gaps.stream()
+        .filter(gap -> gap.fromOffset() < endOffset && endOffset <= gap.toOffset())
+        .mapToLong(OffsetRange::fromOffset)
+        .findFirst()
+        .orElse(endOffset);
+  }
+
   /** Returns the offset that {@code retention.bytes} follow in this log, or else its start. */
   long findOversizeOffset() {
     PartitionSettings settings = replica.getSettings();

@@ -213,7 +213,7 @@ final class ReplicaReader {
               replica.getSourceNodeIds()),
           new OffsetRange(offset, endOffset),
           maxBytes,
-          this::finishRead);
+          result -> finishRead(result.batches()));
     }
 
     private void readCopiedBatches() {

@@ -2,10 +2,12 @@ package io.stretchlog.partition;
 
 import static io.stretchlog.partition.TestBatches.createBatch;
 import static io.stretchlog.partition.TestBatches.createRecord;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.stretchlog.partition.TestBatches.DecodedRecord;
+import io.stretchlog.partition.backfill.BackfillConfig;
 import io.stretchlog.transport.Transport;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,6 +20,9 @@ import org.junit.jupiter.api.Test;
 
 class CompactionTest {
   private static final long SETTLE_MILLIS = 40_000;
+
+  /** A rewrite of such a file fits into half of the simulation's reserve. */
+  private static final String SMALL_SEGMENT_BYTES = "65536";
 
   private PartitionCluster fixture;
 
@@ -225,6 +230,105 @@ class CompactionTest {
     assertThat(fixture.cluster.getNode(3).storage().getWal().isFull()).isFalse();
     assertThat(fixture.getBackfillStats(3).partitionCount()).isZero();
     assertThat(fixture.cluster.fatalErrors).isEmpty();
+  }
+
+  @Test
+  void fullFollowerCompactsTheRecordsBehindItsGap() {
+    startWithSupersededRecordsBehindAGap();
+    fillDisk(3);
+    fixture.setBackfillConfig(3, BackfillConfig.DEFAULT);
+    fixture.scheduler.runForMillis(5_000);
+    // The transfers that were in flight are a large part of the simulation's reserve.
+    fillDisk(3);
+    assertThat(fixture.getBackfillStats(3).partitionCount()).isOne();
+
+    fixture.scheduler.runForMillis(4 * SETTLE_MILLIS);
+
+    assertThat(isDiskFull(3)).isFalse();
+    fixture.assertReplicasEqual(1, 2, 3);
+  }
+
+  @Test
+  void fullFollowerRemovesTheValuesOfKeysThatWereDeletedInItsGap() {
+    startCluster(Map.of("min.cleanable.dirty.ratio", "0", "segment.bytes", SMALL_SEGMENT_BYTES));
+    appendRandomValues(300, 300);
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    fillDisk(3);
+    for (int index = 0; index < 300; index++) {
+      appendRecord("k" + index, null);
+    }
+
+    fixture.scheduler.runForMillis(3 * SETTLE_MILLIS);
+
+    assertThat(isDiskFull(3)).isFalse();
+    fixture.assertReplicasEqual(1, 2, 3);
+  }
+
+  @Test
+  void fullFollowerKeepsValuesWhoseSuccessorsItLacksAndRepeatsNoPass() {
+    startCluster(Map.of("min.cleanable.dirty.ratio", "0", "segment.bytes", SMALL_SEGMENT_BYTES));
+    appendRandomValues(300, 300);
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    fillDisk(3);
+    long sizeBytes = fixture.getHost(3).getSizeBytes(1);
+    for (int index = 0; index < 300; index++) {
+      appendRecord("k" + index, "updated");
+    }
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+    long passCount = fixture.getHost(3).getStats().compactionPassCount();
+
+    fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(fixture.getHost(1).getSizeBytes(1)).isLessThan(sizeBytes / 10);
+    assertThat(fixture.getHost(3).getSizeBytes(1)).isEqualTo(sizeBytes);
+    assertThat(fixture.getHost(3).getStats().compactionPassCount()).isEqualTo(passCount);
+  }
+
+  /** Node 3 holds 1.2 MB of one key's values, which stay for 60 s, behind a gap of 800 KB. */
+  private void startWithSupersededRecordsBehindAGap() {
+    startCluster(
+        Map.of(
+            "min.compaction.lag.ms",
+            "60000",
+            "min.cleanable.dirty.ratio",
+            "0.01",
+            "segment.bytes",
+            SMALL_SEGMENT_BYTES));
+    fixture.cluster.kill(3);
+    appendRandomValues(200, 200);
+    fixture.scheduler.runForMillis(4_000);
+    fixture.appendBatches(1, 1);
+    fixture.backfillConfig = new BackfillConfig(2, 1_000, 0, 3_600_000, true);
+    fixture.cluster.start(3);
+    fixture.awaitTail(3, 1);
+    appendRandomValues(300, 1);
+    assertThat(fixture.getBackfillStats(3).partitionCount()).isOne();
+  }
+
+  /** Appends {@code recordCount} values of 4 KB to the keys {@code k0} and following, in turn. */
+  private void appendRandomValues(int recordCount, int keyCount) {
+    for (int index = 0; index < recordCount; index++) {
+      byte[] value = new byte[4_000];
+      new Random(index).nextBytes(value);
+      byte[] key = ("k" + index % keyCount).getBytes(UTF_8);
+      SimpleRecord record = new SimpleRecord(fixture.getWallClockMillis(), key, value);
+      assertThat(fixture.append(1, 1, createBatch(record)).error()).isEqualTo(PartitionError.NONE);
+    }
+  }
+
+  private void fillDisk(int nodeId) {
+    fixture.awaitResult(callback ->
+        fixture.cluster.getNode(nodeId).storage().checkpoint(() -> callback.accept(true)));
+    fixture
+        .cluster
+        .getDisk(nodeId)
+        .setFreeBytes(fixture.cluster.storageConfig.minFreeBytes() - 40_000);
+    fixture.scheduler.runUntil(() -> isDiskFull(nodeId), SETTLE_MILLIS);
+    fixture.scheduler.runForMillis(2_000);
+  }
+
+  private boolean isDiskFull(int nodeId) {
+    return fixture.cluster.getNode(nodeId).storage().getWal().isFull();
   }
 
   private void startCluster(Map<String, String> overrides) {

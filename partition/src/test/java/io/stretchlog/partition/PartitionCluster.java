@@ -215,6 +215,10 @@ final class PartitionCluster {
     assertThat(cluster.fatalErrors).isEmpty();
   }
 
+  void setBackfillConfig(int nodeId, BackfillConfig config) {
+    partitionNodes.get(nodeId).setBackfillConfig(config);
+  }
+
   long getTransferSavedBytes(int nodeId) {
     return partitionNodes.get(nodeId).getTransferSavedBytes();
   }

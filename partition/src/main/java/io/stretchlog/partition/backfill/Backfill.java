@@ -3,7 +3,7 @@ package io.stretchlog.partition.backfill;
 import io.stretchlog.partition.backfill.BackfillProto.CopyRequest;
 import io.stretchlog.storage.LoopStorage;
 import io.stretchlog.storage.api.OffsetRange;
-import io.stretchlog.storage.api.StoredBatch;
+import io.stretchlog.storage.api.ReadResult;
 import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.SessionListener;
@@ -30,8 +30,9 @@ public final class Backfill {
   private record QueuedRead(
       long queuedNanos,
       int reservedBytes,
-      Consumer<List<StoredBatch>> callback,
-      Consumer<Consumer<List<StoredBatch>>> operation) {}
+      long fromOffset,
+      Consumer<ReadResult> callback,
+      Consumer<Consumer<ReadResult>> operation) {}
 
   private final EventLoop loop;
   private final SessionView transport;
@@ -128,7 +129,7 @@ public final class Backfill {
       List<Integer> nodeIds,
       OffsetRange range,
       int maxBytes,
-      Consumer<List<StoredBatch>> callback) {
+      Consumer<ReadResult> callback) {
     long estimatedBytes = scheduler.estimateBytes(range.toOffset() - range.fromOffset());
     int reservedBytes =
         Math.clamp(
@@ -139,6 +140,7 @@ public final class Backfill {
         new QueuedRead(
             loop.nanoTime(),
             reservedBytes,
+            range.fromOffset(),
             callback,
             onRead ->
                 readFromSources(
@@ -156,21 +158,21 @@ public final class Backfill {
       long waitMillis = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - read.queuedNanos());
       if (reservedReadBytes + read.reservedBytes() <= maxConsumerReadBytes) {
         reservedReadBytes += read.reservedBytes();
-        queuedReads.removeFirst().operation().accept(batches -> finishRead(read, batches));
+        queuedReads.removeFirst().operation().accept(result -> finishRead(read, result));
       } else if (waitMillis >= BackfillScheduler.READER_TIMEOUT_MILLIS
           || queuedReads.size() > MAX_QUEUED_READ_COUNT) {
         queuedReads.removeFirst();
-        loop.execute(() -> read.callback().accept(List.of()));
+        loop.execute(() -> read.callback().accept(new ReadResult(List.of(), read.fromOffset())));
       } else {
         return;
       }
     }
   }
 
-  private void finishRead(QueuedRead read, List<StoredBatch> batches) {
+  private void finishRead(QueuedRead read, ReadResult result) {
     reservedReadBytes -= read.reservedBytes();
     loop.execute(this::startQueuedReads);
-    read.callback().accept(batches);
+    read.callback().accept(result);
   }
 
   private void readFromSources(
@@ -178,9 +180,9 @@ public final class Backfill {
       List<Integer> nodeIds,
       OffsetRange range,
       int maxBytes,
-      Consumer<List<StoredBatch>> callback) {
+      Consumer<ReadResult> callback) {
     if (nodeIds.isEmpty()) {
-      callback.accept(List.of());
+      callback.accept(new ReadResult(List.of(), range.fromOffset()));
       return;
     }
     List<Integer> otherNodeIds = nodeIds.subList(1, nodeIds.size());
@@ -209,7 +211,7 @@ public final class Backfill {
                   ? CopiedChunk.createEmpty(0, 0)
                   : chunks.getFirst();
           if (!chunk.batches().isEmpty()) {
-            callback.accept(chunk.batches());
+            callback.accept(new ReadResult(chunk.batches(), chunk.endOffset()));
           } else {
             // Compaction may have emptied the part of the range that this source holds.
             long offset = Math.max(range.fromOffset(), chunk.endOffset());
