@@ -195,7 +195,8 @@ class ObjectFencingTest extends TieredFixture {
             "",
             owner.position(),
             /* isContested= */ true,
-            /* holdsDeletions= */ false));
+            /* holdsDeletions= */ false,
+            /* recordsColdStarts= */ true));
     cluster.scheduler.runForMillis(180_000);
 
     assertThat(getStats(1).state()).isEqualTo(BucketState.NOT_OWNED);
@@ -302,7 +303,8 @@ class ObjectFencingTest extends TieredFixture {
             "",
             position,
             /* isContested= */ false,
-            /* holdsDeletions= */ false));
+            /* holdsDeletions= */ false,
+            /* recordsColdStarts= */ true));
   }
 
   private long createLaterTopic() {

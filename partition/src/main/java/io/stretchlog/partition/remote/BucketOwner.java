@@ -2,7 +2,9 @@ package io.stretchlog.partition.remote;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.wire.Wire;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +19,16 @@ import org.jspecify.annotations.Nullable;
  * @param isContested two histories of the cluster have used this claim, so neither owns the bucket
  * @param holdsDeletions the whole cluster has started since the claim, so it may be a copy whose
  *     original needs the earlier objects
+ * @param recordsColdStarts {@code position} has feature level 3, so the metadata records each later
+ *     start of the whole cluster
  */
 public record BucketOwner(
     long claimId,
     String instanceId,
     Wire.MetadataPosition position,
     boolean isContested,
-    boolean holdsDeletions) {
+    boolean holdsDeletions,
+    boolean recordsColdStarts) {
   public static final String KEY = "owner";
 
   private static final String FORMAT =
@@ -38,8 +43,12 @@ public record BucketOwner(
   /** Only feature level 3 records a start of the whole cluster, so 0.3.0 never reads this line. */
   private static final String HOLD_LINE = "holds_deletions=true\n";
 
+  /** Likewise. */
+  private static final String COLD_STARTS_LINE = "records_cold_starts=true\n";
+
   private static final Pattern PATTERN =
-      Pattern.compile(FORMAT.replace("%s", "(.*)") + "(" + HOLD_LINE + ")?");
+      Pattern.compile(
+          FORMAT.replace("%s", "(.*)") + "(" + HOLD_LINE + ")?(" + COLD_STARTS_LINE + ")?");
 
   public static BucketOwner createClaim(long claimId, String instanceId) {
     return new BucketOwner(
@@ -47,26 +56,40 @@ public record BucketOwner(
         instanceId,
         Wire.MetadataPosition.getDefaultInstance(),
         /* isContested= */ false,
-        /* holdsDeletions= */ false);
+        /* holdsDeletions= */ false,
+        /* recordsColdStarts= */ false);
   }
 
-  BucketOwner withPosition(Wire.MetadataPosition newPosition, boolean startsHold) {
+  BucketOwner withPosition(MetadataImage image, boolean startsHold) {
     return new BucketOwner(
-        claimId, instanceId, newPosition, isContested, holdsDeletions || startsHold);
+        claimId,
+        instanceId,
+        image.encodePosition(),
+        isContested,
+        holdsDeletions || startsHold,
+        image.getFeatureLevel() >= FeatureLevel.LEVEL_3);
   }
 
   /** Keeps the position, so that no other copy of the cluster can become the owner. */
   public BucketOwner releaseDeletions(long newClaimId) {
     return new BucketOwner(
-        newClaimId, instanceId, position, isContested, /* holdsDeletions= */ false);
+        newClaimId,
+        instanceId,
+        position,
+        isContested,
+        /* holdsDeletions= */ false,
+        recordsColdStarts);
   }
 
   BucketOwner toContested() {
-    return new BucketOwner(claimId, instanceId, position, /* isContested= */ true, holdsDeletions);
+    return new BucketOwner(
+        claimId, instanceId, position, /* isContested= */ true, holdsDeletions, recordsColdStarts);
   }
 
   public byte[] encode() {
-    return (holdsDeletions ? FORMAT + HOLD_LINE : FORMAT)
+    return (FORMAT
+            + (holdsDeletions ? HOLD_LINE : "")
+            + (recordsColdStarts ? COLD_STARTS_LINE : ""))
         .formatted(
             claimId,
             instanceId,
@@ -95,7 +118,8 @@ public record BucketOwner(
               .setVersion(Long.parseLong(fields.group(6)))
               .build(),
           !fields.group(7).equals("false"),
-          fields.group(8) != null);
+          fields.group(8) != null,
+          fields.group(9) != null);
     } catch (NumberFormatException _) {
       return null;
     }

@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
  * releases the deletions, the owner deletes only the objects that it has uploaded since that start.
  * The upper half of an object's upload id names the start. See
  * journal/bugs/undetected-copy-deletes-objects.md.
+ *
+ * <p>A full bucket refuses the write of the record. Without such a start since the record's
+ * position, this cluster is no copy of the one that wrote it, and deletes without that write.
  */
 final class BucketOwnership {
   private static final Logger LOG = LoggerFactory.getLogger(BucketOwnership.class);
@@ -48,8 +51,11 @@ final class BucketOwnership {
   /** An image whose position the record has had under {@link #claimId}. */
   private MetadataImage ownedImage = MetadataImage.EMPTY;
 
-  /** When the record first had the branch of {@link #ownedImage}. A copy starts a new branch. */
-  private long ownedSinceNanos;
+  /** {@link #ownedImage}, or a later image of the run that wrote the record. */
+  private MetadataImage provenImage = MetadataImage.EMPTY;
+
+  /** When {@link #provenImage} first had its branch. A copy starts a new branch. */
+  private long provenSinceNanos;
 
   BucketOwnership(Bucket bucket, RemoteTier.LoopServices services) {
     this.bucket = bucket;
@@ -69,11 +75,11 @@ final class BucketOwnership {
     return ownedImage;
   }
 
-  /** Returns whether the record has had the current branch, and this process, for long enough. */
+  /** Returns whether the current branch, and this process, have been the owner for long enough. */
   boolean isEstablished() {
-    return hasRegistration(ownedImage)
-        && getBranchId(ownedImage) == getBranchId(storage.metadata().get())
-        && services.loop().nanoTime() - ownedSinceNanos >= CONTEST_PERIOD_NANOS;
+    return hasRegistration(provenImage)
+        && getBranchId(provenImage) == getBranchId(storage.metadata().get())
+        && services.loop().nanoTime() - provenSinceNanos >= CONTEST_PERIOD_NANOS;
   }
 
   boolean holdsDeletions() {
@@ -123,6 +129,7 @@ final class BucketOwnership {
           if (owner.claimId() != claimId) {
             claimId = owner.claimId();
             ownedImage = MetadataImage.EMPTY;
+            provenImage = MetadataImage.EMPTY;
           }
           MetadataImage image = storage.metadata().get();
           String conflict = findConflict(owner, image);
@@ -140,6 +147,9 @@ final class BucketOwnership {
           } else if (mayWrite && hasRegistration(image)) {
             advanceRecord(owner, version, image, onComplete);
             return;
+          } else if (owner.recordsColdStarts()
+              && !image.getHistory().isColdStartedSince(owner.position())) {
+            setProvenImage(image);
           }
           onComplete.run();
         });
@@ -182,7 +192,7 @@ final class BucketOwnership {
     // A process that was the owner before the controllers started proves that this is no copy.
     BucketOwner advanced =
         owner.withPosition(
-            image.encodePosition(),
+            image,
             image.getHistory().isColdStartedSince(owner.position())
                 && !hasRegistration(ownedImage));
     byte[] content = advanced.encode();
@@ -231,10 +241,15 @@ final class BucketOwnership {
   }
 
   private void setOwnedImage(MetadataImage image) {
-    if (getBranchId(image) != getBranchId(ownedImage)) {
-      ownedSinceNanos = services.loop().nanoTime();
-    }
     ownedImage = image;
+    setProvenImage(image);
+  }
+
+  private void setProvenImage(MetadataImage image) {
+    if (getBranchId(image) != getBranchId(provenImage)) {
+      provenSinceNanos = services.loop().nanoTime();
+    }
+    provenImage = image;
   }
 
   private void setHoldsDeletions(boolean isHeld) {

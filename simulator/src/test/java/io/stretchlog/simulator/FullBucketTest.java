@@ -1,0 +1,89 @@
+package io.stretchlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stretchlog.metadata.BucketState;
+import io.stretchlog.partition.remote.BucketOwner;
+import io.stretchlog.simulator.SimulatedObjectStore.Fault;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The bucket of region a refuses every write, also of its owner record, while it has records. */
+class FullBucketTest extends TieredFixture {
+  /** Exceeds the first minute of a process, and the interval between two listings. */
+  private static final long DELETION_MILLIS = 180_000;
+
+  @Test
+  void restartedBrokerDeletesExpiredObjectsAndResumesItsUploads() {
+    startWithFullBucket();
+    restartBroker(1);
+    cluster.awaitInSync();
+    appendRecords(1, 30);
+    deleteRecords(2, 300);
+
+    awaitEviction(1);
+    awaitState(1, BucketState.HEALTHY);
+    assertRecords(1);
+  }
+
+  @Test
+  void topicIsDeletedAfterElectionsOfTheControllerLeader() {
+    startWithFullBucket();
+    for (int controllerId : SimulatedCluster.CONTROLLER_IDS) {
+      cluster.kill(controllerId);
+      cluster.scheduler.runForMillis(10_000);
+      cluster.start(controllerId);
+      cluster.scheduler.runForMillis(10_000);
+    }
+    deleteTopic();
+
+    waitUntil("the objects are deleted", () -> getBucket(1).listDataKeys().isEmpty());
+  }
+
+  @Test
+  void exactCopyDeletesNothing() {
+    startWithFullBucket();
+    List<String> keys = getBucket(1).listDataKeys();
+    takeBackup();
+    restoreBackup();
+    deleteRecords(1, 150);
+    cluster.scheduler.runForMillis(DELETION_MILLIS);
+    deleteTopic();
+    cluster.scheduler.runForMillis(DELETION_MILLIS);
+
+    assertThat(getBucket(1).listDataKeys()).isEqualTo(keys);
+  }
+
+  /** A copy of a cluster at level 2 records no start, and can then raise its level. */
+  @Test
+  void recordFromBelowFeatureLevel3PermitsNoDeletion() {
+    startWithFullBucket();
+    List<String> keys = getBucket(1).listDataKeys();
+    BucketOwner owner = BucketOwner.parse(getBucket(1).objects.get(BucketOwner.KEY));
+    BucketOwner oldOwner =
+        new BucketOwner(
+            owner.claimId(),
+            owner.instanceId(),
+            owner.position(),
+            /* isContested= */ false,
+            /* holdsDeletions= */ false,
+            /* recordsColdStarts= */ false);
+    getBucket(1).objects.put(BucketOwner.KEY, oldOwner.encode());
+    restartBroker(1);
+    deleteRecords(2, 300);
+    cluster.scheduler.runForMillis(DELETION_MILLIS);
+
+    assertThat(getBucket(1).listDataKeys()).isEqualTo(keys);
+  }
+
+  private void startWithFullBucket() {
+    startWithEvictedHistory();
+    SimulatedObjectStore bucket = getBucket(1);
+    List<String> keys = bucket.listDataKeys();
+    bucket.faults =
+        request ->
+            request.startsWith("PUT") && keys.stream().anyMatch(bucket.objects::containsKey)
+                ? Fault.REFUSAL
+                : Fault.NONE;
+  }
+}
