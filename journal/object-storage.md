@@ -104,7 +104,7 @@ while the other replicas had gaps. For a tiered topic it now becomes a learner a
 | Block size | 480 KiB | Two fill a default fetch. At 512 KiB the second one is cut, and the next fetch decodes it again. |
 | Corrupt objects | An empty `KEY.corrupt` beside it | A list on the disk would be lost with it, and the next empty disk would adopt the object |
 | A gap while the bucket fails | Only a gap at the log start waits for the listing | An empty disk must not copy 30 days. A returning disk missed only what its bucket lacks too. |
-| Formerly compacted range | Stays on the disks | Replicas differ there, and a missed pass must be able to rewrite it |
+| Formerly compacted range | [Uploaded as it is](bugs/compacted-range-is-never-tiered.md), from feature level 3 | It first stayed on the disks, so that a missed pass could rewrite it |
 | HTTP client | The SDK's Apache 5 client | It has a connection pool of a chosen size. `HttpURLConnection` keeps five connections unless a system property says otherwise. |
 | Credentials | One file, and never the SDK's chain | The chain queries a metadata address |
 

@@ -68,7 +68,7 @@ final class Compactor {
   }
 
   void compactIfNeeded(PartitionReplica replica, long confirmedTimeMillis) {
-    if (!canCompact(replica)) {
+    if (!canCompact(replica) || replica.getReplicaLog().mayUploadCompactedRange()) {
       return;
     }
     boolean isCompactEnabled = replica.getSettings().isCompactEnabled();

@@ -94,7 +94,8 @@ public final class PartitionHost implements Partitions {
                 new LookupQueue(loop),
                 new MutableLong(maxProducerCount * FILTER_BYTES_PER_PRODUCER)),
             node.isUnverifiedCopy(),
-            storage.getWal()::isFull);
+            storage.getWal()::isFull,
+            transport::getFeatureLevel);
     remoteServices =
         new RemoteTier.LoopServices(
             loop,

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,8 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
       Supplier<@Nullable RemoteTier> remoteTier,
       ProducerArchive.Services archives,
       BooleanSupplier isUnverifiedCopy,
-      BooleanSupplier isDiskFull) {}
+      BooleanSupplier isDiskFull,
+      IntSupplier clusterFeatureLevel) {}
 
   private final long groupId;
   private final ReplicaId self;

@@ -3,6 +3,7 @@ package io.stretchlog.partition;
 import io.stretchlog.storage.api.LocalLog;
 import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.PartitionLog;
+import io.stretchlog.transport.FeatureLevel;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,15 @@ final class ReplicaLog {
 
   @Nullable ReplicaTier findTier() {
     return tier;
+  }
+
+  /**
+   * Returns whether objects may hold formerly compacted records. No pass can rewrite those, so the
+   * replicas keep their different sizes. Release 0.3.0 would count such a pass as complete.
+   */
+  boolean mayUploadCompactedRange() {
+    return tier != null
+        && replica.getServices().clusterFeatureLevel().getAsInt() >= FeatureLevel.LEVEL_3;
   }
 
   /** Call it whenever the replica's settings or upload epochs may have changed. */

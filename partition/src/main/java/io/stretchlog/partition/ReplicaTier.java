@@ -143,7 +143,10 @@ final class ReplicaTier implements TieredReplica {
   }
 
   @Override
-  public long getCompactedEndOffset() {
+  public long getMinUploadOffset() {
+    if (replica.getReplicaLog().mayUploadCompactedRange()) {
+      return 0;
+    }
     CleanupState cleanup = replica.getState().getCleanup();
     return Math.max(cleanup.getCompactionOffset(), cleanup.getTombstoneMark().getOffset());
   }

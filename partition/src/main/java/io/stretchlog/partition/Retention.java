@@ -64,7 +64,10 @@ final class Retention {
         state.getFeatureLevel() < FeatureLevel.LEVEL_2
             || Math.max(offset, progress.getCompactedOffset())
                 < state.getCleanup().getUnrecordedEndOffset();
-    if (countsUnrecordedRange) {
+    boolean countsUploadedCompactedRange =
+        replica.getReplicaLog().mayUploadCompactedRange()
+            && offset < state.getCleanup().getCompactionOffset();
+    if (countsUnrecordedRange || countsUploadedCompactedRange) {
       if (replica.getLeaderTerm() != PartitionReplica.NO_TERM) {
         voterSizes.findOversizeOffset(
             replica,

@@ -12,8 +12,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Applies {@code retention.bytes} to the records from before feature level 2. No entry records how
- * far they were compacted, so the leader compares the sizes of the voters' logs.
+ * Applies {@code retention.bytes} to the records from before feature level 2, and to the formerly
+ * compacted ones of a tiered topic. No replica can repeat the others' passes over them, so the
+ * leader compares the sizes of the voters' logs.
  */
 record VoterSizePoll(Groups groups, ReplicaClient client, IntSupplier clusterFeatureLevel) {
   /** Passes the offset below which the voters' logs exceed {@code maxBytes}, if enough answer. */

@@ -79,6 +79,9 @@ final class SimulatedObjectStore implements ObjectStore {
   @Override
   public void readRange(
       String key, long position, int length, Consumer<StoreResult<byte[]>> callback) {
+    if (length <= 0) {
+      throw new IllegalArgumentException("length=" + length + "; HTTP has no empty range");
+    }
     submitRead(
         key,
         content ->

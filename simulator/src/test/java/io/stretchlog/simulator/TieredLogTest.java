@@ -2,7 +2,6 @@ package io.stretchlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stretchlog.admin.TopicInfo;
 import io.stretchlog.metadata.ControllerError;
 import io.stretchlog.partition.PartitionError;
 import io.stretchlog.partition.ReadResult;
@@ -10,7 +9,6 @@ import io.stretchlog.simulator.SimulatedObjectStore.Fault;
 import io.stretchlog.storage.remote.RemoteObject;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Upload, eviction, adoption and retention, with buckets that work. */
@@ -157,27 +155,6 @@ class TieredLogTest extends TieredFixture {
     assertThat(getBucket(2).objects).containsKey("notes/readme");
     assertRecords(1, 2, 3);
     assertThat(getStats(2).lostObjectCount()).isZero();
-  }
-
-  @Test
-  void compactedRangeStaysOnTheDisk() {
-    cluster.startAll();
-    Map<String, String> settings = Map.of("cleanup.policy", "compact", "segment.ms", "2000");
-    admin.call("POST", "/v1/topics", new TopicInfo.CreateRequest(TOPIC, 1, settings));
-    cluster.awaitInSync();
-    groupId = cluster.getPartition(TOPIC, 0).groupId();
-    appendRecords(1, 90);
-    waitUntil("the log is compacted", () -> getLocalBytes(1) < 9_000);
-    assertThat(alterTopic("remote.storage.enable", true)).isEqualTo(ControllerError.INVALID_CONFIG);
-    alterTopic("cleanup.policy", "delete");
-    assertThat(alterTopic("remote.storage.enable", true)).isEqualTo(ControllerError.NONE);
-    appendRecords(1, 90);
-    waitUntil("there is an object", () -> !getBucket(1).listDataKeys().isEmpty());
-
-    assertThat(parseKey(getBucket(1).listDataKeys().getFirst()).fromOffset()).isBetween(60L, 90L);
-    assertThat(alterTopic("cleanup.policy", "compact")).isEqualTo(ControllerError.INVALID_CONFIG);
-    assertThat(alterTopic("remote.storage.enable", false))
-        .isEqualTo(ControllerError.INVALID_CONFIG);
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -139,14 +140,10 @@ final class ObjectReader {
       Consumer<Failure> onFailure) {
     List<Block> blocks = index.blocks();
     int firstIndex = index.findBlockIndex(offsets.fromOffset());
-    if (blocks.get(firstIndex).maxTimestamp() < minTimestamp) {
-      long nextOffset =
-          blocks.stream()
-              .skip(firstIndex)
-              .takeWhile(block -> block.maxTimestamp() < minTimestamp)
-              .toList()
-              .getLast()
-              .toOffset();
+    // Compaction can leave a block without batches, and a bucket refuses a range of 0 bytes.
+    Predicate<Block> isSkipped = block -> block.maxTimestamp() < minTimestamp || block.storedBytes() == 0;
+    if (isSkipped.test(blocks.get(firstIndex))) {
+      long nextOffset = blocks.stream().skip(firstIndex).takeWhile(isSkipped).toList().getLast().toOffset();
       callback.accept(new ReadResult(List.of(), Math.min(nextOffset, offsets.toOffset())));
       return;
     }

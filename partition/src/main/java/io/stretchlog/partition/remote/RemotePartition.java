@@ -138,7 +138,7 @@ public final class RemotePartition implements TieredLog.ObjectSource {
 
   /** Returns the retained offsets that belong in the bucket. It may be empty. */
   OffsetRange getSealedRange() {
-    long fromOffset = Math.max(log.getStartOffset(), replica.getCompactedEndOffset());
+    long fromOffset = Math.max(log.getStartOffset(), replica.getMinUploadOffset());
     return new OffsetRange(fromOffset, Math.max(fromOffset, replica.getEpochs().getSealedOffset()));
   }
 

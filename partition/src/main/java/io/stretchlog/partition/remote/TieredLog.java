@@ -260,9 +260,15 @@ public final class TieredLog implements PartitionLog {
     return local.getStartOffset();
   }
 
+  /**
+   * Skips a batch that an object covers. After a restart, the WAL can hold evicted records that
+   * compaction had removed together with their tombstones or abort markers.
+   */
   @Override
   public void append(long baseOffset, byte[] batch) {
-    local.append(baseOffset, batch);
+    if (baseOffset >= catalog.getEndOffset() || catalog.findObject(baseOffset) == null) {
+      local.append(baseOffset, batch);
+    }
   }
 
   @Override

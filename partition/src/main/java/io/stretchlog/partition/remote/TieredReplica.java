@@ -7,8 +7,8 @@ public interface TieredReplica {
   /** Returns those of the applied state. */
   UploadEpochs getEpochs();
 
-  /** Returns the offset below which replicas can differ by compaction. Those records stay local. */
-  long getCompactedEndOffset();
+  /** Returns 0, or below feature level 3 the end of the range that may have been compacted. */
+  long getMinUploadOffset();
 
   RemoteSettings getSettings();
 
