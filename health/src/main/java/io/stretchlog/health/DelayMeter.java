@@ -119,6 +119,11 @@ final class DelayMeter {
         .selectWorse(Condition.of(State.SLOW, slow.hysteresis.getReason(nowNanos)));
   }
 
+  /** Returns the least delay above those of {@code level}, or 0 if those are not noticeable. */
+  static long computeMaxDelayNanos(int level) {
+    return level < MIN_OUTLIER_LEVEL ? 0 : (long) (BASE_NANOS * Math.pow(2, (level + 1) / 2.0));
+  }
+
   private static int computeLevel(long delayNanos) {
     double ratio = delayNanos / BASE_NANOS;
     return Math.max(0, Math.getExponent(ratio * ratio));

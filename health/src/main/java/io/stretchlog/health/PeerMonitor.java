@@ -225,7 +225,9 @@ final class PeerMonitor {
     int lateCount =
         isActive
             ? probes.countLateProbes(
-                timeouts.lateResponseNanos() + noiseNanos, getPathNanos(), nowNanos)
+                timeouts.lateResponseNanos() + noiseNanos + getReportedLoopDelayNanos(),
+                getPathNanos(),
+                nowNanos)
             : 0;
     long lateDurationNanos = lateCount * timeouts.activeTickNanos();
     referenceMessageCount = lateCount == 0 ? 0 : referenceMessageCount + reference.newMessageCount;
@@ -258,6 +260,16 @@ final class PeerMonitor {
         && reference.report.getResponsiveNodeIdsList().contains(nodeId)) {
       linkFault.trigger(Reason.SLOW_LINK, nowNanos);
     }
+  }
+
+  /**
+   * Returns the lag that the peer's own event loop explains. The peer judges that delay itself,
+   * because only it can compare it with its throughput and with the other brokers of its region.
+   */
+  private long getReportedLoopDelayNanos() {
+    return Math.min(
+        DelayMeter.computeMaxDelayNanos(PeerFlags.decodeLevel(PeerFlags.LOOP_LATENCY, flags)),
+        timeouts.impairmentNanos() / 2);
   }
 
   /**
