@@ -73,6 +73,7 @@ final class PeerMonitor {
   private long impairmentNanos = NEVER;
   private long slowRoundTripNanos = NEVER;
   private long accusationNanos = NEVER;
+  private long neighborResponseNanos = NEVER;
   private RoundTripTime roundTripTime = RoundTripTime.UNKNOWN;
   private long receivedMessageCount;
   private long newMessageCount;
@@ -284,7 +285,8 @@ final class PeerMonitor {
         || getRecentLagNanos(nowNanos) < minLagNanos
         || !reference.isHeard(nowNanos)
         || reference.suspicion.isActive(nowNanos)
-        || isReturning(nowNanos)) {
+        || isReturning(nowNanos)
+        || isLateOnlyHere(nowNanos)) {
       return;
     }
     overloadSuspicion = Reason.LATE_RESPONSES;
@@ -303,6 +305,19 @@ final class PeerMonitor {
 
   private boolean isImpaired(long nowNanos) {
     return nowNanos - impairmentNanos < timeouts.impairmentNanos();
+  }
+
+  /**
+   * Returns whether a lag concerns only this connection, which carries no replication. Forwarded
+   * requests can fill it, and their sender's load must not get the substitute judged.
+   */
+  private boolean isLateOnlyHere(long nowNanos) {
+    return !isActive && nowNanos - neighborResponseNanos < timeouts.impairmentNanos() / 2;
+  }
+
+  /** Records that another broker of this region gets prompt responses from the peer. */
+  void recordNeighborResponse(long nowNanos) {
+    neighborResponseNanos = nowNanos;
   }
 
   /** A returning peer's responses queue behind its backlog, and it leads nothing yet. */
@@ -329,7 +344,7 @@ final class PeerMonitor {
     if (isFlapping(nowNanos) && reference.connectionNanos < previousDisconnectionNanos) {
       return Reason.FLAPPING;
     }
-    if (hasStalled(timeouts.impairmentNanos(), reference, nowNanos)
+    if ((hasStalled(timeouts.impairmentNanos(), reference, nowNanos) && !isLateOnlyHere(nowNanos))
         || (lateDurationNanos >= timeouts.impairmentNanos()
             && referenceMessageCount >= MIN_REFERENCE_MESSAGE_COUNT)) {
       return isReturning(nowNanos) && !suspicion.isActive(nowNanos)

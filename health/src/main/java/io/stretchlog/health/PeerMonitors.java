@@ -102,6 +102,9 @@ final class PeerMonitors {
       isClusterOverloaded |=
           peer.report.getIsOverloaded() && !statuses.apply(peer.nodeId).isImpaired();
       peakQueueingNanos = Math.max(peakQueueingNanos, peer.load.getPeakQueueingNanos());
+      if (isUnimpairedNeighbor(peer, statuses)) {
+        recordResponses(peer, nowNanos);
+      }
     }
     transport.setOverloaded(isClusterOverloaded);
     List<PeerMonitor> references = new ArrayList<>();
@@ -120,6 +123,21 @@ final class PeerMonitors {
           && listAccusingRegions(peer).stream().anyMatch(region -> !region.equals(peer.region))) {
         // Without a second region, the fault could be this node's own packet loss.
         peer.checkResponsiveness(reference, nowNanos);
+      }
+    }
+  }
+
+  private boolean isUnimpairedNeighbor(PeerMonitor peer, IntFunction<NodeStatus> statuses) {
+    return isLocal(peer)
+        && peer.hasFlag(PeerFlags.SERVING_CLIENTS)
+        && !statuses.apply(peer.nodeId).isImpaired();
+  }
+
+  private void recordResponses(PeerMonitor neighbor, long nowNanos) {
+    for (int nodeId : neighbor.report.getResponsiveNodeIdsList()) {
+      PeerMonitor peer = peers.get(nodeId);
+      if (peer != null) {
+        peer.recordNeighborResponse(nowNanos);
       }
     }
   }

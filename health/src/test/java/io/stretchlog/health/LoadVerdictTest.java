@@ -3,6 +3,7 @@ package io.stretchlog.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.metadata.Node;
+import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.FeatureLevel;
 import io.stretchlog.transport.SimulatedNetwork;
 import io.stretchlog.transport.SimulatedNode;
@@ -62,6 +63,18 @@ class LoadVerdictTest {
     pauseRepeatedly(15, 1);
 
     assertThat(views.get(11).getStatus(1).isDegraded()).isTrue();
+  }
+
+  @Test
+  void anIdleObserversStalledConnectionIsNoEvidenceWhileItsNeighborGetsResponses() {
+    List<NodeStatus> statuses = recordStatuses(1);
+
+    network.stallChannel(11, 1, Channel.LIVE);
+    network.stallChannel(22, 1, Channel.LIVE);
+    scheduler.runForMillis(3_000);
+
+    assertThat(views.get(21).isSuspectedBy(11, 1)).isTrue();
+    assertThat(statuses).noneMatch(NodeStatus::isImpaired);
   }
 
   /** Returns a list that receives every status of {@code nodeId} on any node. */
