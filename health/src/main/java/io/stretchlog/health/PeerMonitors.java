@@ -122,9 +122,21 @@ final class PeerMonitors {
       } else if (reference != null
           && listAccusingRegions(peer).stream().anyMatch(region -> !region.equals(peer.region))) {
         // Without a second region, the fault could be this node's own packet loss.
-        peer.checkResponsiveness(reference, nowNanos);
+        if (!hasBetterProber(peer, statuses)) {
+          peer.checkResponsiveness(reference, nowNanos);
+        }
       }
     }
+  }
+
+  /**
+   * A degraded broker's own delays would count against its successor. The ring skips it, so its
+   * predecessor probes that one too.
+   */
+  private boolean hasBetterProber(PeerMonitor suspect, IntFunction<NodeStatus> statuses) {
+    return statuses.apply(self.nodeId()).isDegraded()
+        && peers.values().stream()
+            .anyMatch(peer -> !peer.equals(suspect) && isUnimpairedNeighbor(peer, statuses));
   }
 
   private boolean isUnimpairedNeighbor(PeerMonitor peer, IntFunction<NodeStatus> statuses) {

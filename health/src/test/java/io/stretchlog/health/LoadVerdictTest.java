@@ -2,6 +2,7 @@ package io.stretchlog.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.health.NodeStatus.Reason;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.transport.Channel;
 import io.stretchlog.transport.FeatureLevel;
@@ -75,6 +76,34 @@ class LoadVerdictTest {
 
     assertThat(views.get(21).isSuspectedBy(11, 1)).isTrue();
     assertThat(statuses).noneMatch(NodeStatus::isImpaired);
+  }
+
+  @Test
+  void aDegradedBrokerLeavesTheJudgementOfItsSuccessorToItsPredecessor() {
+    pauseRepeatedly(30, 1);
+    List<NodeStatus> statuses = recordStatuses(2);
+
+    network.stallChannel(1, 2, Channel.LIVE);
+    network.stallChannel(11, 2, Channel.LIVE);
+    scheduler.runForMillis(2_000);
+
+    assertThat(views.get(3).getStatus(1).isDegraded()).isTrue();
+    assertThat(statuses).noneMatch(NodeStatus::isImpaired);
+    nodes.get(2).getLoop().pauseThread();
+    scheduler.runForMillis(1_200);
+    assertThat(views.get(1).getStatus(2).reason()).isEqualTo(Reason.UNRESPONSIVE);
+  }
+
+  @Test
+  void aDegradedBrokerJudgesItsOnlyNeighbor() {
+    nodes.get(3).kill();
+    pauseRepeatedly(30, 1);
+
+    nodes.get(2).getLoop().pauseThread();
+    scheduler.runForMillis(1_700);
+
+    assertThat(views.get(1).getStatus(1).isDegraded()).isTrue();
+    assertThat(views.get(1).getStatus(2).reason()).isEqualTo(Reason.UNRESPONSIVE);
   }
 
   /** Returns a list that receives every status of {@code nodeId} on any node. */
