@@ -61,13 +61,17 @@ public final class TopicAdmin implements AutoCloseable {
     for (int index = 0; index < topics.size(); index += topicsPerRequest) {
       sendCreateRequest(topics.subList(index, Math.min(topics.size(), index + topicsPerRequest)));
     }
-    Map<TopicPartition, OffsetSpec> partitions =
-        IntStream.range(0, topology.getPartitionCount())
-            .boxed()
-            .collect(Collectors.toMap(topology::getTopicPartition, index -> OffsetSpec.latest()));
-    waitUntil(
-        "every partition to answer ListOffsets",
-        () -> admin.listOffsets(partitions).all().get().size() == partitions.size());
+    // The admin client computes for minutes on one call for 150,000 partitions.
+    int totalCount = topology.getPartitionCount();
+    for (int index = 0; index < totalCount; index += PARTITIONS_PER_REQUEST) {
+      Map<TopicPartition, OffsetSpec> partitions =
+          IntStream.range(index, Math.min(totalCount, index + PARTITIONS_PER_REQUEST))
+              .boxed()
+              .collect(Collectors.toMap(topology::getTopicPartition, _ -> OffsetSpec.latest()));
+      waitUntil(
+          "every partition to answer ListOffsets",
+          () -> admin.listOffsets(partitions).all().get().size() == partitions.size());
+    }
   }
 
   /** Waits until this region's brokers list all topics, which another process is creating. */
