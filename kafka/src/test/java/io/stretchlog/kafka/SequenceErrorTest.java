@@ -8,7 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.partition.PartitionError;
 import io.stretchlog.records.BatchHeader;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.protocol.Errors;
@@ -237,6 +243,35 @@ class SequenceErrorTest {
 
     assertThat(produceWithoutState(1)).isEqualTo(expected);
     assertThat(produceWithoutState(1)).isEqualTo(expected);
+  }
+
+  /** The batches are applied in an order that two changes of the gateway can cause. */
+  @Test
+  void javaClientResendsABatchThatItsNewEpochHasOvertaken() throws Exception {
+    broker.runOnLoop(() -> broker.partitions.checksSequences = true);
+    try (var producer = broker.createProducer(Map.of())) {
+      List<Future<RecordMetadata>> sends = new ArrayList<>();
+      List<FakePartitions.HeldAppend> appends = new ArrayList<>();
+      for (String value : List.of("first", "second", "third")) {
+        sends.add(producer.send(new ProducerRecord<>("t", value)));
+        appends.add(takeAppend());
+      }
+      broker.runOnLoop(() -> {
+        broker.partitions.commitAppend(appends.get(1));
+        broker.partitions.commitAppend(appends.get(0));
+      });
+      var renumbered = takeAppend();
+      assertThat(BatchHeader.getProducerEpoch(renumbered.batch())).isOne();
+      broker.runOnLoop(() -> {
+        broker.partitions.holdsAppends = false;
+        broker.partitions.commitAppend(renumbered);
+        broker.partitions.commitAppend(appends.get(2));
+      });
+
+      for (int index = 0; index < sends.size(); index++) {
+        assertThat(sends.get(index).get().offset()).isEqualTo(index);
+      }
+    }
   }
 
   private Errors produceInvalidBatch(int sequence) {

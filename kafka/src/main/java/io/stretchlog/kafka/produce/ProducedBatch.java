@@ -144,6 +144,11 @@ final class ProducedBatch implements AppendCallback {
   private void handleResult(PartitionError appendError, long baseOffset) {
     PartitionError error =
         attempt.recordResult(appendError, context.view().getImage().getFeatureLevel());
+    if (error == PartitionError.INVALID_PRODUCER_EPOCH && findOldestBatches() != null) {
+      // The client has renumbered this batch in its new epoch, which another gateway has started.
+      // See journal/bugs/new-epoch-overtakes-java-batch.md.
+      error = PartitionError.UNAVAILABLE;
+    }
     if (error == PartitionError.OUT_OF_ORDER_SEQUENCE) {
       context.refreshTrigger().recordSequenceGap(request.getConnection());
       if (mayReplaceBatches()) {
