@@ -123,7 +123,7 @@ final class CoordinatorHost implements OffsetsStateMachine.Listener {
     ShardCall call = runtime.openCall(request, gatewayRegion, responder);
     call.runIfOpen(() -> {
       if (request.hasSilentNodeId()) {
-        evictStalledMembers(runtime, call);
+        handleSilentBroker(runtime, call);
       } else {
         dispatch(runtime, call);
       }
@@ -195,7 +195,7 @@ final class CoordinatorHost implements OffsetsStateMachine.Listener {
         };
   }
 
-  private void evictStalledMembers(ShardRuntime runtime, ShardCall call) {
+  private void handleSilentBroker(ShardRuntime runtime, ShardCall call) {
     ShardRequest request = call.getRequest();
     var finder =
         new StalledMemberFinder(runtime.getShard(), metadata.getImage(), request.getSilentNodeId());
@@ -203,6 +203,7 @@ final class CoordinatorHost implements OffsetsStateMachine.Listener {
         .getMemberRegions()
         .evictStalledMembers(
             call.getGatewayRegion(), finder, finder.isOnSilentBroker(request.getRaftGroupId()));
+    runtime.extendSessions(call.getGatewayRegion());
     call.respondWithStatus(ShardStatus.SHARD_STATUS_OK);
   }
 

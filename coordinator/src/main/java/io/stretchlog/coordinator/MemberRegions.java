@@ -294,6 +294,13 @@ final class MemberRegions {
     }
   }
 
+  List<MemberKey> listRegionMembers(String region) {
+    return members.values().stream()
+        .filter(member -> isPresent(member) && member.getRegion().equals(region))
+        .map(MemberKey::of)
+        .toList();
+  }
+
   /** Keeps a classic rebalance from waiting for members that cannot learn of it. */
   void evictDisconnectedMembers(String groupId) {
     List<String> memberIds =

@@ -161,6 +161,11 @@ final class ShardRuntime {
     return catalog;
   }
 
+  /** Extends the sessions of the members of {@code region}, which has a silent broker. */
+  void extendSessions(String region) {
+    memberRegions.listRegionMembers(region).forEach(new SessionExtender(timers)::extendSession);
+  }
+
   MemberRegions getMemberRegions() {
     return memberRegions;
   }

@@ -33,6 +33,7 @@ final class ShardTimers
   private final ClusterClock clock;
   private final Consumer<CoordinatorResult<Void, CoordinatorRecord>> writer;
   private final Map<String, Timer> timers = new HashMap<>();
+  private final Map<String, Long> minExpiryNanosByKey = new HashMap<>();
   private boolean isClosed;
 
   ShardTimers(
@@ -113,8 +114,20 @@ final class ShardTimers
     return timers.containsKey(key);
   }
 
+  /**
+   * Keeps a scheduled timer from expiring within {@code delayMillis}. Only the first call counts,
+   * until the timer is cancelled or scheduled again.
+   */
+  void postponeTimer(String key, long delayMillis) {
+    if (isScheduled(key)) {
+      minExpiryNanosByKey.putIfAbsent(
+          key, loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis));
+    }
+  }
+
   @Override
   public void cancel(String key) {
+    minExpiryNanosByKey.remove(key);
     Timer timer = timers.remove(key);
     if (timer != null) {
       timer.cancel();
@@ -133,6 +146,16 @@ final class ShardTimers
       boolean retry,
       long retryBackoffMs,
       TimeoutOperation<CoordinatorRecord> operation) {
+    long nowNanos = loop.nanoTime();
+    long remainingNanos = minExpiryNanosByKey.getOrDefault(key, nowNanos) - nowNanos;
+    if (remainingNanos > 0) {
+      timers.put(
+          key,
+          loop.scheduleNanos(
+              remainingNanos, () -> runOperation(key, retry, retryBackoffMs, operation)));
+      return;
+    }
+    minExpiryNanosByKey.remove(key);
     timers.remove(key);
     if (key.equals(EXPIRATION_KEY) && !clock.isTimeConfirmed()) {
       schedule(key, retryBackoffMs, TimeUnit.MILLISECONDS, retry, retryBackoffMs, operation);

@@ -33,6 +33,7 @@ final class ClassicTestMember extends TestMember {
   boolean withholdsSync;
   ByteBuffer assignmentUserData;
   ByteBuffer subscriptionUserData;
+  int sessionTimeoutMillis = SESSION_TIMEOUT_MILLIS;
   String protocolType = "consumer";
   String protocolName = "range";
 
@@ -55,6 +56,7 @@ final class ClassicTestMember extends TestMember {
                 instanceId,
                 new Subscription(topics, subscriptionUserData),
                 protocolName)
+            .setSessionTimeoutMs(sessionTimeoutMillis)
             .setProtocolType(protocolType),
         getVersion(ApiKeys.JOIN_GROUP),
         this::handleJoinResponse);

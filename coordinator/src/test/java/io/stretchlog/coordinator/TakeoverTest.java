@@ -152,6 +152,26 @@ class TakeoverTest {
     cluster.awaitBalance(members, TAKEOVER_LIMIT_MILLIS);
   }
 
+  /** HAProxy closes its connection after 9.9 s. A dead member is still removed. */
+  @ParameterizedTest
+  @CsvSource({"CLASSIC, 12500, NONE", "CONSUMER, 12500, NONE", "CLASSIC, 14000, UNKNOWN_MEMBER_ID"})
+  void shortSessionOutlastsTheSilenceOfAGateway(
+      Protocol groupProtocol, int silenceMillis, Errors expected) {
+    connectSubstituteGateway();
+    TestMember.start(cluster, groupProtocol, 5, GROUP_ID).topics = List.of("other");
+    cluster.scheduler.runForMillis(5_000);
+    var member = (ClassicTestMember) TestMember.start(cluster, Protocol.CLASSIC, 2, GROUP_ID);
+    member.sessionTimeoutMillis = 10_000;
+    cluster.scheduler.runForMillis(15_000);
+    assertThat(member.partitions).isNotEmpty();
+
+    cluster.powerOff(2);
+    cluster.scheduler.runForMillis(silenceMillis);
+
+    HeartbeatResponseData response = cluster.connect(5).call(member.createHeartbeat(), 4);
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(expected);
+  }
+
   private void connectSubstituteGateway() {
     GroupCluster.Broker broker = cluster.getBroker(5);
     broker
