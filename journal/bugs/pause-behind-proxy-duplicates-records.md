@@ -23,4 +23,4 @@ Found by an independent model tester. HAProxy closed a paused broker's connectio
 
 **Cost.** Behind HAProxy, Java and librdkafka wait as they do without it, but at most about 11 s: [Java 3.9 producers and pinned ones](../../docs/compatibility.md#waits-at-a-gateway-change) waited 1.4 s before. The proxy's checks double.
 
-**What remains.** Other libraries keep the early close (`early-proxy-close-duplicates-records`).
+Other libraries kept the early close until [a later fix](early-proxy-close-duplicates-records.md).

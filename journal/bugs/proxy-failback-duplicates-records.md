@@ -12,7 +12,7 @@ Found by an independent model tester. [Two earlier fixes](../proxy-closes.md) we
 
 **Cost.** A backup of release 0.3.0 ignores the mark, so a client that it serves in another broker's place is refused until it reconnects or that backup is upgraded. While only the proxy cannot reach a broker, that broker's clients reconnect after each request, where they used to be refused.
 
-**What remains.** Without the PROXY protocol there is no mark, so such routes keep the proxy's close (`unmarked-failback-duplicates-records`). Rejected by argument:
+Routes without a `proxy_listener` kept the close until [a later fix](early-proxy-close-duplicates-records.md). Rejected by argument:
 
 | Option | Finding |
 | --- | --- |

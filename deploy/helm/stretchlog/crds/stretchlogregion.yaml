@@ -76,7 +76,7 @@ spec:
                         - {rule: self == oldSelf, message: firstId cannot change}
                     host: {type: string, default: $(POD_IP), description: Where other nodes reach a broker.}
                     clientHost: {type: string, description: Where clients reach a broker. The default is host.}
-                    pinnedClientPort: {type: integer, description: The load balancer's port at clientHost for Java and librdkafka.}
+                    pinnedClientPort: {type: integer, description: The load balancer's port at clientHost that Metadata names.}
                     proxyCidrs: {type: array, items: {type: string}, description: The sources that may send the PROXY protocol to port 9094.}
                 brokerPod: &podOptions
                   type: object

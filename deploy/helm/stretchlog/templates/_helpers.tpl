@@ -59,15 +59,12 @@ app.kubernetes.io/component: {{ . }}
 {{- end -}}
 
 {{/*
-The port of the load balancer's Services for Java and librdkafka. Empty unless the image that writes
-HAProxy's configuration is known to support it, because brokers must advertise no closed port.
+The port of the load balancer's Services that Metadata names. Empty if the image that writes
+HAProxy's configuration is known to predate it, because brokers must advertise no closed port.
 */}}
 {{- define "stretchlog.pinnedClientPort" -}}
-{{- $configImage := (.Values.loadBalancer).configImage -}}
-{{- $version := regexFind ":[0-9]+\\.[0-9]+\\.[0-9]+" ($configImage | default .Values.image) | trimPrefix ":" -}}
-{{- if $version -}}
-{{- if semverCompare ">=0.3.1" $version }}9095{{ end -}}
-{{- else if not $configImage }}9095{{ end -}}
+{{- $version := regexFind ":[0-9]+\\.[0-9]+\\.[0-9]+" ((.Values.loadBalancer).configImage | default .Values.image) | trimPrefix ":" -}}
+{{- if or (not $version) (semverCompare ">=0.3.1" ($version | default "0.0.0")) }}9095{{ end -}}
 {{- end -}}
 
 {{/*

@@ -2,6 +2,7 @@ package io.stretchlog.cli;
 
 import io.stretchlog.local.HaproxyConfig;
 import io.stretchlog.local.HaproxyConfig.Route;
+import io.stretchlog.metadata.config.ConfigException;
 import io.stretchlog.metadata.config.HostPort;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -39,12 +40,12 @@ final class LoadBalancerConfigCommand implements Runnable {
 
     @Option(
         names = "--route",
-        paramLabel = "LISTENER,BROKER,HTTP_PORT[,proxy][,pinned=PORT]",
+        paramLabel = "LISTENER,BROKER,HTTP_PORT[,proxy],pinned=PORT",
         converter = RouteConverter.class,
         description =
-            "Instead of a file, once per broker, such as 0.0.0.0:9101,broker1:9092,9090. Add ,proxy"
-                + " if BROKER is a proxy_listener, and ,pinned= with the port that leads to its"
-                + " pinned_client_port.")
+            "Instead of a file, once per broker, such as"
+                + " 0.0.0.0:9101,broker1:9092,9090,pinned=9201. The last port leads to its"
+                + " pinned_client_port. Add ,proxy if BROKER is a proxy_listener.")
     private List<Route> routes = List.of();
   }
 
@@ -57,7 +58,7 @@ final class LoadBalancerConfigCommand implements Runnable {
       Matcher fields = ROUTE_PATTERN.matcher(text);
       if (!fields.matches()) {
         throw new TypeConversionException(
-            "'" + text + "' is not HOST:PORT,HOST:PORT,PORT[,proxy][,pinned=PORT]");
+            "'" + text + "' is not HOST:PORT,HOST:PORT,PORT[,proxy],pinned=PORT");
       }
       HostPort listener = HostPort.parse(fields.group(1));
       String pinnedPort = fields.group(5);
@@ -83,14 +84,15 @@ final class LoadBalancerConfigCommand implements Runnable {
   @Override
   public void run() {
     List<Route> routes = source.region == null ? source.routes : source.region.readRoutes();
-    spec.commandLine().getOut().append(HaproxyConfig.format(List.of(routes), followsDns)).flush();
-    if (routes.stream().anyMatch(route -> route.pinnedListener() == null)) {
-      spec.commandLine()
-          .getErr()
-          .append(
-              "warning: a broker has no pinned_client_port, so its pause of 1.3 s duplicates"
-                  + " records of producers without idempotence\n")
-          .flush();
+    for (Route route : routes) {
+      if (route.pinnedListener() == null) {
+        throw new ConfigException(
+            "the broker at "
+                + route.broker()
+                + " needs a pinned_client_port (pinned= in --route): HAProxy closes connections to"
+                + " its client_port early, which would duplicate records");
+      }
     }
+    spec.commandLine().getOut().append(HaproxyConfig.format(List.of(routes), followsDns)).flush();
   }
 }

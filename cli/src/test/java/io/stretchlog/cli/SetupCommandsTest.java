@@ -35,15 +35,15 @@ class SetupCommandsTest {
         .assertFailure(1, "needs an http_port, and the load balancer's address");
     run(
             "load-balancer-config",
-            "--route=proxy:1,first:9092,9080",
-            "--route=proxy:1,second:9092,9080")
+            "--route=proxy:1,first:9092,9080,pinned=11",
+            "--route=proxy:1,second:9092,9080,pinned=12")
         .assertFailure(1, "its own address and port for each");
 
     assertThat(
             run(
                     "load-balancer-config",
-                    "--route=proxy:1,first:9092,9080",
-                    "--route=proxy:2,second:9094,9080,proxy")
+                    "--route=proxy:1,first:9092,9080,pinned=11",
+                    "--route=proxy:2,second:9094,9080,proxy,pinned=12")
                 .assertSuccess()
                 .out())
         .containsSubsequence(
@@ -59,8 +59,8 @@ class SetupCommandsTest {
     assertThat(
             run(
                     "load-balancer-config",
-                    "--route=proxy:1,first:9094,9080,proxy",
-                    "--route=proxy:2,second:9094,9080,proxy")
+                    "--route=proxy:1,first:9094,9080,proxy,pinned=11",
+                    "--route=proxy:2,second:9094,9080,proxy,pinned=12")
                 .assertSuccess()
                 .out())
         .contains("unique-id-format stretchlog-fallback", "proxy-v2-options unique-id backup")
@@ -68,8 +68,14 @@ class SetupCommandsTest {
   }
 
   @Test
-  void pinnedListenerClosesLateAndHasNoBackup() {
-    String first = "--route=proxy:1,first:9092,9080";
+  void loadBalancerRefusesARouteWhoseWritesItWouldCloseEarly() {
+    run("load-balancer-config", "--route=proxy:1,first:9092,9080")
+        .assertFailure(1, "first:9092 needs a pinned_client_port");
+  }
+
+  @Test
+  void pinnedListenerClosesLateAndMarksItsFallbackConnections() {
+    String first = "--route=proxy:1,first:9092,9080,pinned=11";
     run("load-balancer-config", first, "--route=proxy:2,second:9092,9080,pinned=1")
         .assertFailure(1, "its own address and port for each");
 
@@ -78,7 +84,12 @@ class SetupCommandsTest {
                 .assertSuccess()
                 .out())
         .contains("listen second:9092-pinned\n  bind proxy:3\n")
-        .endsWith("server broker second:9092 check inter 300ms fastinter 10ms fall 33\n");
+        .endsWith(
+            """
+              server broker second:9092 check inter 300ms fastinter 10ms fall 31
+              server backup-1 first:9092 send-proxy-v2 proxy-v2-options unique-id backup \
+            track first:9092-pinned/broker
+            """);
   }
 
   @Test

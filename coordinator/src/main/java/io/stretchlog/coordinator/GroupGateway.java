@@ -66,13 +66,13 @@ final class GroupGateway {
   }
 
   /**
-   * librdkafka takes a coordinator's port for its broker's. The Java client does not, so it keeps
-   * the port at which a load balancer disconnects it early.
+   * librdkafka and sarama take a coordinator's port for its broker's. The Java client does not, so
+   * it keeps the port at which a load balancer disconnects it early.
    */
   int getCoordinatorPort(KafkaRequest client, Node coordinator) {
     return ClientSoftware.isJavaClient(client.getConnection())
         ? coordinator.port()
-        : routing.getAdvertisedPort(client.getConnection(), coordinator);
+        : routing.getAdvertisedPort(coordinator);
   }
 
   /** Returns why this broker does not forward the client's request for a group, or NONE. */

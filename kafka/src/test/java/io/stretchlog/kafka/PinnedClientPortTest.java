@@ -39,10 +39,10 @@ class PinnedClientPortTest {
   @CsvSource({
     "librdkafka, 3, true",
     "apache-kafka-java, 3, true",
-    "sarama, 3, false",
+    "sarama, 3, true",
     "librdkafka, 2, false"
   })
-  void metadataNamesItOnlyToPinnedLibrariesFromLevel3(String name, int level, boolean isNamed)
+  void metadataNamesItToEveryLibraryFromLevel3(String name, int level, boolean isNamed)
       throws Exception {
     setFeatureLevel(level);
     broker.runOnLoop(() -> {
@@ -76,20 +76,23 @@ class PinnedClientPortTest {
     }
   }
 
-  @Test
-  void resumedBrokerExecutesTheWritesOfOnlyThoseLibraries() throws Exception {
-    setFeatureLevel(FeatureLevel.LEVEL_3);
+  @ParameterizedTest
+  @CsvSource({"librdkafka, 3, true", "sarama, 3, true", "sarama, 2, false"})
+  void resumedBrokerExecutesWritesOnlyIfThatPortIsInEffect(
+      String name, int level, boolean isExecuted) throws Exception {
+    setFeatureLevel(level);
     broker.createTopic(new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21)), Map.of()));
     broker.runOnLoop(() -> broker.pins.isEnabled = true);
-    try (RawClient pinned = connectThroughProxy("librdkafka");
-        RawClient unpinned = connectThroughProxy("sarama")) {
-      assertThat(pinned.produceBatch("t", 0, createBatch(1)).baseOffset()).isZero();
-      assertThat(unpinned.produceBatch("t", 0, createBatch(1)).baseOffset()).isOne();
+    try (RawClient client = connectThroughProxy(name)) {
+      assertThat(client.produceBatch("t", 0, createBatch(1)).baseOffset()).isZero();
       broker.runOnLoop(() -> broker.health.lastAbsenceNanos = System.nanoTime());
 
-      unpinned.sendBatch("t", 0, createBatch(1));
-      assertThat(unpinned.isClosedByBroker()).isTrue();
-      assertThat(pinned.produceBatch("t", 0, createBatch(1)).baseOffset()).isEqualTo(2);
+      if (isExecuted) {
+        assertThat(client.produceBatch("t", 0, createBatch(1)).baseOffset()).isOne();
+      } else {
+        client.sendBatch("t", 0, createBatch(1));
+        assertThat(client.isClosedByBroker()).isTrue();
+      }
     }
   }
 

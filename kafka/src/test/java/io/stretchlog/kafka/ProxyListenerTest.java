@@ -70,12 +70,15 @@ class ProxyListenerTest {
     }
   }
 
-  @Test
-  void fallbackConnectionIsClosedWhenTheRegionGainsAGateway() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fallbackConnectionIsClosedWhenTheRegionGainsAGateway(boolean usesClientPort)
+      throws Exception {
     broker.createTopic(new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21)), Map.of()));
-    try (RawClient fallback = connectToProxyListener("127.0.0.0/8");
+    try (RawClient fallback =
+            usesClientPort ? broker.connect() : connectToProxyListener("127.0.0.0/8");
         RawClient regular = connectToProxyListener("127.0.0.0/8")) {
-      fallback.sendBytes(createFallbackHeader());
+      fallback.sendBytes(createFallbackHeader("0a010001"));
       regular.sendBytes(createHeader("0a010001"));
       assertThat(fallback.produceBatch("t", 0, RawClient.createBatch(1)).baseOffset()).isZero();
       assertThat(regular.produceBatch("t", 0, RawClient.createBatch(1)).baseOffset()).isOne();
@@ -93,7 +96,7 @@ class ProxyListenerTest {
     broker.createTopic(new NewTopic("t", -1, -1, List.of(List.of(11, 2, 21)), Map.of()));
     broker.runOnLoop(() -> broker.health.setServing(2));
     try (RawClient fallback = connectToProxyListener("127.0.0.0/8")) {
-      fallback.sendBytes(createFallbackHeader());
+      fallback.sendBytes(createFallbackHeader("0a010001"));
 
       assertThat(fallback.produceBatch("t", 0, RawClient.createBatch(1)).errorCode()).isZero();
       assertThat(fallback.isClosedByBroker()).isTrue();
@@ -116,6 +119,18 @@ class ProxyListenerTest {
     }
   }
 
+  @Test
+  void clientPortIgnoresTheAddressBesideAFallbackMark() throws Exception {
+    broker.runOnLoop(() -> broker.health.setServing(11));
+    try (RawClient client = broker.connect()) {
+      for (byte headerByte : createFallbackHeader("0a020001")) {
+        client.sendBytes(new byte[] {headerByte});
+      }
+      MetadataResponseData response = client.exchange(new MetadataRequestData(), 12);
+      assertThat(response.brokers()).map(node -> node.nodeId()).containsExactly(1);
+    }
+  }
+
   /** No bytes, an ApiVersions request, a truncated header, and an unknown command. */
   @ParameterizedTest
   @ValueSource(strings = {"", "0000000a0012000000000001ffff", SIGNATURE, SIGNATURE + "2f110000"})
@@ -130,10 +145,10 @@ class ProxyListenerTest {
     return HexFormat.of().parseHex(SIGNATURE + "2111000c" + sourceHex + "7f000001" + "c0002384");
   }
 
-  private static byte[] createFallbackHeader() {
+  private static byte[] createFallbackHeader(String sourceHex) {
     HexFormat hex = HexFormat.of();
     String uniqueIdField = "050013" + hex.formatHex("stretchlog-fallback".getBytes(US_ASCII));
-    return hex.parseHex(SIGNATURE + "21110022" + "0a0100017f000001c0002384" + uniqueIdField);
+    return hex.parseHex(SIGNATURE + "21110022" + sourceHex + "7f000001c0002384" + uniqueIdField);
   }
 
   private RawClient connectToProxyListener(String sourceCidr) {

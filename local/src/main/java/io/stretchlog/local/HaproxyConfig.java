@@ -10,21 +10,23 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Formats an HAProxy configuration with two listeners per broker. The first closes the connections
- * to a silent broker early, and passes new ones to another broker of the region. The second waits
- * for as long as that broker's pins last. See docs/load-balancer.md.
+ * Formats an HAProxy configuration with two listeners per broker. The first serves bootstrap, and
+ * closes the connections to a silent broker early. Metadata names the second, which waits for as
+ * long as that broker's pins last. Both then pass new connections to another broker of the region.
+ * See docs/load-balancer.md.
  */
 public final class HaproxyConfig {
   private static final int MAX_BACKUP_COUNT = 2;
+  private static final String PINNED_SUFFIX = "-pinned";
 
   /** Three checks time out in 1.3 s. */
   private static final String EARLY_CLOSE_OPTIONS = "fastinter 50ms fall 3";
 
   /**
-   * 33 checks fail in 0.3 s if they are refused, and in 10.2 to 10.5 s if they time out. That is
-   * after the lease of the broker's pins, so a client's next Metadata response no longer names it.
+   * 31 checks fail in 0.3 s if they are refused, and in 9.6 to 9.9 s if they time out. By then a
+   * resumed broker no longer executes the queued writes of its pinned producers.
    */
-  private static final String LATE_CLOSE_OPTIONS = "fastinter 10ms fall 33";
+  private static final String LATE_CLOSE_OPTIONS = "fastinter 10ms fall 31";
 
   private static final String DEFAULTS =
       """
@@ -52,7 +54,7 @@ public final class HaproxyConfig {
   /**
    * Clients reach the Kafka listener {@code broker} at {@code listener}.
    *
-   * @param pinnedListener the address for Java and librdkafka, or null if they use {@code listener}
+   * @param pinnedListener the address that Metadata names; null only in a local cluster of 0.3.0
    * @param usesProxyProtocol whether {@code broker} is a {@code proxy_listener}
    */
   public record Route(
@@ -90,8 +92,8 @@ public final class HaproxyConfig {
       return broker + (usesProxyProtocol ? " send-proxy-v2" : "");
     }
 
-    private String formatBackupServer() {
-      return formatServer() + (usesProxyProtocol ? " proxy-v2-options unique-id" : "");
+    private String formatBackupServer(boolean isMarked) {
+      return broker + (isMarked ? " send-proxy-v2 proxy-v2-options unique-id" : "");
     }
   }
 
@@ -127,24 +129,38 @@ public final class HaproxyConfig {
                 route,
                 followsDns,
                 EARLY_CLOSE_OPTIONS + failbackOption));
-        for (int step = 1; step <= Math.min(MAX_BACKUP_COUNT, routes.size() - 1); step++) {
-          Route backup = routes.get((index + step) % routes.size());
-          text.append(
-              "  server backup-%d %s backup track %s/broker\n"
-                  .formatted(step, backup.formatBackupServer(), formatName(backup)));
-        }
-        // It has no backups, because its clients refresh their metadata when a connection fails.
+        text.append(formatBackups(routes, index, false));
         HostPort pinnedListener = route.pinnedListener();
         if (pinnedListener != null) {
           text.append(
               formatListener(
-                  formatName(route) + "-pinned",
+                  formatName(route) + PINNED_SUFFIX,
                   pinnedListener,
                   route,
                   followsDns,
                   LATE_CLOSE_OPTIONS));
+          text.append(formatBackups(routes, index, true));
         }
       }
+    }
+    return text.toString();
+  }
+
+  /**
+   * Without backups HAProxy would accept a connection and close it, after which some libraries do
+   * not refresh their metadata. The {@code client_port} of a broker before 0.3.1 refuses the
+   * fallback mark, but Metadata names no pinned listener until all are upgraded.
+   */
+  private static String formatBackups(List<Route> routes, int index, boolean isPinned) {
+    StringBuilder text = new StringBuilder();
+    for (int step = 1; step <= Math.min(MAX_BACKUP_COUNT, routes.size() - 1); step++) {
+      Route backup = routes.get((index + step) % routes.size());
+      text.append(
+          "  server backup-%d %s backup track %s/broker\n"
+              .formatted(
+                  step,
+                  backup.formatBackupServer(isPinned || backup.usesProxyProtocol()),
+                  formatName(backup) + (isPinned ? PINNED_SUFFIX : "")));
     }
     return text.toString();
   }

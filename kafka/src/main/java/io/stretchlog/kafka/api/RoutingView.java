@@ -16,11 +16,8 @@ public interface RoutingView {
   /** Returns the brokers that a client may connect to. */
   List<Node> getAdvertisedBrokers(String clientRegion);
 
-  /**
-   * Returns the port at which the client of {@code connection} must reach {@code broker}: its
-   * {@code pinned_client_port} for Java and librdkafka, otherwise its {@code client_port}.
-   */
-  default int getAdvertisedPort(Connection connection, Node broker) {
+  /** Returns the {@code pinned_client_port} of {@code broker} if in effect, or its client port. */
+  default int getAdvertisedPort(Node broker) {
     return broker.port();
   }
 

@@ -142,6 +142,7 @@ public final class ConnectionSet {
   public void acceptChannel(Channel channel) {
     releaseAssignmentOnClose(channel);
     if (admitSocket(channel)) {
+      channel.pipeline().addLast(new FallbackMarkReader());
       serveChannel(channel, getRemoteAddress(channel));
     }
   }

@@ -64,7 +64,7 @@ final class ProxyHeaderReader extends SimpleChannelInboundHandler<HAProxyMessage
   @Override
   protected void channelRead0(ChannelHandlerContext context, HAProxyMessage header) {
     context.channel().attr(HAS_HEADER).set(true);
-    if (header.tlvs().stream().anyMatch(ProxyHeaderReader::isFallbackMark)) {
+    if (hasFallbackMark(header)) {
       context.channel().attr(IS_FALLBACK).set(true);
     }
     onClientAddress.accept(
@@ -74,6 +74,10 @@ final class ProxyHeaderReader extends SimpleChannelInboundHandler<HAProxyMessage
           default -> ((InetSocketAddress) context.channel().remoteAddress()).getAddress();
         });
     context.pipeline().remove(this);
+  }
+
+  static boolean hasFallbackMark(HAProxyMessage header) {
+    return header.tlvs().stream().anyMatch(ProxyHeaderReader::isFallbackMark);
   }
 
   private static boolean isFallbackMark(HAProxyTLV field) {

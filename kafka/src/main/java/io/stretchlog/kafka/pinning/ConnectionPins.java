@@ -55,7 +55,7 @@ public final class ConnectionPins implements PinPolicy {
   private boolean isClosedEarlyByProxy(Connection connection) {
     return connection.isProxyFallback()
         || (connection.isProxied()
-            && view.getAdvertisedPort(connection, view.getSelf()) == view.getSelf().port());
+            && view.getAdvertisedPort(view.getSelf()) == view.getSelf().port());
   }
 
   @Override

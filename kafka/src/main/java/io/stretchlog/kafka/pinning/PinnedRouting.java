@@ -144,7 +144,7 @@ public final class PinnedRouting {
       }
       // The Java client keeps its connection to a broker that is not listed.
       if (keepsPartitions || !ClientSoftware.isJavaClient(connection)) {
-        listBroker(connection, response, view.describeBroker(nodeId));
+        listBroker(response, view.describeBroker(nodeId));
       }
     }
     boolean isAllTopics = ((MetadataRequest) request.getBody()).isAllTopics();
@@ -207,7 +207,7 @@ public final class PinnedRouting {
     }
   }
 
-  private void listBroker(Connection connection, MetadataResponseData response, Node broker) {
+  private void listBroker(MetadataResponseData response, Node broker) {
     if (response.brokers().find(broker.id()) == null) {
       response
           .brokers()
@@ -215,7 +215,7 @@ public final class PinnedRouting {
               new MetadataResponseBroker()
                   .setNodeId(broker.id())
                   .setHost(broker.host())
-                  .setPort(view.getAdvertisedPort(connection, broker))
+                  .setPort(view.getAdvertisedPort(broker))
                   .setRack(broker.rack()));
     }
   }

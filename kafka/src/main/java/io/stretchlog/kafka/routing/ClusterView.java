@@ -288,10 +288,9 @@ public final class ClusterView implements RoutingView {
 
   /** All brokers must name the same port, because librdkafka disconnects when it changes. */
   @Override
-  public int getAdvertisedPort(Connection connection, Node broker) {
+  public int getAdvertisedPort(Node broker) {
     int pinnedPort = addresses.getPinnedPort(broker);
     return pinnedPort != ClientAddresses.NO_PORT
-            && ClientSoftware.of(connection).getLibrary() != ClientSoftware.Library.OTHER
             && getImage().getFeatureLevel() >= FeatureLevel.LEVEL_3
         ? pinnedPort
         : broker.port();

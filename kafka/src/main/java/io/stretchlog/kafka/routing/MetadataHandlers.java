@@ -96,7 +96,7 @@ public final class MetadataHandlers {
               new MetadataResponseBroker()
                   .setNodeId(broker.id())
                   .setHost(broker.host())
-                  .setPort(view.getAdvertisedPort(request.getConnection(), broker))
+                  .setPort(view.getAdvertisedPort(broker))
                   .setRack(broker.rack()));
     }
     List<MetadataResponseTopic> topics = new ArrayList<>();

@@ -163,12 +163,31 @@ class GatewayChangeTest {
     startLoad(
         new LocalOptions().changeConfig(config -> config.withClientSecurity(security)), clients);
     verifySilentBroker();
+    load.finishProducers();
   }
 
   @Test
   void loadBalancerMovesEveryClientOfASilentBroker() throws Throwable {
     startLoad(new LocalOptions().setLoadBalancer(true), DEFAULT_CLIENTS);
     verifySilentBroker();
+    verifyShortPause();
+    load.finishProducers();
+  }
+
+  /** Apache Kafka's clients wait for such a pause, and resend nothing. */
+  private void verifyShortPause() throws Throwable {
+    long startNanos = System.nanoTime();
+    LocalNode broker = cluster.getNode(2);
+    Executable pause =
+        () -> {
+          broker.pause();
+          Thread.sleep(3_000);
+          broker.resume();
+        };
+    for (TimedClient client : load.runPhase("short pause", pause)) {
+      assertWaits(client);
+      assertThat(client.listDuplicatesSince(startNanos)).as("%s", client).isEmpty();
+    }
   }
 
   private void verifySilentBroker() throws Throwable {
@@ -191,7 +210,6 @@ class GatewayChangeTest {
       assertWaits(client);
       assertThat(client.listDuplicatesSince(pauseNanos.get())).as("%s", client).isEmpty();
     }
-    load.finishProducers();
   }
 
   private static void assertWaits(TimedClient client) {
