@@ -49,6 +49,9 @@ final class MembershipHandlers {
       throw Errors.INVALID_SESSION_TIMEOUT.exception();
     }
     forward(client, request.groupId());
+    if (request.memberId().isEmpty()) {
+      DiscardedMemberIds.removeMember(gateway, client, request.groupId());
+    }
   }
 
   void syncGroup(KafkaRequest client) {
@@ -197,6 +200,7 @@ final class MembershipHandlers {
   private static void recordJoin(KafkaRequest client, ApiMessage response) {
     if (response instanceof JoinGroupResponseData join && join.errorCode() == Errors.NONE.code()) {
       CommitResends.of(client).recordJoin(join.generationId());
+      DiscardedMemberIds.recordJoin(client, join.memberId());
     } else if (response instanceof ConsumerGroupHeartbeatResponseData heartbeat
         && heartbeat.errorCode() == Errors.NONE.code()
         && isFirstJoin(client)) {

@@ -18,6 +18,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -67,6 +68,28 @@ class MembershipTest {
     cluster.scheduler.runForMillis(150);
     cluster.network.isolateRegion("b");
     cluster.awaitBalance(List.of(members.get(1)), TAKEOVER_LIMIT_MILLIS);
+  }
+
+  /** A sarama client, which joins in version 1, can share its connection among consumers. */
+  @ParameterizedTest
+  @CsvSource({"5, 0, 4000", "1, 42000, 50000"})
+  void rebalanceDoesNotWaitForAnIdThatKafkaJsHasDiscarded(
+      int joinVersion, long minMillis, long maxMillis) {
+    TestMember other = startMembers(Protocol.CLASSIC, 0).getFirst();
+    var discarding = new ClassicTestMember(cluster, 1, GROUP_ID, null, joinVersion);
+    discarding.reconnectAs("", "");
+    discarding.join();
+    cluster.awaitBalance(List.of(other, discarding), 5_000);
+    var rejoining = new ClassicTestMember(cluster, 1, GROUP_ID, null, joinVersion);
+    rejoining.connection = discarding.connection;
+    discarding.reconnectAs("", "");
+    discarding.stop();
+
+    rejoining.join();
+
+    assertThat(cluster.scheduler.runUntil(() -> !rejoining.partitions.isEmpty(), 50_000))
+        .isBetween(minMillis, maxMillis);
+    cluster.awaitBalance(List.of(other, rejoining), 1_000);
   }
 
   @Test
