@@ -6,4 +6,4 @@ Found by an independent model tester.
 - **Cause:** the metric read only the coordinators' records, which lack an orphan by definition.
 - **Fix:** each partition's leader adds the transactions that its sweep has seen twice. Their age counts from the first sweep.
 - **Test:** `OrphanTest.leaderReportsTheAgeOfATransactionThatNoCoordinatorKnows`.
-- **Cost:** a topic's sample can outlast its transaction by 10 s. An orphan's age restarts with its leader's process.
+- **Cost:** a topic's sample can outlast its transaction by 10 s.

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stretchlog.coordinator.TestMember.Protocol;
 import io.stretchlog.coordinator.TestProducer.Version;
+import io.stretchlog.partition.transaction.CoordinatorResult;
+import io.stretchlog.partition.transaction.CoordinatorResult.Status;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
@@ -361,6 +364,33 @@ class TransactionalOffsetsTest {
 
     assertThat(awaitStableOffset()).isZero();
     assertThat(producer.copyTo(1).addGroup(GROUP_ID)).isEqualTo(expectedError);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, OK", "true, CONCURRENT"})
+  void orphanOfAnEvictedMemberIsAbortedBeforeItsTimeout(boolean hasResumed, Status expectedStatus) {
+    List<TestMember> members = startMembers("range");
+    TestProducer producer = TestProducer.start(cluster, Version.V2, 2, ID);
+    producer.sendOffset(members.getLast(), 10);
+    producer.commit();
+    assertThat(measureTakeoverMillis(members)).isLessThan(4_000);
+    if (hasResumed) {
+      producer.copyTo(1).beginWithPartitions(0);
+    }
+    var result = new CompletableFuture<CoordinatorResult>();
+    GroupCluster.Broker broker = cluster.getBroker(0);
+
+    broker
+        .node()
+        .getLoop()
+        .execute(() ->
+            broker
+                .service()
+                .getTransactionClient()
+                .fenceOrphan(
+                    producer.producerId, producer.epoch, Long.MAX_VALUE, 5_000, result::complete));
+
+    assertThat(reader.await(result).status()).isEqualTo(expectedStatus);
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.stretchlog.replication.api.Groups;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -88,12 +89,19 @@ final class ParticipantHost implements PartitionTransactions {
         producerId,
         maxEpoch,
         callback,
-        open -> abortIfOrphan(groupId, open, Long.MAX_VALUE, callback));
+        open -> abortIfOrphan(groupId, open, Long.MAX_VALUE, _ -> {}, callback));
   }
 
-  /** {@code transaction} must have been open for at least {@code ageMillis} before this call. */
+  /**
+   * {@code transaction} must have been open for at least {@code ageMillis} before this call. If it
+   * is an orphan within its timeout, {@code ageListener} gets the coordinator's bound of its age.
+   */
   void abortIfOrphan(
-      long groupId, OpenTransaction transaction, long ageMillis, Consumer<OrphanOutcome> callback) {
+      long groupId,
+      OpenTransaction transaction,
+      long ageMillis,
+      LongConsumer ageListener,
+      Consumer<OrphanOutcome> callback) {
     CoordinatorClient shards = findCoordinator();
     if (shards == null) {
       callback.accept(OrphanOutcome.UNAVAILABLE);
@@ -101,6 +109,12 @@ final class ParticipantHost implements PartitionTransactions {
     }
     long producerId = transaction.producerId();
     Runnable abortTransaction = () -> proposeAbort(groupId, transaction, callback);
+    Consumer<CoordinatorResult> reportAge =
+        result -> {
+          if (result.status() == CoordinatorResult.Status.CONCURRENT) {
+            ageListener.accept(result.number());
+          }
+        };
     // A completed transaction is unlisted too, and its producer must not be fenced.
     Consumer<OpenTransaction> fenceIfUnchanged =
         open -> {
@@ -110,7 +124,7 @@ final class ParticipantHost implements PartitionTransactions {
                 open.epoch(),
                 groupId,
                 ageMillis,
-                runIfUnlisted(abortTransaction, callback));
+                runIfUnlisted(abortTransaction, callback).andThen(reportAge));
           } else {
             callback.accept(OrphanOutcome.ENDED);
           }

@@ -28,7 +28,9 @@ final class TransactionMaintenance {
   private record TransactionKey(long groupId, OpenTransaction transaction) {}
 
   private static final class Observation {
-    final long firstSeenNanos;
+    /** By this process, or by an earlier leader that has reported it to the coordinator. */
+    long firstSeenNanos;
+
     long nextCheckNanos;
     boolean isChecking;
 
@@ -106,6 +108,12 @@ final class TransactionMaintenance {
         key.groupId(),
         key.transaction(),
         TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - observation.firstSeenNanos),
+        ageMillis -> {
+          long startNanos = loop.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+          if (startNanos - observation.firstSeenNanos < 0) {
+            observation.firstSeenNanos = startNanos;
+          }
+        },
         outcome -> {
           observation.isChecking = false;
           if (outcome == OrphanOutcome.LISTED) {

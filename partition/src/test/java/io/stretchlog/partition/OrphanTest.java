@@ -68,6 +68,19 @@ class OrphanTest {
   }
 
   @Test
+  void leaderContinuesFromTheAgeThatAnEarlierLeaderHasReported() {
+    answerCall(listingCalls, Listing.UNLISTED);
+    waitForCall(fenceCalls)
+        .accept(
+            new CoordinatorResult(
+                CoordinatorResult.Status.CONCURRENT, Listing.UNLISTED, 300_000, (short) 0));
+
+    answerCall(listingCalls, Listing.UNLISTED);
+
+    assertThat(fenceAgeMillis).isBetween(304_000L, 306_000L);
+  }
+
+  @Test
   void listedTransactionStaysOpenAndIsRarelyChecked() {
     answerCall(listingCalls, Listing.OPEN);
     partitions.scheduler.runForMillis(50_000);

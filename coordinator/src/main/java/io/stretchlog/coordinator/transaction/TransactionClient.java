@@ -111,11 +111,17 @@ public final class TransactionClient implements CoordinatorClient {
       long groupId,
       long ageMillis,
       Consumer<CoordinatorResult> callback) {
-    proposeCommand(
+    TransactionCommand.Builder command =
         createProducerCommand(producerId, epoch)
             .setOrphanedParticipant(groupId)
-            .setOrphanAgeMillis(ageMillis),
-        callback);
+            .setOrphanAgeMillis(ageMillis);
+    proposeCommand(
+        command,
+        result ->
+            callback.accept(
+                command.getTracksOrphans()
+                    ? result
+                    : new CoordinatorResult(result.status(), result.listing(), 0, result.epoch())));
   }
 
   public void proposeCommand(
@@ -141,7 +147,10 @@ public final class TransactionClient implements CoordinatorClient {
 
   /** Adds this broker's time and region, and what it knows of the participants' recoveries. */
   public TransactionCommand buildCommand(TransactionCommand.Builder command) {
-    if (command.hasRegister() && imageSupplier.get().getFeatureLevel() >= FeatureLevel.LEVEL_3) {
+    boolean hasLevel3 = imageSupplier.get().getFeatureLevel() >= FeatureLevel.LEVEL_3;
+    command.setTracksOrphans(
+        hasLevel3 && (command.hasOrphanedParticipant() || command.hasFenceMember()));
+    if (command.hasRegister() && hasLevel3) {
       TransactionCommand.Register.Builder register = command.getRegisterBuilder();
       register.setRecoveryGenerations(findRecoveryGenerations(register.getParticipantsList()));
     }

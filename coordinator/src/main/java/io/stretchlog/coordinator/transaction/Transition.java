@@ -46,7 +46,8 @@ final class Transition {
           case RECOVERY_SEED -> replaceProducerId(command.getRecoverySeed());
           case EXPIRED_UPDATE_MILLIS, OPERATION_NOT_SET -> Status.INVALID_STATE;
         };
-    return new CoordinatorResult(status, listing, state.getNumber(), (short) state.getEpoch());
+    long number = command.getTracksOrphans() ? state.getOrphanAgeMillis() : state.getNumber();
+    return new CoordinatorResult(status, listing, number, (short) state.getEpoch());
   }
 
   TransactionalIdRecord buildRecord() {
@@ -87,6 +88,7 @@ final class Transition {
     if (!state.hasOpen()) {
       state.setNumber(state.getNumber() + 1).setUpdateMillis(command.getTimeMillis());
       state.getOpenBuilder().setStartMillis(command.getTimeMillis());
+      state.clearIsEvicted().clearOrphanAgeMillis();
     }
     recordRecoveryGenerations(register);
     state.getOpenBuilder().clearParticipants().addAllParticipants(participants);
@@ -166,13 +168,24 @@ final class Transition {
     listing = findListing(participant);
     boolean mayBeRegistered = listing == Listing.UNLISTED && isCurrentEpoch();
     // Until its timeout, the producer may retry the batch, and so register the participant.
-    return mayBeRegistered && command.getOrphanAgeMillis() < state.getTimeoutMillis()
-        ? Status.CONCURRENT
-        : fenceIf(mayBeRegistered);
+    if (mayBeRegistered
+        && !state.getIsEvicted()
+        && command.getOrphanAgeMillis() < state.getTimeoutMillis()) {
+      if (command.getTracksOrphans()) {
+        state.setOrphanAgeMillis(
+            Math.max(state.getOrphanAgeMillis(), command.getOrphanAgeMillis()));
+      }
+      return Status.CONCURRENT;
+    }
+    return fenceIf(mayBeRegistered);
   }
 
   private Status fenceMember(TransactionCommand.FenceMember fence) {
     boolean isSameInstance = fence.getNumber() > state.getInstanceStartNumber();
+    // A first batch may have been appended without its registration. An idle producer continues.
+    if (isSameInstance && command.getTracksOrphans()) {
+      state.setIsEvicted(true);
+    }
     fenceIf(isSameInstance && (fence.getIsPermanent() || state.hasOpen()));
     if (isSameInstance && fence.getIsPermanent()) {
       state.clearPrevious();
@@ -230,7 +243,7 @@ final class Transition {
   }
 
   private void closeTransaction(Outcome outcome, int nextEpoch) {
-    state.setUpdateMillis(command.getTimeMillis());
+    state.setUpdateMillis(command.getTimeMillis()).clearIsEvicted().clearOrphanAgeMillis();
     if (!state.hasOpen()) {
       return;
     }

@@ -111,6 +111,17 @@ class TransactionTableTest {
   }
 
   @Test
+  void orphanFenceReturnsTheHighestAgeOfTheCurrentTransaction() {
+    assertThat(fenceOrphan(0, PARTITION, 900).number()).isEqualTo(900);
+    assertThat(fenceOrphan(0, PARTITION, 5).number()).isEqualTo(900);
+
+    register(0, PARTITION);
+    end(0, true);
+
+    assertThat(fenceOrphan(1, PARTITION, 5).number()).isEqualTo(5);
+  }
+
+  @Test
   void exhaustedEpochContinuesWithAnotherProducerIdOfTheSameShard() {
     int epoch = ProducerIds.MAX_EPOCH;
     table.replaceRecords(List.of(table.findRecord(ID).toBuilder().setEpoch(epoch).build()));
@@ -225,7 +236,8 @@ class TransactionTableTest {
         createCommand(epoch)
             .clearTransactionalId()
             .setOrphanedParticipant(participant)
-            .setOrphanAgeMillis(ageMillis));
+            .setOrphanAgeMillis(ageMillis)
+            .setTracksOrphans(true));
   }
 
   private static TransactionCommand.Builder createCommand(int epoch) {

@@ -45,7 +45,8 @@ public interface CoordinatorClient {
    * Ends {@code epoch} with an abort if it is the current one and does not list the participant.
    * After OK with UNLISTED, no transaction of that epoch can ever list it. The errors are
    * UNAVAILABLE, and CONCURRENT if the epoch continues because {@code ageMillis}, the orphan's age,
-   * is less than the producer's transaction timeout.
+   * is less than the producer's transaction timeout, and its group member has not been evicted. The
+   * result's {@code number} is then the highest age that any leader has reported, or 0.
    */
   void fenceOrphan(
       long producerId,
