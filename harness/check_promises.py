@@ -108,6 +108,7 @@ class PromiseCheck:
         command += [f"--data-directory={self._arguments.dir / 'data'}"]
         command += [f"--brokers-per-region={self._arguments.brokers_per_region}"]
         command += CONFIGURE_OPTIONS[self._arguments.cluster]
+        command += ["--object-storage"] if self._arguments.object_storage else []
         subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
 
     def _boot_machine(self, machine: EmulatedMachine) -> None:
@@ -121,6 +122,7 @@ class PromiseCheck:
         command = ["env", f"LD_PRELOAD={self._arguments.librdkafka}"]
         command += create_command("clients.py", self._config_directory, machine.region)
         command += [str(machine.output_directory), f"--java-rate={self._arguments.java_rate}"]
+        command += [f"--librdkafka-rate={self._arguments.librdkafka_rate}"]
         command += ["--transactions"] if self._arguments.transactions else []
         return machine.start_process(command, "clients.log")
 
@@ -180,6 +182,8 @@ def main() -> int:
     parser.add_argument("--schedule", choices=["random", "short", "slow-disks"], default="random")
     parser.add_argument("--brokers-per-region", type=int, default=2)
     parser.add_argument("--java-rate", type=float, default=100, help="messages/s in each region")
+    parser.add_argument("--librdkafka-rate", type=float, default=200, help="the same")
+    parser.add_argument("--object-storage", action="store_true", help="tier topics; needs weed")
     parser.add_argument("--librdkafka", default="", help="absolute path of another librdkafka.so")
     parser.add_argument("--transactions", action="store_true", help="add transactional copy jobs")
     arguments = parser.parse_args()

@@ -9,6 +9,7 @@ import sys
 import time
 from pathlib import Path
 
+import object_storage
 import transaction_rules
 from history import PARTITION_COUNT, RETENTION_MS, HistoryWriter, get_time_ms
 from machine import wait_until
@@ -23,6 +24,7 @@ RECOVERY_TIMEOUT_S = 300
 LIBRDKAFKA_RATE = 200
 # With client security, this region's clients log in by certificate, and the others by SCRAM.
 CERTIFICATE_REGION = "c"
+TIERED_TOPICS = ["keep", "expire", transaction_rules.TOPIC]
 TOPIC_OPTIONS = {
     "keep": [f"--partitions={PARTITION_COUNT}"],
     "expire": [f"--partitions={PARTITION_COUNT}", f"--set=retention.ms={RETENTION_MS}"],
@@ -117,7 +119,10 @@ def create_topics_and_user(topology: Topology, region: str) -> None:
         command = create_java_command("CreateUser.java", topology.get_secret_file("password"))
         subprocess.run(command, input=config, text=True, check=True)
     for name, options in TOPIC_OPTIONS.items():
-        subprocess.run(topology.create_command("topic", "create", name, *options), check=True)
+        command = topology.create_command("topic", "create", name, *options)
+        if topology.has_object_storage and name in TIERED_TOPICS:
+            command += object_storage.TIERED_TOPIC_OPTIONS
+        subprocess.run(command, check=True)
 
 
 def start_current_librdkafka(
@@ -139,6 +144,7 @@ def main() -> None:
     parser.add_argument("region", choices=REGIONS)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--java-rate", type=float, default=600, help="messages per second")
+    parser.add_argument("--librdkafka-rate", type=float, default=LIBRDKAFKA_RATE)
     parser.add_argument(
         "--end", type=int, help="Unix time at which the faults end; default: from check_promises.py"
     )
@@ -148,6 +154,8 @@ def main() -> None:
         parser.error(f"{CURRENT_LIBRDKAFKA} is missing: run system-tests/clients/install")
     topology, region, directory = arguments.topology, arguments.region, arguments.output_directory
     directory.mkdir(parents=True, exist_ok=True)
+    if topology.has_object_storage:
+        object_storage.start_server(topology, region, directory / "object-storage")
     if region == REGIONS[0]:
         create_topics_and_user(topology, region)
     # The count includes __consumer_offsets.
@@ -166,7 +174,7 @@ def main() -> None:
     config = create_librdkafka_config(topology, region, servers)
     history = HistoryWriter(directory, region, "librdkafka")
     stop_file = directory / "stop"
-    producers = Clients(config, history).start_producers(LIBRDKAFKA_RATE, stop_file)
+    producers = Clients(config, history).start_producers(arguments.librdkafka_rate, stop_file)
     member = start_current_librdkafka(config, "group_member.py", directory, region)
 
     end_s = arguments.end or topology.wait_for_schedule_times()[1]

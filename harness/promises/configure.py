@@ -8,6 +8,7 @@ import secrets
 import subprocess
 from pathlib import Path
 
+from object_storage import configure_bucket
 from topology import REGIONS, Topology
 
 CLIENT_SECURITY = {
@@ -30,6 +31,8 @@ def describe_region(topology: Topology, region: str) -> dict[str, object]:
         settings["supervisor"] = {"data_directory": str(directory), "jvm_options": jvm_options}
     if topology.has_client_cidrs:
         settings["client_cidrs"] = [f"{topology.client_hosts[region]}/32"]
+    if topology.has_object_storage:
+        settings["remote_storage"] = configure_bucket(topology, region)
     return settings
 
 
@@ -89,6 +92,7 @@ def main() -> None:
     parser.add_argument("--brokers-per-region", type=int, default=3)
     parser.add_argument("--client-security", action="store_true", help="TLS, SCRAM and ACLs")
     parser.add_argument("--client-cidrs", action="store_true", help="bootstrap from all regions")
+    parser.add_argument("--object-storage", action="store_true", help="needs weed in the PATH")
     arguments = parser.parse_args()
     directory = Path(arguments.config_directory)
     (directory / "tls").mkdir(mode=0o700, parents=True)

@@ -32,6 +32,7 @@ class Topology:
         self.data_directory = Path(settings["data_directory"])
         self.has_client_security: bool = settings["client_security"]
         self.has_client_cidrs: bool = settings["client_cidrs"]
+        self.has_object_storage: bool = settings["object_storage"]
         self.client_hosts: dict[str, str] = {}
         self.nodes: list[Node] = []
         for index, region in enumerate(REGIONS):

@@ -8,6 +8,8 @@ describes the history.
 
 import functools
 import json
+import multiprocessing
+import os
 import random
 import sys
 import time
@@ -30,6 +32,7 @@ TRANSACTION_TIMEOUT_S = 10
 MAX_STALL_S = TRANSACTION_TIMEOUT_S + 15
 FINAL_READ_TIMEOUT_S = 30
 MAX_RESTART_DELAY_S = 10
+SPAWN_CONTEXT = multiprocessing.get_context("spawn")
 
 
 def create_consumer(config: dict[str, object], group: str) -> Consumer:
@@ -46,18 +49,29 @@ def fetch_offset(consumer: Consumer) -> int:
 
 
 class CopyJob:
-    def __init__(self, config: dict[str, object], history: HistoryWriter, name: str) -> None:
+    def __init__(self, config: dict[str, object], directory: Path, region: str, name: str) -> None:
         self._config = config
-        self._history = history
+        self._directory = directory
+        self._region = region
         self._name = name
 
     def run_instances(self, end_s: float) -> None:
         while time.time() < end_s:
-            try:
-                self._run_instance(end_s)
-            except KafkaException as error:
-                self._history.write_event("error", error.args[0].name())
+            process = SPAWN_CONTEXT.Process(target=self._run_process, args=(end_s,))
+            process.start()
+            process.join()
+            if process.exitcode != 0:
+                raise RuntimeError(f"an instance of {self._name} exited with {process.exitcode}")
             time.sleep(random.uniform(0, MAX_RESTART_DELAY_S))
+
+    def _run_process(self, end_s: float) -> None:
+        """Exits without destroying a failed producer, which can corrupt the process's heap."""
+        self._history = HistoryWriter(self._directory, self._region, self._name, SUFFIX)
+        try:
+            self._run_instance(end_s)
+        except KafkaException as error:
+            self._history.write_event("error", error.args[0].name())
+            os._exit(0)
 
     def _run_instance(self, end_s: float) -> None:
         """Leaves its last transaction open."""
@@ -137,9 +151,8 @@ def main() -> None:
     history = HistoryWriter(directory, region, "copy", SUFFIX)
     job_names = [f"copy-{name}" for name in (region, REGIONS[REGIONS.index(region) - 1])]
     for name in job_names:
-        start_thread(
-            history, functools.partial(CopyJob(config, history, name).run_instances, end_s)
-        )
+        job = CopyJob(config, directory, region, name)
+        start_thread(history, functools.partial(job.run_instances, end_s))
     start_thread(history, Reader(config, history, f"tail-{region}").read_forever)
     sys.stdin.read()
     # The cluster has recovered. Every region's last transaction has begun before the end time.
