@@ -7,6 +7,7 @@ from collections.abc import Collection
 from events import Events, Fault, Findings
 from outages import Broker, Outages
 from schedule import DISK_LOSSES, NETWORK_FAULTS
+from topology import FIRST_CONTROLLER_ID
 
 # A stop that begins this long into another region's outage cannot be a race with that outage.
 GATE_MARGIN_S = 3
@@ -152,8 +153,21 @@ class OperationsChecker:
             if fault.name == "ignored-io-error":
                 self._findings.add_violation("running_after_io_error", fault)
         for node_id, time_ms in self._events.exits:
-            if not any(is_exit_cause(fault, node_id, time_ms) for fault in self._events.faults):
+            is_requested = self._is_restart_of_hung_controller(node_id, time_ms) or any(
+                is_exit_cause(fault, node_id, time_ms) for fault in self._events.faults
+            )
+            if not is_requested:
                 self._findings.add_violation("unexpected_exit", node_id, time_ms)
+
+    def _is_restart_of_hung_controller(self, node_id: int, time_ms: int) -> bool:
+        """The command kills it, so its supervisor logs no stop."""
+        faults = [f for f in self._events.faults if f.start_ms <= time_ms <= f.end_ms]
+        return node_id >= FIRST_CONTROLLER_ID and any(
+            pause.name in {*PAUSES, "pause-controllers"}
+            and pause.node_id == node_id
+            and (request.name, request.region) == ("permit-request", pause.region)
+            for pause, request in itertools.permutations(faults, 2)
+        )
 
 
 def is_exit_cause(fault: Fault, node_id: int, time_ms: int) -> bool:

@@ -347,6 +347,20 @@ class CheckTest(unittest.TestCase):
         self.assertEqual(list_violations(stop, outages=outages), expected)
         self.assertEqual(list_violations([*stop, "fault pause 1 15000 25000"], outages=outages), [])
 
+    def test_only_a_paused_controller_may_exit_during_a_permit_request(self) -> None:
+        for node_id, pause_end_ms, request_end_ms, expected in [
+            (1001, 9000, 9000, []),
+            (1001, 7500, 9000, ["unexpected_exit"]),
+            (1001, 9000, 7500, ["unexpected_exit"]),
+            (1, 9000, 9000, ["unexpected_exit"]),
+        ]:
+            lines = [
+                f"fault pause {node_id} 7000 {pause_end_ms}",
+                f"fault permit-request {node_id} 7000 {request_end_ms}",
+                f"exit {node_id} 8000",
+            ]
+            self.assertEqual(list_violations(lines), expected)
+
     def test_only_a_started_peer_without_a_fault_may_answer_late(self) -> None:
         violation = ["permit_while_other_region_down"]
         for first_late_s, first_answer_s, faults, expected in [
