@@ -114,6 +114,8 @@ class Events:
         self.bootstrap_attempts: list[BootstrapAttempt] = []
         # By producer id and partition.
         self.starved_intervals: dict[tuple[int, str], list[Interval]] = defaultdict(list)
+        # By the probe's region and the broker's id.
+        self.answer_times: dict[tuple[str, int], list[int]] = defaultdict(list)
         self.late_seconds: dict[int, set[int]] = defaultdict(set)
         self.statuses: list[tuple[int, ...]] = []
         self.degraded_times: dict[int, list[int]] = defaultdict(list)
@@ -177,6 +179,8 @@ class Events:
                 case ["starved", producer_id, partition, start, end]:
                     interval = Interval(int(start), int(end))
                     self.starved_intervals[int(producer_id), partition].append(interval)
+                case ["answer", broker_id, end]:
+                    self.answer_times[region, int(broker_id)].append(int(end))
                 case ["late", broker_id, start]:
                     self.late_seconds[int(broker_id)].add(int(start) // 1000)
                 case ["producer", producer_id, mode]:

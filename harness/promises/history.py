@@ -22,6 +22,7 @@ Times are epoch milliseconds. PARTITION is TOPIC-INDEX. A record's ID is its pro
     starved PRODUCER_ID PARTITION START_MS END_MS      librdkafka sent only other partitions
     address BROKER_REGION BROKER_ID HOST:PORT
     probe BROKER_REGION BROKER_ID START_MS 0|1         1 if the broker answered
+    answer BROKER_ID END_MS                            its first answer after a failed probe
     late BROKER_ID START_MS                            it accepted that probe, which timed out
     peer NODE_ID START_MS                              its peer port accepted a connection
     added BROKER_REGION START_MS                       so did that of a broker that was added

@@ -42,7 +42,12 @@ class OperationsChecker:
             self._findings.add_violation("not_in_sync_after_faults", time_ms)
 
     def _is_unreachable(self, broker: Broker, origins: Collection[str], time_ms: int) -> bool:
-        return all(
+        has_just_answered = any(
+            time_ms // 1000 * 1000 <= answer_ms <= time_ms
+            for origin in origins
+            for answer_ms in self._events.answer_times[origin, broker[1]]
+        )
+        return not has_just_answered and all(
             self._outages.get_results(origin, broker, second) == {False}
             for second in range(time_ms // 1000 - GATE_MARGIN_S, time_ms // 1000)
             for origin in origins

@@ -29,9 +29,10 @@ def is_answering(connection: socket.socket, broker: Node, tls: ssl.SSLContext | 
 def probe_broker(history: HistoryWriter, broker: Node, tls: ssl.SSLContext | None) -> None:
     address = broker.host, broker.service_port
     history.write_event("address", broker.region, broker.node_id, ":".join(map(str, address)))
+    result = 0
     while True:
         start_ms = get_time_ms()
-        result = 0
+        previous_result, result = result, 0
         with contextlib.suppress(OSError):
             connection = socket.create_connection(address, PROBE_TIMEOUT_S)
             try:
@@ -39,6 +40,8 @@ def probe_broker(history: HistoryWriter, broker: Node, tls: ssl.SSLContext | Non
             except TimeoutError:
                 history.write_event("late", broker.node_id, start_ms)
         history.write_event("probe", broker.region, broker.node_id, start_ms, result)
+        if result > previous_result:
+            history.write_event("answer", broker.node_id, get_time_ms())
         time.sleep(0.2)
 
 

@@ -361,6 +361,12 @@ class CheckTest(unittest.TestCase):
             ]
             self.assertEqual(list_violations(lines), expected)
 
+    def test_a_peer_that_answers_in_the_second_of_a_stop_must_answer_before_it(self) -> None:
+        for answer_ms, expected in [(20_100, []), (20_900, ["permit_while_other_region_down"])]:
+            lines = ["fault gated-stop 1 20800 21000", f"answer 3 {answer_ms}"]
+            outages = (isolate_region("c", range(20)),)
+            self.assertEqual(list_violations(lines, outages=outages), expected)
+
     def test_only_a_started_peer_without_a_fault_may_answer_late(self) -> None:
         violation = ["permit_while_other_region_down"]
         for first_late_s, first_answer_s, faults, expected in [
