@@ -61,14 +61,14 @@ public final class Recorder {
   private final BootstrapAppender bootstrapAppender = new BootstrapAppender();
   private volatile boolean isSending = true;
 
-  /** Records unanswered TCP connects to bootstrap addresses, which only the client's log shows. */
+  /** Records connects to brokers, and unanswered ones to bootstrap addresses, from the log. */
   private final class BootstrapAppender extends UnsynchronizedAppenderBase<ILoggingEvent> {
     /** Linux retransmits a SYN after this time. */
     private static final long MIN_DURATION_MS = 1000;
 
     private static final String PREFIX = "\\[\\w+ clientId=([^,\\]]++)[^\\]]*+\\] ";
     private static final Pattern START =
-        Pattern.compile(PREFIX + "Initiating connection to node (\\S+) \\(id: (-\\d+)");
+        Pattern.compile(PREFIX + "Initiating connection to node (\\S+) \\(id: (-?\\d+)");
     private static final Pattern END =
         Pattern.compile(
             PREFIX + "(?:Completed connection to node|Disconnecting from node|Node) (-\\d+)");
@@ -104,9 +104,18 @@ public final class Recorder {
       long timeMs = event.getTimeStamp();
       Matcher matcher = START.matcher(event.getFormattedMessage());
       if (matcher.lookingAt()) {
-        attempts.put(matcher.group(1), new Attempt(matcher.group(3), matcher.group(2), timeMs));
+        startAttempt(matcher.group(1), new Attempt(matcher.group(3), matcher.group(2), timeMs));
       } else if (matcher.usePattern(END).lookingAt()) {
         endAttempt(matcher.group(1), matcher.group(2), timeMs);
+      }
+    }
+
+    private void startAttempt(String clientId, Attempt attempt) {
+      Object name = clientNames.get(clientId);
+      if (attempt.nodeId().startsWith("-")) {
+        attempts.put(clientId, attempt);
+      } else if (name != null) {
+        writeEvent("connect", name, attempt.address(), attempt.startMs());
       }
     }
 

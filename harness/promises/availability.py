@@ -75,6 +75,17 @@ class AvailabilityChecker:
                     # The remaining brokers lead more partitions, with five requests each.
                     issues[STARVATION_ISSUE] = outages.impaired[region]
                 self._rules[region, source, True] = create_wait_rule(seconds, issues)
+        self._rules_by_java_client = {
+            client: self._create_java_rule(region, client) for region, client in events.connects
+        }
+
+    def _create_java_rule(self, region: str, client: str) -> WaitRule:
+        """A client that has moved to another region shares that one's outages."""
+        exempt = self._outages.find_exempt_seconds(region)
+        for other, seconds in self._outages.find_remote_seconds(region, client).items():
+            exempt |= seconds & self._outages.find_exempt_seconds(other)
+        silent = self._outages.find_silent_seconds(region, REQUEST_TIMEOUTS_S["java"])
+        return create_wait_rule(exempt, {SILENT_BROKER_ISSUE: silent})
 
     def check_partitions(self, acks: dict[str, list[Send]]) -> None:
         for ack in itertools.chain.from_iterable(acks.values()):
@@ -130,7 +141,8 @@ class AvailabilityChecker:
 
     def _get_send_rule(self, send: Send) -> WaitRule:
         is_idempotent = self._events.get_mode(send.record_id) == "idempotent"
-        return self._rules[send.region, send.source, is_idempotent]
+        rule = self._rules[send.region, send.source, is_idempotent]
+        return self._rules_by_java_client.get(str(send.record_id >> 32), rule)
 
     def _check_send_wait(self, send: Send) -> None:
         producer_id = send.record_id >> 32
@@ -160,7 +172,7 @@ class AvailabilityChecker:
 
     def _check_tail(self, region: str, acks: list[Send], times: dict[int, int]) -> None:
         """After an outage, a reader must advance every 15 s until it has read its backlog."""
-        rule = self._rules[region, "java", False]
+        rule = self._rules_by_java_client.get(f"tail-{region}", self._rules[region, "java", False])
         exemption = rule.exemptions_by_issue[SILENT_BROKER_ISSUE]
         stalls = self._silent_bootstraps.get(f"tail-{region}", [])
         client = Client(f"region {region}, java consumer", rule, BOOTSTRAP_ISSUE, stalls)

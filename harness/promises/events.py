@@ -112,6 +112,8 @@ class Events:
         self.probes: dict[Probe, set[bool]] = defaultdict(set)
         self.brokers_by_address: dict[str, tuple[str, int]] = {}
         self.bootstrap_attempts: list[BootstrapAttempt] = []
+        # By the client's region and name: the time and address.
+        self.connects: dict[tuple[str, str], list[tuple[int, str]]] = defaultdict(list)
         # By producer id and partition.
         self.starved_intervals: dict[tuple[int, str], list[Interval]] = defaultdict(list)
         # By the probe's region and the broker's id.
@@ -176,6 +178,8 @@ class Events:
                     self.bootstrap_attempts.append(
                         BootstrapAttempt(region, client, address, interval)
                     )
+                case ["connect", client, address, time]:
+                    self.connects[region, client].append((int(time), address))
                 case ["starved", producer_id, partition, start, end]:
                     interval = Interval(int(start), int(end))
                     self.starved_intervals[int(producer_id), partition].append(interval)

@@ -19,6 +19,7 @@ Times are epoch milliseconds. PARTITION is TOPIC-INDEX. A record's ID is its pro
     stored PARTITION OFFSET ID
     bootstrap PRODUCER_ID|GROUP HOST:PORT START_MS END_MS
                                                        a Java client's TCP connect got no answer
+    connect PRODUCER_ID|GROUP HOST:PORT TIME_MS        it dials a broker that Metadata names
     starved PRODUCER_ID PARTITION START_MS END_MS      librdkafka sent only other partitions
     address BROKER_REGION BROKER_ID HOST:PORT
     probe BROKER_REGION BROKER_ID START_MS 0|1         1 if the broker answered

@@ -10,6 +10,8 @@ from topology import FIRST_CONTROLLER_ID
 
 # Status is built from periodic reports.
 STATUS_AGE_MS = 10_000
+# From the end of its own region's outage until a client that has left it dials another's broker.
+MOVE_DELAY_S = 3
 SILENCING_FAULTS = {"pause", "snapshot", "power-loss", "stall-disk", "fill-disk"}
 
 Broker = tuple[str, int]
@@ -101,6 +103,23 @@ class Outages:
             ):
                 intervals.setdefault(client, []).append(interval)
         return intervals
+
+    def find_remote_seconds(self, region: str, client: str) -> dict[str, set[int]]:
+        """Finds when a client used each other region, if it left because its own was unusable."""
+        seconds: dict[str, set[int]] = {}
+        connects = [
+            (time_ms // 1000, broker[0])
+            for time_ms, address in sorted(self._events.connects.get((region, client), []))
+            if (broker := self._events.brokers_by_address.get(address))
+        ]
+        unusable = self.find_exempt_seconds(region) if connects else set()
+        has_left = False
+        for (start, target), (end, _) in itertools.pairwise([*connects, (self.seconds.stop, "")]):
+            was_unusable = not unusable.isdisjoint(range(start - MOVE_DELAY_S, start + 1))
+            has_left = target != region and (has_left or was_unusable)
+            if has_left:
+                seconds.setdefault(target, set()).update(range(start, end + 1))
+        return seconds
 
     def find_exempt_seconds(self, region: str) -> set[int]:
         """The clients of an impaired or slow broker must be served by another, if there is one."""

@@ -75,10 +75,17 @@ class RetryChecker:
                 self._findings.counts[f"{name}_at_gateway_failure"] += 1
             elif not timeout_seconds[ack.record_id >> 32].isdisjoint(list_seconds(*interval_ms)):
                 self._findings.counts[f"{name}_at_request_timeout"] += 1
+            elif name == "reordered" and self._has_moved(ack):
+                self._findings.counts["reordered_in_another_region"] += 1
             elif needs_same_gateway and changes[ack.region].list_seconds(*interval_ms):
                 self._findings.add_expected_failure("librdkafka-reordered-at-restart", ack)
             else:
                 self._findings.add_violation(f"{name}_without_gateway_failure", ack)
+
+    def _has_moved(self, ack: Send) -> bool:
+        remote_seconds = self._outages.find_remote_seconds(ack.region, str(ack.record_id >> 32))
+        send_seconds = list_seconds(ack.scheduled_ms, ack.end_ms)
+        return any(not seconds.isdisjoint(send_seconds) for seconds in remote_seconds.values())
 
     def _find_failure_seconds(self, region: str) -> set[int]:
         """Finds when a broker was dead, silent or degraded, except by a drain or short pause."""

@@ -367,6 +367,32 @@ class CheckTest(unittest.TestCase):
             outages = (isolate_region("c", range(20)),)
             self.assertEqual(list_violations(lines, outages=outages), expected)
 
+    def test_a_client_shares_the_outage_of_a_region_only_after_a_forced_move_there(self) -> None:
+        lines = ["address a 1 a:1", "address b 2 b:1", *format_record(2, 20_000, 45_000)]
+        own_outage, other_outage = stop_region("a", range(10, 12)), stop_region("b", range(20, 40))
+        move, return_move = "connect 1 b:1 11000", "connect 1 a:1 15000"
+        for connects, outages, expected in [
+            ([move], (own_outage, other_outage), []),
+            ([], (own_outage, other_outage), ["ack_wait_over_15_s"]),
+            ([move, return_move], (own_outage, other_outage), ["ack_wait_over_15_s"]),
+            ([move], (other_outage,), ["ack_wait_over_15_s"]),
+            ([move], (own_outage,), ["ack_wait_over_15_s"]),
+        ]:
+            self.assertEqual(list_violations([*lines, *connects], ALL_IDS, outages), expected)
+
+    def test_a_move_to_another_region_excuses_a_reordering_but_no_duplicate(self) -> None:
+        outages = (stop_region("a", range(1, 3)),)
+        swapped = [*format_record(2, 21_000, 21_100, record_id=THIRD_ID + 1)]
+        swapped += format_record(3, 20_000, 21_100, record_id=THIRD_ID)
+        reordered_ids = (FIRST_ID, SECOND_ID, THIRD_ID + 1, THIRD_ID)
+        move = ["address b 2 b:1", "connect 1 b:1 2000"]
+        for lines, log_ids, expected in [
+            ([*move, *swapped], reordered_ids, []),
+            (swapped, reordered_ids, ["reordered_without_gateway_failure"]),
+            (move, (FIRST_ID, SECOND_ID, SECOND_ID), ["duplicate_without_gateway_failure"]),
+        ]:
+            self.assertEqual(list_violations(lines, log_ids, outages, "retrying"), expected)
+
     def test_only_a_started_peer_without_a_fault_may_answer_late(self) -> None:
         violation = ["permit_while_other_region_down"]
         for first_late_s, first_answer_s, faults, expected in [
