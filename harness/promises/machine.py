@@ -64,6 +64,9 @@ class Machine:
     def record_fault(self, name: str, node_id: int, start_ms: int) -> None:
         self._history.write_event("fault", name, node_id, start_ms, self.get_time_ms())
 
+    def record_skipped_fault(self, name: str) -> None:
+        self._history.write_event("error", "skipped-fault", self.get_time_ms(), name)
+
     def record_fault_start(self, name: str, node_id: int, start_ms: int) -> None:
         self._history.write_event("begin", name, node_id, start_ms)
 

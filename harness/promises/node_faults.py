@@ -141,6 +141,7 @@ class NodeFault:
     def _change_disk(self, change: Callable[[], object]) -> bool:
         """Losing the disks of two regions may lose data, so the other two must be in sync."""
         if not wait_until(self._can_lose_region, DISK_LOSS_TIMEOUT_S):
+            self._machine.record_skipped_fault(self._fault.name)
             return False
         with self._machine.suspend_restarts():
             self._start_ms = self._machine.get_time_ms()
