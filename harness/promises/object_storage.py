@@ -1,5 +1,6 @@
 """Runs a region's SeaweedFS server on its client machine, which no power loss affects."""
 
+import functools
 import json
 import secrets
 import subprocess
@@ -51,6 +52,10 @@ def configure_bucket(topology: Topology, region: str) -> dict[str, object]:
     }
 
 
+def try_command(command: list[str]) -> bool:
+    return subprocess.run(command).returncode == 0
+
+
 def start_server(topology: Topology, region: str, directory: Path) -> None:
     """Returns once the cluster owns the bucket."""
     directory.mkdir()
@@ -72,5 +77,5 @@ def start_server(topology: Topology, region: str, directory: Path) -> None:
     create += [f"{get_endpoint(topology, region)}/{BUCKET}"]
     claim = topology.create_command("remote-storage", "claim", "--region", region)
     for step in (create, claim):
-        if not wait_until(lambda step=step: subprocess.run(step).returncode == 0, START_TIMEOUT_S):
+        if not wait_until(functools.partial(try_command, step), START_TIMEOUT_S):
             raise TimeoutError(f"{step[0]} did not succeed within {START_TIMEOUT_S} s")
