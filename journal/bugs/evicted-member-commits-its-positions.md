@@ -19,4 +19,4 @@ An independent model tester found it beside [the fence of rejoined members](evic
 | After a marked rejoin, fail the producer's next commit unless it has an accepted TxnOffsetCommit | New state in the transaction's record, and librdkafka's stale transaction has one |
 
 `RejoinFence.checkTransaction` stays, for the first transaction of a Java member that has also committed without one. If that transaction
-names no offsets, or its client is librdkafka without a callback, it can still be stale; that is by reading, and was not run.
+names no offsets, or its client is librdkafka without a callback, it can [still be stale](first-transaction-after-eviction.md).

@@ -1,6 +1,8 @@
 // Copies topic "input" to "output", with one transaction per record and no rebalance callback.
-// Processing lasts while the given file exists. Arguments: bootstrap servers, instance name, file.
+// Processing lasts while the given file exists. Arguments: bootstrap servers, instance name, file,
+// and optionally "mixed" to use a transaction only for a record whose processing has lasted.
 #include <librdkafka/rdkafka.h>
+#include <stdbool.h>
 #include <stdio.h>
 #include <unistd.h>
 
@@ -31,7 +33,18 @@ static rd_kafka_error_t *copy_record(rd_kafka_t *consumer, rd_kafka_t *producer,
   return error ? error : rd_kafka_commit_transaction(producer, TIMEOUT_MILLIS);
 }
 
-static void run_clients(const char *bootstrap, const char *name, const char *busy_path) {
+static void copy_without_transaction(rd_kafka_t *consumer, rd_kafka_t *producer,
+                                     rd_kafka_message_t *record) {
+  rd_kafka_producev(producer, RD_KAFKA_V_TOPIC("output"),
+                    RD_KAFKA_V_KEY(record->payload, record->len), RD_KAFKA_V_END);
+  rd_kafka_flush(producer, TIMEOUT_MILLIS);
+  rd_kafka_commit_message(consumer, record, 0);
+}
+
+static void run_clients(const char *bootstrap, const char *name, const char *busy_path,
+                        bool is_mixed) {
+  rd_kafka_t *plain_producer =
+      create_client(RD_KAFKA_PRODUCER, (const char *[]){"bootstrap.servers", bootstrap, NULL});
   rd_kafka_t *producer = create_client(
       RD_KAFKA_PRODUCER,
       (const char *[]){"bootstrap.servers", bootstrap, "transactional.id", name, NULL});
@@ -47,10 +60,16 @@ static void run_clients(const char *bootstrap, const char *name, const char *bus
     rd_kafka_message_t *record = rd_kafka_consumer_poll(consumer, 200);
     if (record && !record->err) {
       puts("polled");
+      bool uses_transaction = !is_mixed;
       while (access(busy_path, F_OK) == 0) {
+        uses_transaction = true;
         usleep(50000);
       }
-      error = copy_record(consumer, producer, record);
+      if (uses_transaction) {
+        error = copy_record(consumer, producer, record);
+      } else {
+        copy_without_transaction(consumer, plain_producer, record);
+      }
       puts(error ? rd_kafka_error_string(error) : "committed");
     }
     if (record) {
@@ -60,12 +79,13 @@ static void run_clients(const char *bootstrap, const char *name, const char *bus
   rd_kafka_consumer_close(consumer);
   rd_kafka_destroy(consumer);
   rd_kafka_destroy(producer);
+  rd_kafka_destroy(plain_producer);
 }
 
 int main(int argument_count, char **arguments) {
   setvbuf(stdout, NULL, _IOLBF, 0);
-  while (argument_count == 4) {
-    run_clients(arguments[1], arguments[2], arguments[3]);
+  while (argument_count >= 4) {
+    run_clients(arguments[1], arguments[2], arguments[3], argument_count > 4);
   }
   return 2;
 }

@@ -17,7 +17,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
  * Copies topic "input" to "output": it polls, processes the records, and then writes them and their
  * offsets in one transaction. Processing lasts while the given file exists, and stands for a slow
  * call. Arguments: bootstrap servers, instance name, group protocol, that file, and "plain" to
- * commit the offsets with commitSync instead.
+ * commit the offsets with commitSync instead, or "mixed" to do so unless the processing has lasted.
  */
 public final class CopyLoop {
   public static void main(String[] arguments) throws Exception {
@@ -44,6 +44,8 @@ public final class CopyLoop {
         "auto.offset.reset", "earliest",
         "isolation.level", "read_committed");
     try (var producer = new KafkaProducer<>(producerConfig, new StringSerializer(), new StringSerializer());
+        var plainProducer = new KafkaProducer<>(
+            Map.of("bootstrap.servers", arguments[0]), new StringSerializer(), new StringSerializer());
         var consumer = new KafkaConsumer<>(consumerConfig, new StringDeserializer(), new StringDeserializer())) {
       if (!isPlain) {
         producer.initTransactions();
@@ -55,10 +57,16 @@ public final class CopyLoop {
           continue;
         }
         System.out.println("polled " + records.count());
+        boolean hasLasted = false;
         while (Files.exists(Path.of(arguments[3]))) {
+          hasLasted = true;
           Thread.sleep(50);
         }
         if (isPlain) {
+          consumer.commitSync(records.nextOffsets());
+        } else if (arguments[4].equals("mixed") && !hasLasted) {
+          records.forEach(record -> plainProducer.send(new ProducerRecord<>("output", record.value(), arguments[1])));
+          plainProducer.flush();
           consumer.commitSync(records.nextOffsets());
         } else {
           producer.beginTransaction();

@@ -94,7 +94,7 @@ record AssignedOffsets(ShardRuntime runtime) {
     return partitions;
   }
 
-  private OffsetFetchResponsePartitions fetchOffset(String groupId, TopicPartition partition) {
+  OffsetFetchResponsePartitions fetchOffset(String groupId, TopicPartition partition) {
     var topic =
         new OffsetFetchRequestTopics()
             .setName(partition.topic())

@@ -6,6 +6,7 @@ import io.stretchlog.coordinator.proto.Rejoin;
 import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.KafkaRequest;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -56,10 +57,18 @@ final class RejoinFence {
   /**
    * A transaction duplicates output even if it raises the offset. The Java client fetches its
    * offsets in the application's first poll after the join, so until then its records are stale.
+   * Other clients fetch them in the background, so only their offsets can show that.
+   *
+   * @param repeatsInput whether the transaction lowers a committed offset, or raises none
    */
-  static void checkTransaction(@Nullable MemberRecord member, long nowMillis) {
+  static void checkTransaction(
+      @Nullable MemberRecord member, long nowMillis, BooleanSupplier repeatsInput) {
     Rejoin rejoin = findRecentRejoin(member, nowMillis);
-    if (rejoin != null && rejoin.getIsJava() && !rejoin.getHasFetchedOffsets()) {
+    if (member != null
+        && rejoin != null
+        && (rejoin.getIsJava()
+            ? !rejoin.getHasFetchedOffsets()
+            : member.getTransactionalId().isEmpty() && repeatsInput.getAsBoolean())) {
       throw Errors.UNKNOWN_MEMBER_ID.exception("the member has not polled since its eviction");
     }
   }

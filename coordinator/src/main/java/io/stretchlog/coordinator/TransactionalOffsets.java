@@ -13,10 +13,13 @@ import io.stretchlog.partition.transaction.CoordinatorResult.Listing;
 import io.stretchlog.partition.transaction.CoordinatorResult.Status;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
@@ -62,7 +65,10 @@ final class TransactionalOffsets {
     if (request.memberId().isEmpty()) {
       members.admitAnonymousProducer(request.groupId(), forwarded.getClientRegion());
     }
-    RejoinFence.checkTransaction(members.findPresentMember(key), runtime.getTimeMillis());
+    RejoinFence.checkTransaction(
+        members.findPresentMember(key),
+        runtime.getTimeMillis(),
+        () -> repeatsInput(runtime, request));
     List<OffsetsRecord> records =
         createPendingRecords(
             runtime.getPendingOffsets(),
@@ -83,6 +89,20 @@ final class TransactionalOffsets {
     runtime.writeSerialized(records);
     members.recordTransaction(key, request.transactionalId(), transaction.number());
     runtime.runAfterCommit(() -> call.respondWithStatus(ShardStatus.SHARD_STATUS_OK));
+  }
+
+  /** Returns whether {@code request} lowers a committed offset, or raises none. */
+  private static boolean repeatsInput(ShardRuntime runtime, TxnOffsetCommitRequestData request) {
+    AssignedOffsets offsets = new AssignedOffsets(runtime);
+    Set<Integer> comparisons = new HashSet<>();
+    for (var topic : request.topics()) {
+      for (var partition : topic.partitions()) {
+        var key = new TopicPartition(topic.name(), partition.partitionIndex());
+        long committedOffset = offsets.fetchOffset(request.groupId(), key).committedOffset();
+        comparisons.add(Long.compare(partition.committedOffset(), committedOffset));
+      }
+    }
+    return comparisons.contains(-1) || !comparisons.contains(1);
   }
 
   /** Is never refused by a limit. */

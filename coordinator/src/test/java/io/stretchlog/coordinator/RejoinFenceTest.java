@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member of region c rejoins after its successor has committed offset 50 of partition 0. */
 class RejoinFenceTest {
@@ -52,6 +53,20 @@ class RejoinFenceTest {
     var fetch = new OffsetFetchRequestGroup().setGroupId(GROUP_ID).setMemberId(member.memberId);
     member.connection.await(member.connection.sendFetch(fetch.setTopics(null), 9));
     producer.sendOffset(member, 60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40, 50})
+  void otherMemberCommitsNoFirstTransactionOfItsSuccessorsInput(long offset) {
+    TestMember member = evictAndRejoin(Protocol.CLASSIC, "librdkafka");
+    TestProducer producer = TestProducer.start(cluster, Version.V1, 2, "producer");
+    assertThat(producer.addGroup(GROUP_ID)).isEqualTo(Errors.NONE);
+
+    assertThat(producer.commitOffset(TestProducer.createRequest(member), offset))
+        .isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+
+    producer.sendOffset(member, 51);
+    producer.sendOffset(member, offset);
   }
 
   private TestMember evictAndRejoin(Protocol protocol, String softwareName) {

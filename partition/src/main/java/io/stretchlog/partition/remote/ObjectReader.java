@@ -141,9 +141,11 @@ final class ObjectReader {
     List<Block> blocks = index.blocks();
     int firstIndex = index.findBlockIndex(offsets.fromOffset());
     // Compaction can leave a block without batches, and a bucket refuses a range of 0 bytes.
-    Predicate<Block> isSkipped = block -> block.maxTimestamp() < minTimestamp || block.storedBytes() == 0;
+    Predicate<Block> isSkipped =
+        block -> block.maxTimestamp() < minTimestamp || block.storedBytes() == 0;
     if (isSkipped.test(blocks.get(firstIndex))) {
-      long nextOffset = blocks.stream().skip(firstIndex).takeWhile(isSkipped).toList().getLast().toOffset();
+      long nextOffset =
+          blocks.stream().skip(firstIndex).takeWhile(isSkipped).toList().getLast().toOffset();
       callback.accept(new ReadResult(List.of(), Math.min(nextOffset, offsets.toOffset())));
       return;
     }
