@@ -1,11 +1,13 @@
 """A group without transactions, whose partitions all have offsets, must be taken over within 15 s.
 
 Two default librdkafka 2.13 members, in regions a and c, start on a topic of one partition whose end
-is committed, as after a deployment. The owner's region is cut off before the next record arrives.
-With --control the owner has consumed and committed one record before the cut.
+an administrator has committed. The owner's region is cut off before the next record arrives.
+With --control the owner has consumed and committed one record before the cut. With --redeployed
+an earlier member has committed the end.
 """
 
 import subprocess
+import sys
 import time
 
 from confluent_kafka import Consumer, Producer, TopicPartition
@@ -41,7 +43,11 @@ def find_violation(cluster: Cluster) -> str | None:
         require(producer.flush(30) == 0, f"the value {value} was not written")
 
     produce_value("history")
-    observer.commit(offsets=[TopicPartition("input", 0, 1)], asynchronous=False)
+    if "--redeployed" in sys.argv:
+        options = ("-X", "auto.offset.reset=earliest", "-c", 1, "-G", "readers", "input")
+        require(cluster.run_kcat("b", *options).stdout == "history\n", "the member has not read")
+    else:
+        observer.commit(offsets=[TopicPartition("input", 0, 1)], asynchronous=False)
     members = [start_member(cluster, region) for region in "ac"]
     try:
         wait_until(

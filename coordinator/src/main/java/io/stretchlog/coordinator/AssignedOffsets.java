@@ -14,11 +14,17 @@ import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
 import org.apache.kafka.coordinator.group.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and replaces the committed offsets of a group's assigned partitions. */
 record AssignedOffsets(ShardRuntime runtime) {
+  /** Has no member, and precedes every connection. */
+  private static final CommitOrigin COORDINATOR_ORIGIN =
+      CommitOrigin.newBuilder().setGeneration(-1).build();
+
   /** An assigned partition and its committed {@code offset}, which is -1 if it has none. */
   record Position(TopicPartition partition, long raftGroupId, long offset) {}
 
@@ -34,6 +40,24 @@ record AssignedOffsets(ShardRuntime runtime) {
       }
     }
     return positions;
+  }
+
+  /**
+   * Returns whether a member, present or not, has committed one of the offsets, and no transaction
+   * has. Only those of transactions, and of releases before 0.2.1, have no origin.
+   */
+  boolean hasOnlyPlainCommits(String groupId) {
+    List<CoordinatorRecord> keys =
+        listPositions(groupId).stream()
+            .filter(position -> position.offset() >= 0)
+            .map(Position::partition)
+            .map(partition ->
+                GroupCoordinatorRecordHelpers.newOffsetCommitTombstoneRecord(
+                    groupId, partition.topic(), partition.partition()))
+            .toList();
+    List<@Nullable CommitOrigin> origins = runtime.listStoredOrigins(keys);
+    return !origins.contains(null)
+        && origins.stream().anyMatch(origin -> origin != null && CommitOrder.isMember(origin));
   }
 
   /** Returns false if the partition's topic has been deleted. */
@@ -64,7 +88,10 @@ record AssignedOffsets(ShardRuntime runtime) {
         GroupCoordinatorRecordHelpers.newOffsetCommitRecord(
             groupId, partition.topic(), partition.partition(), value);
     OffsetsRecord.Builder builder = RecordCodec.serialize(record).toBuilder();
-    CommitOrigin origin = runtime.listStoredOrigins(List.of(record)).getFirst();
+    CommitOrigin origin =
+        position.offset() < 0
+            ? COORDINATOR_ORIGIN
+            : runtime.listStoredOrigins(List.of(record)).getFirst();
     if (origin != null) {
       builder.setOrigin(origin);
     }

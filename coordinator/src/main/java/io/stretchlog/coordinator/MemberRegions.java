@@ -341,7 +341,8 @@ final class MemberRegions {
     }
     // No generation fences the transactions of such a member, and its first may be under way.
     return present.stream().noneMatch(MemberRecord::getMayJoinInBackground)
-        || (hasPlainCommits && !hasTransactions);
+        || (!hasTransactions
+            && (hasPlainCommits || startOffsets.getOffsets().hasOnlyPlainCommits(groupId)));
   }
 
   /**

@@ -74,6 +74,10 @@ final class StartOffsets {
     List.copyOf(changedGroupIds).forEach(this::checkGroup);
   }
 
+  AssignedOffsets getOffsets() {
+    return offsets;
+  }
+
   /** Returns false if the group's last check shows that it cannot be evicted. */
   boolean mayHaveKnownPositions(String groupId) {
     List<Position> positions = offsets.listPositions(groupId);

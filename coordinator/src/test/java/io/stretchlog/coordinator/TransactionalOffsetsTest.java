@@ -445,6 +445,32 @@ class TransactionalOffsetsTest {
         .isBetween(isEvicted ? 0L : 42_000L, isEvicted ? 4_000L : 50_000L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 0, 4000", "true, 39000, 50000"})
+  void idleGroupIsEvictedIfItsEarlierMembersCommittedOnlyWithoutTransactions(
+      boolean hasTransaction, long minMillis, long maxMillis) {
+    cluster.logEndOffset = 0;
+    TestMember earlier = cluster.startMembers(Protocol.CONSUMER, GROUP_ID, 0).getFirst();
+    TestConnection connection = cluster.connect(0);
+    connection.partitionIndex = 1;
+    assertThat(connection.await(connection.sendCommit(earlier, 0))).isEqualTo(Errors.NONE);
+    if (hasTransaction) {
+      TestProducer producer = TestProducer.start(cluster, Version.V2, 0, ID);
+      producer.sendOffset(earlier, 0);
+      producer.commit();
+    }
+    earlier.stop();
+    cluster.scheduler.runForMillis(50_000);
+    List<TestMember> members = cluster.startMembers(Protocol.CONSUMER, GROUP_ID, 0, 2);
+
+    for (int count = 0; count < 2; count++) {
+      cluster.scheduler.runForMillis(5_000);
+      assertThat(measureTakeoverMillis(members)).isBetween(minMillis, maxMillis);
+      cluster.network.heal();
+      cluster.awaitBalance(members, 30_000);
+    }
+  }
+
   @Test
   void groupWhoseProducerNamesNoMemberIsNotEvicted() {
     List<TestMember> members = startMembers("range");
