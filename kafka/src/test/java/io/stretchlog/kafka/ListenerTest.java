@@ -193,6 +193,39 @@ class ListenerTest {
     }
   }
 
+  @Test
+  void readsALightProducersPipelineWhileABacklogFillsTheRequestBuffer() throws Exception {
+    try (var broker =
+            new TestBroker(Tuning.DEFAULTS.with(Settings.KAFKA_REQUEST_BUFFER_BYTES, 1_000_000L));
+        var busy = broker.connect();
+        var light = broker.connect()) {
+      long groupId = broker.createTopic("t", 1).getGroupId(0);
+      broker.runOnLoop(() -> broker.partitions.holdsAppends = true);
+      var sending =
+          CompletableFuture.runAsync(() -> {
+            for (int i = 0; i < 12; i++) {
+              busy.sendBatch("t", 0, createBatch(250_000));
+            }
+          });
+      broker.waitUntil(() -> broker.partitions.heldAppends.size() >= 4);
+
+      for (int i = 0; i < 3; i++) {
+        light.sendBatch("t", 0, createBatch(12_000));
+      }
+
+      broker.waitUntil(() -> broker.partitions.heldAppends.size() == 7);
+      assertThat(broker.callOnLoop(broker.service::getStats).listener().requestBufferBytes())
+          .isBetween(1_036_000L, 1_050_000L);
+      broker.runOnLoop(() -> {
+        broker.partitions.holdsAppends = false;
+        broker.partitions.heldAppends.forEach(broker.partitions::commitAppend);
+      });
+      sending.join();
+      broker.waitUntil(() -> broker.partitions.getEndOffset(groupId) == 15);
+      broker.waitUntil(() -> broker.service.getStats().listener().requestBufferBytes() == 0);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"kafka.produce_window_bytes", "kafka.request_buffer_bytes"})
   void aConnectionWithABacklogDoesNotStarveAnother(String setting) throws Exception {

@@ -20,8 +20,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
  * Turns a socket's bytes into {@link Frame}s and {@link Reply}s into bytes, and stops reading while
  * too many request bytes are unanswered. Runs on the channel's thread.
  *
- * <p>A frame is charged when its size prefix arrives, so a charged frame can always be completed. A
- * connection with nothing unanswered may send a small frame whatever the other connections hold.
+ * <p>A frame is charged when its size prefix arrives, so a charged frame can always be completed.
  */
 final class FrameCodec extends ChannelDuplexHandler {
   private static final int SMALL_FRAME_BYTES = 16 << 10;
@@ -34,9 +33,9 @@ final class FrameCodec extends ChannelDuplexHandler {
   private final ListenerContext listener;
   private final ClientConnection connection;
   private final ReplyWriter replyWriter;
+  private final RequestBudget.Account account;
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
   private int frameSize = NO_FRAME;
-  private long chargedBytes;
   private boolean isWaitingForBudget;
   private boolean hasBudgetTurn;
   private boolean isDecoding;
@@ -49,6 +48,7 @@ final class FrameCodec extends ChannelDuplexHandler {
     this.listener = listener;
     this.connection = connection;
     this.replyWriter = connection.createReplyWriter();
+    this.account = listener.requestBudget().createAccount();
   }
 
   @Override
@@ -108,13 +108,12 @@ final class FrameCodec extends ChannelDuplexHandler {
     if (size < 0 || size > maxSize) {
       throw new InvalidRequestException("request size " + size + " is not in 0.." + maxSize);
     }
-    if (chargedBytes >= listener.limits().connectionBufferBytes()
+    if (account.getChargedBytes() >= listener.limits().connectionBufferBytes()
         || !acquireBudget(context, size)) {
       return false;
     }
     input.skipBytes(Integer.BYTES);
     frameSize = size;
-    chargedBytes += size + FRAME_OVERHEAD_BYTES;
     if (input.readableBytes() < size) {
       connection.onIncompleteFrame();
     }
@@ -123,18 +122,15 @@ final class FrameCodec extends ChannelDuplexHandler {
 
   /** Charges a frame to the shared budget, or queues for the budget and returns false. */
   private boolean acquireBudget(ChannelHandlerContext context, int size) {
-    MemoryBudget budget = listener.requestBudget();
     int charge = size + FRAME_OVERHEAD_BYTES;
-    if (hasBudgetTurn
-        || !budget.isExhausted()
-        || (chargedBytes == 0 && size <= SMALL_FRAME_BYTES)) {
+    if (hasBudgetTurn || account.canAdmit(charge)) {
       hasBudgetTurn = false;
-      budget.acquire(charge);
+      account.charge(charge);
       return true;
     }
     if (!isWaitingForBudget) {
       isWaitingForBudget = true;
-      budget.acquireWhenAvailable(
+      listener.requestBudget().awaitTurn(
           charge, () -> context.executor().execute(() -> useBudgetTurn(context, charge)));
     }
     return false;
@@ -146,7 +142,7 @@ final class FrameCodec extends ChannelDuplexHandler {
     hasBudgetTurn = true;
     decodeFrames(context);
     hasBudgetTurn = false;
-    listener.requestBudget().release(reservedBytes);
+    listener.requestBudget().endTurn(reservedBytes);
   }
 
   /**
@@ -161,7 +157,7 @@ final class FrameCodec extends ChannelDuplexHandler {
     if (Authentication.isLoginApi(api)) {
       return true;
     }
-    if (chargedBytes > frameSize + FRAME_OVERHEAD_BYTES) {
+    if (account.getChargedBytes() > frameSize + FRAME_OVERHEAD_BYTES) {
       return false;
     }
     throw new InvalidRequestException(api + " request before authentication");
@@ -199,13 +195,12 @@ final class FrameCodec extends ChannelDuplexHandler {
     if (extraBytes == 0) {
       return;
     }
-    MemoryBudget budget = listener.requestBudget();
+    RequestBudget budget = listener.requestBudget();
     if (extraBytes > SMALL_FRAME_BYTES && budget.getUsedBytes() > 2 * budget.getLimitBytes()) {
       throw new InvalidRequestException(
           "no memory for a request whose fields take " + extraBytes + " bytes more than its size");
     }
-    budget.acquire(extraBytes);
-    chargedBytes += extraBytes;
+    account.charge(extraBytes);
   }
 
   @Override
@@ -214,8 +209,7 @@ final class FrameCodec extends ChannelDuplexHandler {
       return;
     }
     Reply reply = (Reply) message;
-    chargedBytes -= reply.chargedBytes();
-    listener.requestBudget().release(reply.chargedBytes());
+    account.release(reply.chargedBytes());
     replyWriter.writeReply(context, reply);
   }
 
@@ -267,8 +261,7 @@ final class FrameCodec extends ChannelDuplexHandler {
     isDetached = true;
     isClosed = true;
     releaseInput();
-    listener.requestBudget().release(chargedBytes);
-    chargedBytes = 0;
+    account.release(account.getChargedBytes());
     connection.onChannelClosed();
   }
 

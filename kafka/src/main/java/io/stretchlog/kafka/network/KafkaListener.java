@@ -58,7 +58,7 @@ public final class KafkaListener {
   private final EventLoop loop;
   private final OtherGateways otherGateways;
   private volatile LongConsumer queueTimeObserver = _ -> {};
-  private final MemoryBudget requestBudget;
+  private final RequestBudget requestBudget;
   private final MemoryBudget responseBudget;
   private final SharedProduceWindow produceWindow;
   private final StalledResponses stalledResponses;
@@ -77,7 +77,7 @@ public final class KafkaListener {
     this.loop = loop;
     this.otherGateways = otherGateways;
     this.responseBudget = responseBudget;
-    requestBudget = new MemoryBudget(limits.requestBufferBytes());
+    requestBudget = new RequestBudget(limits.requestBufferBytes());
     stalledResponses = new StalledResponses(responseBudget);
     produceWindow =
         new SharedProduceWindow(
@@ -261,7 +261,7 @@ public final class KafkaListener {
 
   // The getters are thread-safe.
 
-  public MemoryBudget getRequestBudget() {
+  public RequestBudget getRequestBudget() {
     return requestBudget;
   }
 

@@ -18,7 +18,7 @@ public record ListenerContext(
     ClusterState cluster,
     ApiRegistry registry,
     ListenerLimits limits,
-    MemoryBudget requestBudget,
+    RequestBudget requestBudget,
     MemoryBudget responseBudget,
     ClientSecurity security,
     ProducerAnnouncer producerAnnouncer,

@@ -1,16 +1,21 @@
 package io.stretchlog.kafka.network;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A byte count that all connections share, with a soft limit. Thread-safe. */
 public final class MemoryBudget {
-  private record Waiter(long bytes, Runnable onAcquired) {}
+  private record Waiter(long virtualFinishBytes, long sequence, long bytes, Runnable onAcquired) {}
 
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
-  private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
+  private final AtomicLong virtualClockBytes = new AtomicLong();
+  private final AtomicLong nextSequence = new AtomicLong();
+  private final NavigableSet<Waiter> waiters =
+      new ConcurrentSkipListSet<>(
+          Comparator.comparingLong(Waiter::virtualFinishBytes).thenComparingLong(Waiter::sequence));
 
   public MemoryBudget(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -22,11 +27,12 @@ public final class MemoryBudget {
   }
 
   /**
-   * Counts {@code bytes} once the budget is not exhausted, in the order of the calls, and then runs
-   * {@code onAcquired} on any thread.
+   * Counts {@code bytes} once the budget is not exhausted, and then runs {@code onAcquired} on any
+   * thread. Waiters are served by self-clocked fair queueing, so callers that wait repeatedly get
+   * equal byte rates, and calls with equal {@code bytes} keep their order.
    */
   public void acquireWhenAvailable(long bytes, Runnable onAcquired) {
-    waiters.add(new Waiter(bytes, onAcquired));
+    waiters.add(new Waiter(virtualClockBytes.get() + bytes, nextSequence.getAndIncrement(), bytes, onAcquired));
     serveWaiters();
   }
 
@@ -37,10 +43,11 @@ public final class MemoryBudget {
 
   private void serveWaiters() {
     while (!isExhausted()) {
-      Waiter waiter = waiters.poll();
+      Waiter waiter = waiters.pollFirst();
       if (waiter == null) {
         return;
       }
+      virtualClockBytes.accumulateAndGet(waiter.virtualFinishBytes(), Math::max);
       acquire(waiter.bytes());
       waiter.onAcquired().run();
     }
