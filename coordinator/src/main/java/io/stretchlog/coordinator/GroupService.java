@@ -218,6 +218,11 @@ public final class GroupService implements ReplicaHost, AutoCloseable {
     host.inspectGroups(query, responder);
   }
 
+  /** Returns the heap that offsets, members and transactional ids take on this broker. */
+  public long estimateHeapBytes() {
+    return quotas.estimateHeapBytes();
+  }
+
   public Stats getStats() {
     return new Stats(
         host.getCoordinatedShardCount(),

@@ -11,6 +11,11 @@ import org.slf4j.LoggerFactory;
 final class StateQuota {
   /** Separate quotas, so that groups can still rebalance when the offsets are at their limit. */
   record Quotas(StateQuota offsets, StateQuota members, StateQuota transactionalIds) {
+    long estimateHeapBytes() {
+      return HEAP_BYTES_PER_BYTE
+          * (offsets.usedBytes + members.usedBytes + transactionalIds.usedBytes);
+    }
+
     static Quotas readFrom(Tuning tuning) {
       long configuredMib = tuning.get(Settings.GROUPS_MAX_STATE_MIB);
       long maxBytes =
@@ -27,6 +32,8 @@ final class StateQuota {
   private static final Logger LOG = LoggerFactory.getLogger(StateQuota.class);
 
   /** The library's objects and the copies of a snapshot take about eight times the counted size. */
+  private static final int HEAP_BYTES_PER_BYTE = 8;
+
   private static final int HEAP_DIVISOR = 32;
 
   /** A shard's snapshot must fit into one array. */

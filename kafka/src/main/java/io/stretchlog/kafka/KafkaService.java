@@ -73,6 +73,7 @@ public final class KafkaService {
   private final ClusterView view;
   private final TrafficSampler traffic;
   private final KafkaListener listener;
+  private final ProduceHandler.SharedLimits produceLimits;
   private final TopicAutoCreator autoCreator;
   private final List<ClientLoop> clientLoops;
 
@@ -116,6 +117,7 @@ public final class KafkaService {
             backend.congestion(),
             backend.otherGateways());
     autoCreator = new TopicAutoCreator(loop, backend.controller(), tuning);
+    produceLimits = new ProduceHandler.SharedLimits(listener.getRequestBudget().getTotal());
     var shared =
         new SharedServices(
             config,
@@ -131,7 +133,7 @@ public final class KafkaService {
             new LocalPins(loop, view, backend.health(), backend.pins()),
             new ClientRecords(),
             new BrokerAliases.Recipients(),
-            new ProduceHandler.SharedLimits(tuning),
+            produceLimits,
             new FetchHandler.SharedLimits(responseBudget, loopBackends.size()));
     registerCoreHandlers(config, tuning, backend, security);
     clientLoops = loopBackends.stream().map(each -> new ClientLoop(shared, each)).toList();
@@ -171,6 +173,10 @@ public final class KafkaService {
 
   public ClusterView getView() {
     return view;
+  }
+
+  public ProduceHandler.SharedLimits getProduceLimits() {
+    return produceLimits;
   }
 
   public KafkaListener getListener() {

@@ -1,5 +1,6 @@
 package io.stretchlog.storage;
 
+import io.stretchlog.storage.api.AdjustableLimit;
 import io.stretchlog.storage.api.CheckpointSource;
 import io.stretchlog.storage.api.Recovery;
 import io.stretchlog.storage.api.SegmentStore;
@@ -425,5 +426,13 @@ public final class Storage implements LoopStorage {
         io.freeSpace().getFreeBytes(),
         io.freeSpace().getTotalBytes(),
         io.freeSpace().getMinFreeBytes());
+  }
+
+  public AdjustableLimit getTailCacheLimit() {
+    return segments.getTailCacheLimit();
+  }
+
+  public long getSegmentCount() {
+    return segments.getSegmentCount();
   }
 }

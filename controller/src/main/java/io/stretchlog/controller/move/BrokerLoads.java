@@ -1,6 +1,6 @@
 package io.stretchlog.controller.move;
 
-import io.stretchlog.controller.placement.TopicChanges;
+import io.stretchlog.controller.placement.HeapCapacity;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Node;
@@ -51,9 +51,9 @@ final class BrokerLoads {
     return replicaCounts.getOrDefault(broker.nodeId(), 0);
   }
 
-  /** Returns whether a heap of {@code maxHeapBytes} holds one more replica than the broker has. */
-  boolean hasCapacity(Node broker, long maxHeapBytes) {
-    return getReplicaCount(broker) < maxHeapBytes / TopicChanges.HEAP_BYTES_PER_REPLICA;
+  /** Returns whether the broker's heap holds one more replica than it has. */
+  boolean hasCapacity(Node broker, HeapCapacity capacity) {
+    return getReplicaCount(broker) < capacity.getMaxReplicaCount(broker.nodeId());
   }
 
   double getWeight(Partition partition) {

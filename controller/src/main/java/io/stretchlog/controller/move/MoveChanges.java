@@ -1,6 +1,7 @@
 package io.stretchlog.controller.move;
 
 import io.stretchlog.controller.placement.Assignments;
+import io.stretchlog.controller.placement.HeapCapacity;
 import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.controller.state.RequestException;
 import io.stretchlog.metadata.ControllerError;
@@ -135,6 +136,8 @@ public final class MoveChanges {
               + " before the move");
     }
     budget.requireSpace(partition, target);
+    new HeapCapacity(reports::getMaxHeapBytes)
+        .requireCapacity(image, target.nodeId(), 1, ControllerError.INVALID_REPLICA_ASSIGNMENT);
     return addMove(partition, target);
   }
 

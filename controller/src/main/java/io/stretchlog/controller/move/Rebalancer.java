@@ -1,6 +1,7 @@
 package io.stretchlog.controller.move;
 
 import io.stretchlog.controller.inspection.LoadSurvey;
+import io.stretchlog.controller.placement.HeapCapacity;
 import io.stretchlog.controller.state.MetadataWriter;
 import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.controller.state.ReportedHealth;
@@ -163,7 +164,7 @@ public final class Rebalancer {
         brokers,
         loads,
         bytes,
-        broker -> loads.hasCapacity(broker, reports.getMaxHeapBytes(broker.nodeId())),
+        broker -> loads.hasCapacity(broker, new HeapCapacity(reports::getMaxHeapBytes)),
         movingGroupIds,
         partition -> cooldownEndNanos.containsKey(new Replica(partition.groupId(), region)));
   }

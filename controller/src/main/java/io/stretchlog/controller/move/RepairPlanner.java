@@ -1,5 +1,6 @@
 package io.stretchlog.controller.move;
 
+import io.stretchlog.controller.placement.HeapCapacity;
 import io.stretchlog.controller.state.NodeReports;
 import io.stretchlog.metadata.MetadataDelta;
 import io.stretchlog.metadata.MetadataImage;
@@ -29,6 +30,7 @@ final class RepairPlanner {
   private final NodeReports reports;
   private final @Nullable DiskBudget budget;
   private final FailedTargets failedTargets;
+  private final HeapCapacity heapCapacity;
   private final Map<String, List<Node>> targetsByRegion = new HashMap<>();
   private final Set<Integer> waitingBrokerIds = new TreeSet<>();
   private @Nullable BrokerLoads loads;
@@ -45,6 +47,7 @@ final class RepairPlanner {
     this.image = image;
     this.delta = delta;
     this.reports = reports;
+    heapCapacity = HeapCapacity.createForRepairs(image, reports::getMaxHeapBytes);
   }
 
   void planRepairs() {
@@ -159,7 +162,7 @@ final class RepairPlanner {
                         .toList())
             .stream()
             .filter(target ->
-                getLoads().hasCapacity(target, reports.getMaxHeapBytes(target.nodeId()))
+                getLoads().hasCapacity(target, heapCapacity)
                     && !failedTargets.hasFailed(partition.groupId(), target.nodeId()))
             .toList();
     List<Node> withSpace =

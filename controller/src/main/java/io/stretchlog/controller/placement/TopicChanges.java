@@ -34,16 +34,13 @@ public final class TopicChanges {
   private static final long MAX_SETTINGS_CHARACTERS = 8 << 20;
   private static final long MAX_TOPIC_CHARACTERS = 16 << 20;
 
-  /** An idle replica takes about 4 KB. The rest is for its load, and for the broker's buffers. */
-  public static final long HEAP_BYTES_PER_REPLICA = 16 << 10;
-
   private final Tuning tuning;
-  private final IntToLongFunction maxHeapBytesByBroker;
+  private final HeapCapacity heapCapacity;
   private final RandomGenerator random;
 
   public TopicChanges(
       Tuning tuning, RandomGenerator random, IntToLongFunction maxHeapBytesByBroker) {
-    this.maxHeapBytesByBroker = maxHeapBytesByBroker;
+    heapCapacity = new HeapCapacity(maxHeapBytesByBroker);
     this.tuning = tuning;
     this.random = random;
   }
@@ -194,7 +191,9 @@ public final class TopicChanges {
                 .map(assignment ->
                     Assignments.requireOnePerRegion(image, assignment.getBrokerIdsList()))
                 .toList();
-    checkHeapCapacity(image, placements);
+    if (!topic.isInternal()) {
+      checkHeapCapacity(image, placements);
+    }
     List<Long> groupIds = new ArrayList<>(topic.groupIds());
     for (List<Node> brokers : placements) {
       brokers.forEach(Assignments::requireActive);
@@ -243,18 +242,8 @@ public final class TopicChanges {
     Map<Integer, Integer> replicaCounts = new HashMap<>();
     placements.forEach(brokers ->
         brokers.forEach(broker -> replicaCounts.merge(broker.nodeId(), 1, Integer::sum)));
-    replicaCounts.replaceAll(
-        (brokerId, count) -> count + image.getBrokerCounts(brokerId).replicaCount());
-    replicaCounts.forEach((brokerId, replicaCount) -> {
-      long heapBytes = maxHeapBytesByBroker.applyAsLong(brokerId);
-      if (replicaCount > heapBytes / HEAP_BYTES_PER_REPLICA) {
-        throw new RequestException(
-            ControllerError.LIMIT_EXCEEDED,
-            "broker %d would have %d replicas, but its heap of %d MiB holds %d; add brokers or raise -Xmx"
-                .formatted(
-                    brokerId, replicaCount, heapBytes >> 20, heapBytes / HEAP_BYTES_PER_REPLICA));
-      }
-    });
+    replicaCounts.forEach((brokerId, addedCount) ->
+        heapCapacity.requireCapacity(image, brokerId, addedCount, ControllerError.LIMIT_EXCEEDED));
   }
 
   private void checkPartitionCount(

@@ -130,8 +130,10 @@ final class FrameCodec extends ChannelDuplexHandler {
     }
     if (!isWaitingForBudget) {
       isWaitingForBudget = true;
-      listener.requestBudget().awaitTurn(
-          charge, () -> context.executor().execute(() -> useBudgetTurn(context, charge)));
+      listener
+          .requestBudget()
+          .awaitTurn(
+              charge, () -> context.executor().execute(() -> useBudgetTurn(context, charge)));
     }
     return false;
   }
@@ -195,8 +197,8 @@ final class FrameCodec extends ChannelDuplexHandler {
     if (extraBytes == 0) {
       return;
     }
-    RequestBudget budget = listener.requestBudget();
-    if (extraBytes > SMALL_FRAME_BYTES && budget.getUsedBytes() > 2 * budget.getLimitBytes()) {
+    MemoryBudget budget = listener.requestBudget().getTotal();
+    if (extraBytes > SMALL_FRAME_BYTES && budget.getUsedBytes() > 2 * budget.getMaxBytes()) {
       throw new InvalidRequestException(
           "no memory for a request whose fields take " + extraBytes + " bytes more than its size");
     }

@@ -291,7 +291,7 @@ public final class KafkaListener {
         (int) sumCounters(set -> set.connectionCount),
         sumCounters(set -> set.requestCount),
         sumCounters(set -> set.rejectionCount),
-        requestBudget.getUsedBytes(),
+        requestBudget.getTotal().getUsedBytes(),
         responseBudget.getUsedBytes());
   }
 

@@ -1,15 +1,17 @@
 package io.stretchlog.kafka.network;
 
+import io.stretchlog.storage.api.AdjustableLimit;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A byte count that all connections share, with a soft limit. Thread-safe. */
-public final class MemoryBudget {
+public final class MemoryBudget implements AdjustableLimit {
   private record Waiter(long virtualFinishBytes, long sequence, long bytes, Runnable onAcquired) {}
 
-  private final long limitBytes;
+  private final long maxBytes;
+  private volatile long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong virtualClockBytes = new AtomicLong();
   private final AtomicLong nextSequence = new AtomicLong();
@@ -17,8 +19,20 @@ public final class MemoryBudget {
       new ConcurrentSkipListSet<>(
           Comparator.comparingLong(Waiter::virtualFinishBytes).thenComparingLong(Waiter::sequence));
 
-  public MemoryBudget(long limitBytes) {
-    this.limitBytes = limitBytes;
+  public MemoryBudget(long maxBytes) {
+    this.maxBytes = maxBytes;
+    limitBytes = maxBytes;
+  }
+
+  @Override
+  public long getMaxBytes() {
+    return maxBytes;
+  }
+
+  @Override
+  public void setLimitBytes(long newLimitBytes) {
+    limitBytes = newLimitBytes;
+    serveWaiters();
   }
 
   /** Counts {@code bytes} even if that exceeds the limit. */
@@ -32,7 +46,9 @@ public final class MemoryBudget {
    * equal byte rates, and calls with equal {@code bytes} keep their order.
    */
   public void acquireWhenAvailable(long bytes, Runnable onAcquired) {
-    waiters.add(new Waiter(virtualClockBytes.get() + bytes, nextSequence.getAndIncrement(), bytes, onAcquired));
+    waiters.add(
+        new Waiter(
+            virtualClockBytes.get() + bytes, nextSequence.getAndIncrement(), bytes, onAcquired));
     serveWaiters();
   }
 
@@ -65,6 +81,7 @@ public final class MemoryBudget {
     return limitBytes;
   }
 
+  @Override
   public long getUsedBytes() {
     return usedBytes.get();
   }

@@ -9,28 +9,25 @@ import java.util.concurrent.atomic.AtomicInteger;
  * are read at once, so other connections' backlogs do not delay them ahead of the Produce window.
  */
 public final class RequestBudget {
-  /** A connection may hold one frame of 16 KiB, or several smaller ones, whatever the others hold. */
+  /**
+   * A connection may hold one frame of 16 KiB, or several smaller ones, whatever the others hold.
+   */
   private static final int GUARANTEED_BYTES = 17 << 10;
 
   private static final int RESERVE_DIVISOR = 8;
 
-  private final long reserveBytes;
   private final MemoryBudget budget;
 
   /** The accounts that hold more than {@link #GUARANTEED_BYTES}. */
   private final AtomicInteger largeAccountCount = new AtomicInteger();
 
   RequestBudget(long limitBytes) {
-    reserveBytes = limitBytes / RESERVE_DIVISOR;
     budget = new MemoryBudget(limitBytes);
   }
 
-  long getLimitBytes() {
-    return budget.getLimitBytes();
-  }
-
-  long getUsedBytes() {
-    return budget.getUsedBytes();
+  /** Returns the bytes of all accounts, and their limit without the reserve. */
+  public MemoryBudget getTotal() {
+    return budget;
   }
 
   Account createAccount() {
@@ -59,6 +56,7 @@ public final class RequestBudget {
     /** Returns whether a frame of {@code frameBytes} may be charged without a turn. */
     boolean canAdmit(int frameBytes) {
       long totalBytes = chargedBytes + frameBytes;
+      long reserveBytes = budget.getLimitBytes() / RESERVE_DIVISOR;
       return !budget.isExhausted()
           || totalBytes <= GUARANTEED_BYTES
           || (budget.getUsedBytes() < budget.getLimitBytes() + reserveBytes

@@ -4,6 +4,7 @@ import io.stretchlog.kafka.api.KafkaRequest;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.requests.ProduceRequest;
 
 /**
@@ -11,14 +12,14 @@ import org.apache.kafka.common.requests.ProduceRequest;
  * They no longer count in the Produce window. Each loop has its own, and they share the count.
  */
 final class HeldRequests {
-  private final long maxBytes;
+  private final LongSupplier maxBytes;
   private final Map<KafkaRequest, Charge> charges = new IdentityHashMap<>();
   private final AtomicLong heldBytes;
   private final ConversionBudget conversions;
 
   private record Charge(long wireBytes, long growthBytes) {}
 
-  HeldRequests(long maxBytes, AtomicLong heldBytes, ConversionBudget conversions) {
+  HeldRequests(LongSupplier maxBytes, AtomicLong heldBytes, ConversionBudget conversions) {
     this.conversions = conversions;
     this.heldBytes = heldBytes;
     this.maxBytes = maxBytes;
@@ -37,7 +38,7 @@ final class HeldRequests {
       heldBytes.addAndGet(growthBytes - charge.growthBytes());
       return true;
     }
-    if (heldBytes.get() >= (isOutcomeUnknown ? maxBytes : maxBytes / 2)) {
+    if (heldBytes.get() >= maxBytes.getAsLong() / (isOutcomeUnknown ? 1 : 2)) {
       return false;
     }
     long wireBytes =

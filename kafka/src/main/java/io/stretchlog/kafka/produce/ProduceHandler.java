@@ -52,10 +52,26 @@ public final class ProduceHandler {
   public static final class SharedLimits {
     private final ByteRateQuota.Buckets quotaBuckets = new ByteRateQuota.Buckets();
     private final AtomicLong heldBytes = new AtomicLong();
+    private final MemoryBudget requestBudget;
     private final MemoryBudget conversionBudget;
 
-    public SharedLimits(Tuning tuning) {
-      conversionBudget = new MemoryBudget(tuning.get(Settings.KAFKA_REQUEST_BUFFER_BYTES));
+    public SharedLimits(MemoryBudget requestBudget) {
+      this.requestBudget = requestBudget;
+      conversionBudget = new MemoryBudget(requestBudget.getMaxBytes());
+    }
+
+    public MemoryBudget getConversionBudget() {
+      return conversionBudget;
+    }
+
+    /** Returns the size of the requests that wait for unavailable partitions. */
+    public long getHeldBytes() {
+      return heldBytes.get();
+    }
+
+    /** The other half of the request buffer remains for available partitions. */
+    private long getMaxHeldBytes() {
+      return requestBudget.getLimitBytes() / 2;
     }
   }
 
@@ -86,9 +102,7 @@ public final class ProduceHandler {
             new BatchValidator(tuning.get(Settings.KAFKA_MAX_DECOMPRESSED_BYTES)),
             new ProducerRedirector(loop, view, tuning.get(Settings.KAFKA_FORWARDING_GRACE_MS)),
             new SequenceConflicts(partitions),
-            // The other half of the request buffer remains for available partitions.
-            new HeldRequests(
-                tuning.get(Settings.KAFKA_REQUEST_BUFFER_BYTES) / 2, limits.heldBytes, conversions),
+            new HeldRequests(limits::getMaxHeldBytes, limits.heldBytes, conversions),
             conversions,
             new DecompressionPacer(loop),
             new MutableInteger(),

@@ -34,10 +34,10 @@ class RequestBudgetTest {
       }
     }
     assertThat(accounts.get(9).getChargedBytes()).isBetween(1L * MIB, 2L * MIB);
-    assertThat(budget.getUsedBytes()).isLessThan(144 * MIB + 100_000);
+    assertThat(budget.getTotal().getUsedBytes()).isLessThan(144 * MIB + 100_000);
 
     accounts.forEach(account -> account.release(account.getChargedBytes()));
-    assertThat(budget.getUsedBytes()).isZero();
+    assertThat(budget.getTotal().getUsedBytes()).isZero();
     budget.createAccount().charge(128 * MIB);
     assertThat(budget.createAccount().canAdmit(8 * MIB)).isTrue();
   }

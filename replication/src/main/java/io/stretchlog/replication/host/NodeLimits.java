@@ -3,7 +3,7 @@ package io.stretchlog.replication.host;
 import io.stretchlog.replication.api.ReplicationOptions;
 
 /** The memory limits that the loops of a node share. See {@link ReplicationOptions}. */
-record NodeLimits(
+public record NodeLimits(
     SharedLimit pendingProposals,
     SharedLimit uncommittedEntries,
     SharedLimit unreportedWrites,

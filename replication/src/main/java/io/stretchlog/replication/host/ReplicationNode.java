@@ -276,6 +276,10 @@ public final class ReplicationNode implements NodeGroups {
     return total;
   }
 
+  public NodeLimits getLimits() {
+    return limits;
+  }
+
   /** Returns the size of the messages that wait for their peers' links. */
   public long getQueuedMessageBytes() {
     return links.getQueuedBytes();
@@ -283,12 +287,12 @@ public final class ReplicationNode implements NodeGroups {
 
   /** Returns the size of the entries that are kept only for the receivers of snapshots. */
   public long getPinnedEntryBytes() {
-    return limits.pinnedEntries().getTotalBytes();
+    return limits.pinnedEntries().getUsedBytes();
   }
 
   /** Returns the size of this node's unanswered proposals. */
   public long getPendingProposalBytes() {
-    return limits.pendingProposals().getTotalBytes();
+    return limits.pendingProposals().getUsedBytes();
   }
 
   private void setActivePeers(int loopIndex, Set<Integer> nodeIds) {

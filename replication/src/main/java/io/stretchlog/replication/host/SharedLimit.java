@@ -1,5 +1,6 @@
 package io.stretchlog.replication.host;
 
+import io.stretchlog.storage.api.AdjustableLimit;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -7,17 +8,20 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * an equal share is always within it, and reads no other loop's counter. So the sum stays below 1.5
  * times the limit, plus one addition per loop.
  */
-final class SharedLimit {
+public final class SharedLimit implements AdjustableLimit {
   /** In longs: two cache lines, because processors prefetch them in pairs. */
   private static final int STRIDE = 16;
 
   private final long maxBytes;
-  private final long guaranteedBytes;
+  private final int loopCount;
   private final AtomicLongArray usage;
+  private volatile long limitBytes;
+  private volatile long guaranteedBytes;
 
   SharedLimit(long maxBytes, int loopCount) {
     this.maxBytes = maxBytes;
-    guaranteedBytes = maxBytes / loopCount / 2;
+    this.loopCount = loopCount;
+    setLimitBytes(maxBytes);
     usage = new AtomicLongArray(loopCount * STRIDE);
   }
 
@@ -25,8 +29,19 @@ final class SharedLimit {
     return new Share(loopIndex * STRIDE);
   }
 
-  /** May be called on any thread. */
-  long getTotalBytes() {
+  @Override
+  public long getMaxBytes() {
+    return maxBytes;
+  }
+
+  @Override
+  public void setLimitBytes(long newLimitBytes) {
+    limitBytes = newLimitBytes;
+    guaranteedBytes = newLimitBytes / loopCount / 2;
+  }
+
+  @Override
+  public long getUsedBytes() {
     long totalBytes = 0;
     for (int index = 0; index < usage.length(); index += STRIDE) {
       totalBytes += usage.getOpaque(index);
@@ -43,7 +58,7 @@ final class SharedLimit {
     }
 
     long getMaxBytes() {
-      return maxBytes;
+      return limitBytes;
     }
 
     long getBytes() {
@@ -55,7 +70,7 @@ final class SharedLimit {
     }
 
     boolean isExceeded() {
-      return getBytes() > guaranteedBytes && getTotalBytes() > maxBytes;
+      return getBytes() > guaranteedBytes && getUsedBytes() > limitBytes;
     }
   }
 }

@@ -57,6 +57,7 @@ class CheckedCluster {
     workload.stop();
     convergence.waitUntilInSync(workload::findUnfinishedClient);
     convergence.checkReplicaContents();
+    BudgetChecker.checkWriteBudgets(cluster);
     audit.auditDisks();
   }
 }

@@ -63,6 +63,8 @@ enum Invariant {
   INPUT_NOT_PROCESSED_ONCE,
   /** Those consumers pass an abandoned transaction within its timeout plus 15 s. */
   HANGING_TRANSACTION,
+  /** After the traffic has ended, each memory budget returns to zero. */
+  BUDGETS_RELEASED,
   /** After all faults end, moves and permits finish, gaps close and clients catch up. */
   CONVERGENCE;
 

@@ -102,6 +102,7 @@ final class Simulation implements Scenario {
     if (random.nextInt(5) == 0) {
       new SingleCopyPhase(checked).run();
     }
+    BudgetChecker.checkAllBudgets(cluster);
   }
 
   private void addProtocolClients() {

@@ -113,6 +113,7 @@ final class LogState {
   /** Adds a segment that the checkpoint file already has. */
   void addDurable(Segment segment) {
     map.add(segment);
+    context.totals.segmentCount.incrementAndGet();
     segment.getFile().segmentCount++;
     context.indexFiles.checkLog(this);
     context.compressor.checkLog(this);
@@ -133,6 +134,7 @@ final class LogState {
   /** Removes {@code segment}, and its file unless another segment uses that. */
   void remove(Segment segment) {
     map.remove(segment);
+    context.totals.segmentCount.decrementAndGet();
     segment.markRemoved();
     dirtySegments.remove(segment);
     getRemovals().addMutation(CheckpointKey.SEGMENT.delete(segment.getId()));

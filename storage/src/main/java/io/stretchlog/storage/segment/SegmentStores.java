@@ -1,5 +1,6 @@
 package io.stretchlog.storage.segment;
 
+import io.stretchlog.storage.api.AdjustableLimit;
 import io.stretchlog.storage.api.SegmentStore;
 import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.storage.checkpoint.CheckpointFile;
@@ -108,6 +109,29 @@ public final class SegmentStores {
 
   public long getTailCacheBytes() {
     return totals.tailCacheBytes.getSum();
+  }
+
+  public AdjustableLimit getTailCacheLimit() {
+    return new AdjustableLimit() {
+      @Override
+      public long getMaxBytes() {
+        return contexts.getFirst().config.tailCacheBytes();
+      }
+
+      @Override
+      public long getUsedBytes() {
+        return getTailCacheBytes();
+      }
+
+      @Override
+      public void setLimitBytes(long limitBytes) {
+        totals.tailCacheLimitBytes = limitBytes;
+      }
+    };
+  }
+
+  public long getSegmentCount() {
+    return totals.segmentCount.get();
   }
 
   public long getCompressionInputBytes() {

@@ -19,6 +19,7 @@ final class SegmentTotals {
   final LoopTotal bufferedBytes;
   final LoopTotal submittedBytes;
   final LoopTotal extentBytes;
+  final AtomicLong segmentCount = new AtomicLong();
   final AtomicInteger mergeTaskCount = new AtomicInteger();
   final AtomicLong writtenBytes = new AtomicLong();
   final AtomicLong readBytes = new AtomicLong();
@@ -27,6 +28,9 @@ final class SegmentTotals {
   final AtomicLong compressionOutputBytes = new AtomicLong();
   final AtomicLong incompressibleBytes = new AtomicLong();
   volatile boolean isCompressionEnabled = true;
+
+  /** Applies if it is below the configured size of the tail cache. */
+  volatile long tailCacheLimitBytes = Long.MAX_VALUE;
 
   /** No earlier boot may have used ids from {@code firstExtentFileId}: a record could name them. */
   SegmentTotals(int loopCount, long firstExtentFileId, long saltSeed, long blockCacheBytes) {

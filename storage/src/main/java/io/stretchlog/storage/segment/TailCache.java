@@ -27,6 +27,7 @@ final class TailCache {
   /** A chunk grows only during this fraction of its lifetime, so its last batch lives long. */
   private static final int GROWTH_PERIOD_DIVISOR = 4;
 
+  private final SegmentTotals totals;
   private final long maxBytes;
   private final long maxBatchCount;
   private final int growthDivisor;
@@ -37,6 +38,7 @@ final class TailCache {
   private long addedCount;
 
   TailCache(long maxBytes, SegmentTotals totals, int loopIndex) {
+    this.totals = totals;
     this.maxBytes = maxBytes;
     maxBatchCount = Math.max(MIN_BATCH_LIMIT, maxBytes / CACHE_BYTES_PER_BATCH);
     growthDivisor = GROWTH_PERIOD_DIVISOR * totals.loopCount;
@@ -68,9 +70,14 @@ final class TailCache {
   }
 
   private void evictExcess() {
-    while (cachedBytes.exceedsShare(maxBytes) || cachedCount.exceedsShare(maxBatchCount)) {
+    long limitBytes = getLimitBytes();
+    while (cachedBytes.exceedsShare(limitBytes) || cachedCount.exceedsShare(maxBatchCount)) {
       evict(evictionOrder.remove());
     }
+  }
+
+  private long getLimitBytes() {
+    return Math.min(maxBytes, totals.tailCacheLimitBytes);
   }
 
   long getByteCount() {
@@ -87,7 +94,7 @@ final class TailCache {
     Chunk chunk =
         new Chunk(
             first.baseOffset(),
-            addedBytes + maxBytes / growthDivisor,
+            addedBytes + getLimitBytes() / growthDivisor,
             addedCount + maxBatchCount / growthDivisor);
     chunk.previous = previous;
     if (previous != null) {
