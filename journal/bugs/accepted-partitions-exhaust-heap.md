@@ -26,7 +26,7 @@ About 100 MiB are the tail cache and the empty broker. A replica takes 9 KiB, an
 
 **Rejected, by reasoning.** Fixed fractions that add up to the heap would cut every limit to a third, although few are full at once. The collector's live size includes floating garbage, and cannot be simulated.
 
-**Tests.** `HeapCapacityTest` and `HeapBudgetTest`. `BudgetChecker` requires every budget to return to zero after each simulated schedule.
+**Tests.** `HeapCapacityTest` and `HeapBudgetTest`. `BudgetChecker` requires every budget to return to zero after each simulated schedule. It failed 14 of 120 seeds at first: the outcome queries of a deleted partition stayed for their five minutes. They now end at once.
 
 **Cost.** A heap holds 27% of the replicas that it accepted before. Arrays that two budgets share count twice, so caches can shrink earlier than necessary.
 

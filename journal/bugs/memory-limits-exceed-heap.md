@@ -1,6 +1,6 @@
 # The memory limits add up to more than the heap
 
-Id: `memory-limits-exceed-heap`. A lead of a model's reading for [large-batches-exhaust-heap](large-batches-exhaust-heap.md). **Not shown, not refuted, and unchanged.**
+Id: `memory-limits-exceed-heap`. A lead of a model's reading for [large-batches-exhaust-heap](large-batches-exhaust-heap.md). It was not shown here; [`HeapBudget`](accepted-partitions-exhaust-heap.md) now bounds the sum.
 
 Pending proposals (1/4 of the heap), uncommitted entries (1/4), outboxes (3/8), retained entries, pinned entries and the tail cache (1/8 each), the write buffer (1/16), producers (1/6) and group state (1/16) add up to 1.54 heaps, without the limits of fixed size. Several count the same arrays.
 

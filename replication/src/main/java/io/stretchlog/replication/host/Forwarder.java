@@ -404,9 +404,15 @@ public final class Forwarder {
     }
     while (!queue.proposals.isEmpty()
         && queue.proposals.getFirst().isPlaceholder
-        && hasElapsed(queue.proposals.getFirst().createdNanos, OutcomeQuery.TIMEOUT_MILLIS)) {
+        && (hasElapsed(queue.proposals.getFirst().createdNanos, OutcomeQuery.TIMEOUT_MILLIS)
+            || isDeleted(queue))) {
       removeFirst(queue).callback.onFailed(ProposalFailure.OUTCOME_UNKNOWN);
     }
+  }
+
+  private boolean isDeleted(ProposalQueue queue) {
+    return !replicas.containsKey(queue.groupId)
+        && locator.getReplicaNodeIds(queue.groupId).isEmpty();
   }
 
   private boolean hasDegradedTarget(ProposalQueue queue) {
