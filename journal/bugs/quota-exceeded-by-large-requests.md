@@ -1,6 +1,6 @@
 # Large requests exceeded a byte rate quota
 
-Script: `quota-exceeded-by-large-requests`. Found by an independent model tester of guards and input. It is fixed for consumers, and open for producers.
+Script: `quota-exceeded-by-large-requests`. Found by an independent model tester of guards and input.
 
 **Cause.** A connection is paused for at most 10 s, so that its requests do not time out. It then gets another request, however large.
 
@@ -10,4 +10,10 @@ Script: `quota-exceeded-by-large-requests`. Found by an independent model tester
 
 **Cost.** After one large response, a consumer gets nothing until its quota covers it.
 
-**Producers** still wrote 860,233 bytes/s. Two fixes were rejected by reasoning, because each turns an excess into a wrong answer without idempotence: a longer pause makes requests time out and be resent, and a refusal lets a later batch overtake.
+**Producers** still wrote 860,233 bytes/s. Two fixes were first rejected by reasoning, because each turns an excess into a wrong answer without idempotence: a longer pause makes requests time out and be resent, and a refusal lets a later batch overtake.
+
+**Fix for producers.** The pause may last as long as the request takes at an equal share of the quota, up to 5 minutes, so light producers keep their 10 s. If a request arrives over 30 s before the pause ends, the broker discards the connection's input, and closes it at that end. The client resends on a new connection, in order. Nothing that it has given up is stored, and its pipeline does not fill the request buffer.
+
+**Tests.** `QuotaTest.aLargeRequestPausesItsProducerForItsTimeAtAnEqualShare` and `requestsThatWouldTimeOutInAPauseAreNeitherKeptNorStored`.
+
+**Cost.** A producer far above its quota sees request timeouts, as with Apache Kafka. One that ignores the throttle time, like librdkafka, gets one request per reconnection. A raised quota does not end a pause.

@@ -20,6 +20,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
 import org.apache.kafka.common.message.DescribeClientQuotasResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
@@ -90,6 +91,49 @@ class QuotaTest {
     assertThat(isProducerThrottled(CLIENT_NAME, 1)).isFalse();
     setQuota(USER_AND_CLIENT, PRODUCER_RATE, null);
     assertThat(isProducerThrottled(CLIENT_NAME, 1)).isTrue();
+  }
+
+  @Test
+  void aLargeRequestPausesItsProducerForItsTimeAtAnEqualShare() throws Exception {
+    broker.createTopic("t", 1);
+    setQuota(CLIENT, PRODUCER_RATE, 10_000.0);
+    try (RawClient first = broker.connect();
+        RawClient second = broker.connect();
+        RawClient light = broker.connect()) {
+      assertThat(produceForThrottleMillis(first, 500_000)).isBetween(45_000, 51_000);
+      assertThat(produceForThrottleMillis(second, 250_000)).isBetween(50_000, 51_000);
+      assertThat(produceForThrottleMillis(light, 100)).isEqualTo(10_000);
+    }
+    broker.waitUntil(() -> broker.service.getStats().listener().connectionCount() <= 1);
+    try (RawClient only = broker.connect()) {
+      assertThat(produceForThrottleMillis(only, 200_000)).isBetween(20_000, 21_000);
+    }
+  }
+
+  private static int produceForThrottleMillis(RawClient client, int valueBytes) {
+    client.clientId = CLIENT_NAME;
+    ProduceResponseData response =
+        client.exchange(
+            RawClient.createProduce("t", 0, RawClient.createBatch(valueBytes)),
+            RawClient.PRODUCE_VERSION);
+    return response.throttleTimeMs();
+  }
+
+  @Test
+  void requestsThatWouldTimeOutInAPauseAreNeitherKeptNorStored() throws Exception {
+    long groupId = broker.createTopic("t", 1).getGroupId(0);
+    setQuota(CLIENT, PRODUCER_RATE, 1000.0);
+    try (RawClient client = broker.connect()) {
+      client.clientId = CLIENT_NAME;
+      // More than the connection's buffer and the sockets' buffers hold.
+      for (int index = 0; index < 100; index++) {
+        client.sendBatch("t", 0, RawClient.createBatch(500_000));
+      }
+
+      assertThat(client.receiveProduceResult().baseOffset()).isZero();
+      broker.waitUntil(() -> broker.service.getStats().listener().requestBufferBytes() == 0);
+      assertThat(broker.callOnLoop(() -> broker.partitions.getEndOffset(groupId))).isOne();
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.stretchlog.kafka.network;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -35,6 +36,23 @@ final class ChannelClosing {
             channel.pipeline().get(FrameCodec.class).detachConnection();
             channel.config().setAutoRead(true);
             channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+          }
+        });
+  }
+
+  /** Discards the input at once, and continues as {@link #closeAfterClient} after the delay. */
+  static void discardInput(Channel channel, long delayNanos) {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          if (channel.isActive()) {
+            channel.flush().pipeline().get(FrameCodec.class).detachConnection();
+            channel.config().setAutoRead(true);
+            Future<?> closing =
+                channel
+                    .eventLoop()
+                    .schedule(() -> closeAfterClient(channel), delayNanos, TimeUnit.NANOSECONDS);
+            channel.closeFuture().addListener(_ -> closing.cancel(false));
           }
         });
   }

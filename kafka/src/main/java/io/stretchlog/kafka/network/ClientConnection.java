@@ -44,6 +44,9 @@ final class ClientConnection implements Connection {
    */
   private static final int STOP_LINGER_MILLIS = 2_000;
 
+  /** The default request timeout of most clients. */
+  private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   /** The requests after which the connection of a producer without idempotence can be idle. */
   private static final Set<ApiKeys> PRODUCER_APIS =
       Set.of(ApiKeys.API_VERSIONS, ApiKeys.SASL_AUTHENTICATE, ApiKeys.METADATA, ApiKeys.PRODUCE);
@@ -75,6 +78,7 @@ final class ClientConnection implements Connection {
   private boolean isOutputShutDown;
   private boolean isAdvancing;
   private boolean isPaused;
+  private long pauseEndNanos;
   private boolean isSuspended;
   private boolean isClosing;
   private boolean isShutdownPending;
@@ -184,10 +188,25 @@ final class ClientConnection implements Connection {
         closeAfterClient();
       } else if (isShutdownPending && !hasRequests()) {
         shutdownOutput(null);
+      } else if (isPaused && wouldTimeOutInPause()) {
+        // The client resends these requests on another connection. Here they would fill the request
+        // buffer, and be stored as well if its close waits behind them.
+        isOpen = false;
+        unsentBytes.close();
+        ChannelClosing.discardInput(channel, pauseEndNanos - loop.nanoTime());
       }
     } finally {
       isAdvancing = false;
     }
+  }
+
+  private boolean wouldTimeOutInPause() {
+    return isOpen
+        && !hasSentWithoutAcks
+        && activeRequests.isEmpty()
+        && !waitingFrames.isEmpty()
+        && !connections.isDraining()
+        && pauseEndNanos - loop.nanoTime() > REQUEST_TIMEOUT_NANOS;
   }
 
   private boolean advanceOldestRequest() {
@@ -471,6 +490,7 @@ final class ClientConnection implements Connection {
   public void pause(int millis) {
     if (!isPaused) {
       isPaused = true;
+      pauseEndNanos = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
       loop.scheduleMillis(
           millis,
           () -> {

@@ -12,6 +12,7 @@ import io.stretchlog.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
@@ -27,6 +28,7 @@ public final class ByteRateQuota {
 
   private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_PAUSE_MILLIS = 10_000;
+  private static final int MAX_PRODUCER_PAUSE_MILLIS = 300_000;
   private static final int MAX_BUCKET_COUNT = 50_000;
 
   /** Includes the rate, so that changing a quota discards the excess under the previous one. */
@@ -37,6 +39,9 @@ public final class ByteRateQuota {
     /** Least recently used first. */
     private final LinkedHashMap<Bucket, Long> deadlineNanosByBucket =
         new LinkedHashMap<>(16, 0.75f, true);
+
+    /** The open connections that have produced under each bucket. */
+    private final Map<Bucket, Integer> producerCounts = new ConcurrentHashMap<>();
 
     /** Counts {@code bytes}, and returns the time from {@code nowNanos} to the new deadline. */
     private synchronized long addBytes(Bucket bucket, long bytes, long nowNanos) {
@@ -59,6 +64,26 @@ public final class ByteRateQuota {
   private static final class LastFetch implements Connection.Attachment {
     @Nullable Bucket bucket;
     long deadlineNanos;
+  }
+
+  private final class ProducerBucket implements Connection.Attachment {
+    @Nullable Bucket bucket;
+
+    void setBucket(@Nullable Bucket newBucket) {
+      if (bucket != null) {
+        buckets.producerCounts.computeIfPresent(
+            bucket, (_, count) -> count == 1 ? null : count - 1);
+      }
+      if (newBucket != null) {
+        buckets.producerCounts.merge(newBucket, 1, Integer::sum);
+      }
+      bucket = newBucket;
+    }
+
+    @Override
+    public void onSocketClose() {
+      setBucket(null);
+    }
   }
 
   private final EventLoop loop;
@@ -99,11 +124,29 @@ public final class ByteRateQuota {
       lastFetch.bucket = bucket;
       lastFetch.deadlineNanos = nowNanos + excessNanos;
     }
-    int pauseMillis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(excessNanos), 0, MAX_PAUSE_MILLIS);
+    int maxPauseMillis =
+        type == QuotaType.PRODUCER_BYTE_RATE && request.isConnected()
+            ? computeMaxProducerPauseMillis(request.getConnection(), bucket, bytes)
+            : MAX_PAUSE_MILLIS;
+    int pauseMillis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(excessNanos), 0, maxPauseMillis);
     if (pauseMillis > 0) {
       request.getConnection().pause(pauseMillis);
     }
     return pauseMillis;
+  }
+
+  /**
+   * A request that has arrived cannot be shortened as a fetch can. So its pause may last as long as
+   * {@code bytes} take at an equal share of the quota, which spares the light producers.
+   */
+  private int computeMaxProducerPauseMillis(Connection connection, Bucket bucket, long bytes) {
+    ProducerBucket current = connection.getAttachment(ProducerBucket.class, ProducerBucket::new);
+    if (!bucket.equals(current.bucket)) {
+      current.setBucket(bucket);
+    }
+    long shareMillis =
+        1000 * bytes * buckets.producerCounts.getOrDefault(bucket, 1) / bucket.bytesPerSecond();
+    return Math.clamp(shareMillis, MAX_PAUSE_MILLIS, MAX_PRODUCER_PAUSE_MILLIS);
   }
 
   /**
