@@ -46,6 +46,41 @@ class LargeCommandTest {
     list.assertConsistent(1, 2, 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void changeOfLeaderCostsOneMoreTransfer(int gatewayId) {
+    limitLinks();
+    list.scheduler.runForMillis(15_000);
+    Write large = list.propose(gatewayId, 1, LARGE_BYTES);
+    runOtherWrites(70);
+
+    for (int pauseCount = 0; pauseCount < 10; pauseCount++) {
+      list.cluster.getNode(1).loop().pause();
+      runOtherWrites(1);
+      list.cluster.getNode(1).loop().resume();
+      runOtherWrites(1);
+    }
+    assertThat(list.getHost(2).getStatus(1).leaderNodeId()).isNotEqualTo(1);
+    runOtherWrites(360);
+
+    list.assertAcknowledgedWithin(List.of(large), 45_000);
+    list.scheduler.runUntil(() -> list.getHost(1).getStatus(1).isLeader(), 60_000);
+    list.assertConsistent(1, 2, 3);
+    assertThat(list.getValues(3, 1)).containsExactly(large.value);
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      assertThat(list.getHost(nodeId).getNode().getQueuedMessageBytes()).isZero();
+    }
+  }
+
+  /** Writes to the other groups once per step of 100 ms. */
+  private void runOtherWrites(int stepCount) {
+    for (int step = 0; step < stepCount; step++) {
+      int writeCount = list.writes.size();
+      list.propose(1 + writeCount % 3, 2 + writeCount / 3 % 3);
+      list.scheduler.runForMillis(100);
+    }
+  }
+
   @Test
   void transferStartsAgainInANewSession() {
     limitLinks();

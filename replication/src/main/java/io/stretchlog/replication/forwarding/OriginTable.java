@@ -1,5 +1,6 @@
 package io.stretchlog.replication.forwarding;
 
+import io.stretchlog.raft.Entry;
 import io.stretchlog.raft.ProposalId;
 import io.stretchlog.replication.proto.OriginState;
 import java.util.ArrayList;
@@ -66,6 +67,24 @@ public final class OriginTable {
     return id.sequence() == Math.max(nextSequence, id.oldestPendingSequence())
         ? Verdict.APPLY
         : Verdict.OUT_OF_ORDER;
+  }
+
+  /** Returns whether {@code id} is among the proposals that apply if {@code entries} come next. */
+  public boolean isAppliedBy(ProposalId id, List<Entry> entries) {
+    Origin origin = find(id.origin());
+    long nextSequence = origin == null ? 1 : origin.lastSequence + 1;
+    for (Entry entry : entries) {
+      ProposalId other = entry.proposalId();
+      if (other != null
+          && other.origin() == id.origin()
+          && other.sequence() == Math.max(nextSequence, other.oldestPendingSequence())) {
+        if (other.sequence() == id.sequence()) {
+          return true;
+        }
+        nextSequence = other.sequence() + 1;
+      }
+    }
+    return false;
   }
 
   /** Records the result of a proposal for which {@link #check} returned {@code APPLY}. */

@@ -55,6 +55,8 @@ public final class LeaderBalancer {
     List<Replica> dueReplicas =
         replicas.stream()
             .filter(replica -> selectTarget(replica, replica.getPreferredLeaderNodeId()) != NO_NODE)
+            // A new leader would start the transfer of a large batch again.
+            .filter(replica -> !context.links().isTransferring(replica.getGroupId()))
             .limit(
                 Math.clamp(
                     2L * lastReturnCount,

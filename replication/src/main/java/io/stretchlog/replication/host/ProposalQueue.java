@@ -70,7 +70,9 @@ final class ProposalQueue {
   long heldSinceNanos;
   long retryNanos;
 
-  /** When this node was last sending a large message of the group; the timeout counts from it. */
+  /**
+   * When this node was last transferring a large message of the group; the timeout counts from it.
+   */
   long lastTransferNanos;
 
   /** Whether the forwarder's timer watches this queue. */

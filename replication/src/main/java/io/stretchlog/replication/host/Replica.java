@@ -202,9 +202,19 @@ public final class Replica implements RaftHost {
   public boolean acceptProposal(ProposalId id, byte[] command) {
     return raft.canPropose()
         && context.locator().holdsWriteLease()
-        && context.uncommittedLimit().hasCapacity(raft)
-        && messenger.hasDiskSpaceFor(command)
-        && modifyRaft().propose(id, command) != RaftNode.REFUSED;
+        && (isLargeCommandPending(id, command)
+            || (context.uncommittedLimit().hasCapacity(raft)
+                && messenger.hasDiskSpaceFor(command)
+                && modifyRaft().propose(id, command) != RaftNode.REFUSED));
+  }
+
+  /** A second copy would only be skipped, but after it had crossed the links as well. */
+  private boolean isLargeCommandPending(ProposalId id, byte[] command) {
+    return command.length >= PeerMessage.MIN_LARGE_BYTES
+        && applier
+            .getState()
+            .getOrigins()
+            .isAppliedBy(id, raft.getEntriesAfter(raft.getAppliedIndex()));
   }
 
   public void proposeAsLeader(long term, byte[] command, ProposalCallback callback) {

@@ -180,7 +180,9 @@ public final class ReplicaMessenger {
 
   /** Notes how the proposer of the entry that was just appended learns its result. */
   public void onForwardAccepted(Forward forward) {
-    if (forward.isResend() || forward.needsResult()) {
+    // A missed reference costs a round trip, which is less than a large payload does.
+    if ((forward.isResend() && forward.command().length < PeerMessage.MIN_LARGE_BYTES)
+        || forward.needsResult()) {
       disableReferences();
     }
     if (forward.needsResult()) {

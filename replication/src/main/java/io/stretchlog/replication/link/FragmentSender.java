@@ -6,6 +6,7 @@ import io.stretchlog.replication.proto.Fragment;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -17,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * each flow keeps its order. See journal/bugs/large-batch-stalls-writes.md.
  */
 final class FragmentSender {
-  /** Above any append or batch with the default size limits. */
-  private static final int MIN_LARGE_MESSAGE_BYTES = 2 << 20;
-
   /** A follower's acknowledgements must not wait for its own forwarded proposal. */
   private record Flow(long groupId, boolean isForward) {
     static Flow findFor(PeerMessage message) {
@@ -44,7 +42,7 @@ final class FragmentSender {
   /** The rest of the first queued message, once its transfer has started. */
   private ByteString unsentBytes = ByteString.EMPTY;
 
-  /** {@code onDequeued} receives each message when its last fragment is created. */
+  /** {@code onDequeued} receives each message when it leaves the queue. */
   FragmentSender(Consumer<PeerMessage> onDequeued) {
     this.onDequeued = onDequeued;
   }
@@ -59,6 +57,55 @@ final class FragmentSender {
     queuedCounts.merge(Flow.findFor(message), 1, Integer::sum);
     pendingCounts.merge(Flow.findFor(message), 1, Integer::sum);
     return true;
+  }
+
+  /**
+   * Drops the queued messages that {@code successor}, to any peer, makes useless. One whose
+   * transfer has started is dropped only if {@code canInterrupt}; the result is then true, and the
+   * peer must be told before the next fragment.
+   */
+  boolean dropSupersededMessages(PeerMessage successor, boolean canInterrupt) {
+    Flow flow = Flow.findFor(successor);
+    if (!queuedCounts.containsKey(flow)) {
+      return false;
+    }
+    boolean isInterrupted = false;
+    boolean isStarted = !unsentBytes.isEmpty();
+    for (Iterator<PeerMessage> messages = queue.iterator(); messages.hasNext(); isStarted = false) {
+      PeerMessage message = messages.next();
+      if ((canInterrupt || !isStarted) && isSuperseded(message, successor)) {
+        messages.remove();
+        decrementCount(queuedCounts, flow);
+        decrementCount(pendingCounts, flow);
+        onDequeued.accept(message);
+        isInterrupted |= isStarted;
+      }
+    }
+    if (isInterrupted) {
+      unsentBytes = ByteString.EMPTY;
+    }
+    return isInterrupted;
+  }
+
+  /**
+   * Each attempt repeats all unanswered proposals, and an earlier term's leader has stepped down.
+   */
+  private static boolean isSuperseded(PeerMessage message, PeerMessage successor) {
+    if (message.groupId() != successor.groupId()) {
+      return false;
+    }
+    if (message instanceof PeerMessage.Forward old
+        && successor instanceof PeerMessage.Forward next) {
+      return old.id().origin() == next.id().origin() && old.attempt() < next.attempt();
+    }
+    // A pre-vote's messages name a term that their sender has not entered.
+    return message instanceof PeerMessage.Raft old
+        && successor instanceof PeerMessage.Raft next
+        && !(next.message() instanceof Message.PreVoteRequest)
+        && !(next.message() instanceof Message.PreVoteResponse)
+        && old.senderGeneration() == next.senderGeneration()
+        && old.message() instanceof Message.Append append
+        && append.term() < next.message().term();
   }
 
   boolean isEmpty() {
@@ -116,7 +163,7 @@ final class FragmentSender {
 
   /** A snapshot has its own transfer, whose pinning of entries assumes a whole message. */
   private static boolean isLarge(PeerMessage message) {
-    return message.getMaxSize() >= MIN_LARGE_MESSAGE_BYTES
+    return message.getMaxSize() >= PeerMessage.MIN_LARGE_BYTES
         && !(message instanceof PeerMessage.Raft raft
             && raft.message() instanceof Message.InstallSnapshot);
   }

@@ -65,6 +65,6 @@ public interface GroupLinks {
   /** Returns whether the group's Raft messages to {@code nodeId} wait for a large one. */
   boolean isTransferringEntries(int nodeId, long groupId);
 
-  /** Returns whether a large append or proposal of the group is on its way to any peer. */
+  /** Returns whether a large append or proposal of the group is being sent or received. */
   boolean isTransferring(long groupId);
 }

@@ -1,10 +1,14 @@
 package io.stretchlog.replication.link;
 
 import com.google.protobuf.ByteString;
+import io.stretchlog.replication.proto.Fragment;
 import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.Transport;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replication state of one session; its identity marks that session. It belongs to the core
@@ -22,7 +26,8 @@ final class Link {
   /** For any loop: {@link #raftBytes} as last published, plus those on their way to the outbox. */
   final AtomicLong sharedRaftBytes = new AtomicLong();
 
-  ByteString receivedFragments = ByteString.EMPTY;
+  private ByteString receivedFragments = ByteString.EMPTY;
+  private volatile long receivingGroupId = -1;
   long outboxBytes;
   long raftBytes;
   boolean isListed;
@@ -42,6 +47,32 @@ final class Link {
 
   boolean isConnected() {
     return isReadySent && isPeerReady;
+  }
+
+  /**
+   * Returns whether a large message of the group is on its way, in either direction. Thread-safe.
+   */
+  boolean isTransferring(long groupId) {
+    return receivingGroupId == groupId || fragments.isTransferring(groupId);
+  }
+
+  /** Returns the message that {@code fragment} completes, or null. */
+  @Nullable PeerMessage receiveFragment(Fragment fragment) throws IOException {
+    boolean isFirst = receivedFragments.isEmpty();
+    ByteString bytes = receivedFragments.concat(fragment.getData());
+    if (bytes.size() > Transport.MAX_MESSAGE_BYTES) {
+      throw new IOException("fragments exceed " + Transport.MAX_MESSAGE_BYTES + " bytes");
+    }
+    if (fragment.getIsLast() || fragment.getIsCancellation()) {
+      receivedFragments = ByteString.EMPTY;
+      receivingGroupId = -1;
+      return fragment.getIsLast() ? PeerMessage.readFrom(bytes.newCodedInput()) : null;
+    }
+    receivedFragments = bytes;
+    if (isFirst) {
+      receivingGroupId = PeerMessage.peekGroupId(bytes);
+    }
+    return null;
   }
 
   /** Updates {@link #sharedRaftBytes}, after {@code arrivedBytes} have reached the outbox. */

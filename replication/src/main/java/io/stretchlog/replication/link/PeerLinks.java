@@ -1,6 +1,5 @@
 package io.stretchlog.replication.link;
 
-import com.google.protobuf.ByteString;
 import io.stretchlog.health.NodeHealth;
 import io.stretchlog.health.RoutingPolicy;
 import io.stretchlog.replication.api.CompressionPolicy;
@@ -28,7 +27,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,10 @@ public final class PeerLinks implements GroupLinks, SessionListener {
   private final CongestionMonitor congestion;
   private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>();
   private final List<Link> linksToFlush = new ArrayList<>();
+
+  /** Includes every link with queued fragments. */
+  private final Set<Link> fragmentingLinks = new LinkedHashSet<>();
+
   private final PeerBatchCodec codec = new PeerBatchCodec();
 
   private long totalBytes;
@@ -285,7 +290,12 @@ public final class PeerLinks implements GroupLinks, SessionListener {
         long remainingBytes = link.outboxBytes - MAX_BATCH_BYTES;
         while (!link.outbox.isEmpty() && link.outboxBytes > remainingBytes) {
           PeerMessage message = link.outbox.remove();
-          if (!link.fragments.offerMessage(message)) {
+          if (!fragmentingLinks.isEmpty()) {
+            cancelSupersededTransfers(link, message);
+          }
+          if (link.fragments.offerMessage(message)) {
+            fragmentingLinks.add(link);
+          } else {
             countQueuedBytes(link, message, -1);
             messages.add(message);
           }
@@ -296,6 +306,21 @@ public final class PeerLinks implements GroupLinks, SessionListener {
       link.publishRaftBytes(0);
     }
     linksToFlush.clear();
+  }
+
+  private void cancelSupersededTransfers(Link successorLink, PeerMessage successor) {
+    fragmentingLinks.removeIf(link -> link.fragments.isEmpty());
+    for (Link link : fragmentingLinks) {
+      // Repeated attempts at the same leader must not keep a proposal from ever arriving.
+      boolean canInterrupt =
+          transport.getFeatureLevel() >= FeatureLevel.LEVEL_3
+              && !(link.equals(successorLink) && successor instanceof PeerMessage.Forward);
+      if (link.fragments.dropSupersededMessages(successor, canInterrupt)) {
+        Fragment.Builder cancellation = Fragment.newBuilder().setIsCancellation(true);
+        sendBatch(link, PeerBatch.newBuilder().setFragment(cancellation), List.of());
+      }
+      link.publishRaftBytes(0);
+    }
   }
 
   /** Ignores the channel's writability, or a saturated link would never carry a fragment. */
@@ -317,7 +342,7 @@ public final class PeerLinks implements GroupLinks, SessionListener {
 
   @Override
   public boolean isTransferring(long groupId) {
-    return links.values().stream().anyMatch(link -> link.fragments.isTransferring(groupId));
+    return links.values().stream().anyMatch(link -> link.isTransferring(groupId));
   }
 
   /** Sends this disk's position to the idle peers, so that any of them can detect a rollback. */
@@ -350,6 +375,7 @@ public final class PeerLinks implements GroupLinks, SessionListener {
     if (link == null) {
       return;
     }
+    fragmentingLinks.remove(link);
     link.outbox.clear();
     totalBytes -= link.outboxBytes;
     totalRaftBytes -= link.raftBytes;
@@ -389,13 +415,11 @@ public final class PeerLinks implements GroupLinks, SessionListener {
 
   /** Returns the message that {@code fragment} completes, if any. */
   private List<PeerMessage> receiveFragment(Link link, Fragment fragment) throws IOException {
-    ByteString bytes = link.receivedFragments.concat(fragment.getData());
-    if (bytes.size() > Transport.MAX_MESSAGE_BYTES) {
-      throw new IOException("fragments exceed " + Transport.MAX_MESSAGE_BYTES + " bytes");
+    PeerMessage message = link.receiveFragment(fragment);
+    if (!fragment.getIsCancellation()) {
+      sendBatch(link, PeerBatch.newBuilder().setIsFragmentAck(true), List.of());
     }
-    link.receivedFragments = fragment.getIsLast() ? ByteString.EMPTY : bytes;
-    sendBatch(link, PeerBatch.newBuilder().setIsFragmentAck(true), List.of());
-    return fragment.getIsLast() ? List.of(PeerMessage.readFrom(bytes.newCodedInput())) : List.of();
+    return message == null ? List.of() : List.of(message);
   }
 
   private static boolean hasRaftMessage(List<PeerMessage> messages) {

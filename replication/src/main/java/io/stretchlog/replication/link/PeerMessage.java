@@ -1,5 +1,6 @@
 package io.stretchlog.replication.link;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
@@ -16,6 +17,9 @@ import java.io.IOException;
 public sealed interface PeerMessage {
   /** Bounds the type and the scalar fields of a message: eight varints and two flags. */
   int MAX_SCALAR_BYTES = 82;
+
+  /** From this size a message is sent in fragments. No batch with the default limits has it. */
+  int MIN_LARGE_BYTES = 2 << 20;
 
   long groupId();
 
@@ -35,6 +39,12 @@ public sealed interface PeerMessage {
               input.readMessage(GroupMessage.parser(), ExtensionRegistryLite.getEmptyRegistry()));
       default -> throw new IOException("peer message has unknown type " + type);
     };
+  }
+
+  /** Returns the group of the Raft or Forward message that begins with {@code prefix}, or -1. */
+  static long peekGroupId(ByteString prefix) throws IOException {
+    CodedInputStream input = prefix.newCodedInput();
+    return input.readUInt32() == Control.TYPE ? -1 : input.readUInt64();
   }
 
   /** A Raft message between the replicas of the given generations. */

@@ -131,8 +131,7 @@ final class ReplicaLoopLinks implements GroupLinks {
 
   @Override
   public boolean isTransferring(long groupId) {
-    return sessions.values().stream()
-        .anyMatch(session -> session.link.fragments.isTransferring(groupId));
+    return sessions.values().stream().anyMatch(session -> session.link.isTransferring(groupId));
   }
 
   private void openBatch() {
