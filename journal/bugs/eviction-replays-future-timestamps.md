@@ -17,7 +17,7 @@ An independent model tester found the replay in [the first fix](eviction-skips-u
   log start, and OffsetFetch waits for that. The cache, the prefetch and the search for a record are gone.
 - **Lookups:** they cannot be avoided, because DeleteRecords can pass any offset. An outage still causes two per group and partition, but they
   now follow its rebalance instead of meeting the elections, and an outage under 1.5 s causes none. At full size that is 500 per surviving
-  broker, so they are not batched; that was not measured.
+  broker; that was not measured. [Wide groups](wide-groups-stall-takeover.md) share them.
 - **Cost:** two lookups per partition at every rebalance, at most 2,000 a second for one group. After an eviction, OffsetFetch takes one lookup
   longer, and waits up to 45 s for a partition without a quorum; before, such a partition delayed the eviction. One record per group, at feature
   level 3. Below it, a new coordinator repeats the check, and records that have arrived since the assignment then count as older.

@@ -46,9 +46,9 @@ record AssignedOffsets(ShardRuntime runtime) {
    * Returns whether a member, present or not, has committed one of the offsets, and no transaction
    * has. Only those of transactions, and of releases before 0.2.1, have no origin.
    */
-  boolean hasOnlyPlainCommits(String groupId) {
+  boolean hasOnlyPlainCommits(String groupId, List<Position> positions) {
     List<CoordinatorRecord> keys =
-        listPositions(groupId).stream()
+        positions.stream()
             .filter(position -> position.offset() >= 0)
             .map(Position::partition)
             .map(partition ->

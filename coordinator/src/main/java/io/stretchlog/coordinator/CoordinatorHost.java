@@ -65,7 +65,7 @@ final class CoordinatorHost implements OffsetsStateMachine.Listener {
       MetadataRefresher refresher,
       TransactionHost transactions,
       OffsetLookup offsetLookup) {
-    this.offsetLookup = offsetLookup;
+    this.offsetLookup = new PacedOffsetLookup(loop, offsetLookup);
     this.transactions = transactions;
     this.quotas = quotas;
     this.refresher = refresher;

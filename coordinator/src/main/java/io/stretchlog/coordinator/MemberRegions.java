@@ -341,8 +341,7 @@ final class MemberRegions {
     }
     // No generation fences the transactions of such a member, and its first may be under way.
     return present.stream().noneMatch(MemberRecord::getMayJoinInBackground)
-        || (!hasTransactions
-            && (hasPlainCommits || startOffsets.getOffsets().hasOnlyPlainCommits(groupId)));
+        || (!hasTransactions && (hasPlainCommits || startOffsets.hasOnlyPlainCommits(groupId)));
   }
 
   /**

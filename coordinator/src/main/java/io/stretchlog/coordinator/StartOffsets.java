@@ -46,6 +46,8 @@ final class StartOffsets {
   private final OffsetLookup offsetLookup;
   private final AssignedOffsets offsets;
   private final OffsetCheckRecords records;
+  private final GroupVerdicts positionVerdicts;
+  private final GroupVerdicts plainCommitVerdicts;
 
   /** The groups that may have an unchecked assignment, or no members. */
   private final Set<String> changedGroupIds = new LinkedHashSet<>();
@@ -59,6 +61,8 @@ final class StartOffsets {
     this.offsetLookup = offsetLookup;
     offsets = new AssignedOffsets(runtime);
     records = new OffsetCheckRecords(runtime, writer);
+    positionVerdicts = new GroupVerdicts(loop, offsets);
+    plainCommitVerdicts = new GroupVerdicts(loop, offsets);
   }
 
   void loadRecord(OffsetsRecord record) {
@@ -74,34 +78,38 @@ final class StartOffsets {
     List.copyOf(changedGroupIds).forEach(this::checkGroup);
   }
 
-  AssignedOffsets getOffsets() {
-    return offsets;
+  /** See {@link AssignedOffsets#hasOnlyPlainCommits}. */
+  boolean hasOnlyPlainCommits(String groupId) {
+    return plainCommitVerdicts.getVerdict(
+        groupId, positions -> offsets.hasOnlyPlainCommits(groupId, positions));
   }
 
   /** Returns false if the group's last check shows that it cannot be evicted. */
   boolean mayHaveKnownPositions(String groupId) {
-    List<Position> positions = offsets.listPositions(groupId);
-    return commitsOffsets(positions) && listUnknownPositions(groupId, positions).isEmpty();
+    return positionVerdicts.getVerdict(
+        groupId,
+        positions -> {
+          List<Position> unknownPositions = listUnknownPositions(groupId, positions);
+          if (commitsOffsets(positions) && !unknownPositions.isEmpty()) {
+            repeatLookups(groupId, unknownPositions);
+          }
+          return commitsOffsets(positions) && unknownPositions.isEmpty();
+        });
   }
 
   /** Returns whether each assigned partition then has a committed offset that is its position. */
   boolean commitStartOffsets(String groupId) {
-    List<Position> positions = offsets.listPositions(groupId);
-    if (positions.isEmpty()) {
+    if (!runtime.getStoredMembers().hasMembers(groupId)) {
       return true;
     }
+    if (!isChecked(groupId) || !mayHaveKnownPositions(groupId)) {
+      return false;
+    }
+    List<Position> positions = offsets.listPositions(groupId);
+    if (!commitsOffsets(positions) || !listUnknownPositions(groupId, positions).isEmpty()) {
+      return false;
+    }
     OffsetCheckRecord record = records.getRecord(groupId);
-    if (record.getAssignmentEpoch() != getAssignmentEpoch(groupId) || !commitsOffsets(positions)) {
-      return false;
-    }
-    List<Position> unknownPositions = listUnknownPositions(groupId, positions);
-    if (!unknownPositions.isEmpty()) {
-      Check last = lastChecksByGroupId.get(groupId);
-      if (last == null || last.ranges.getAgeMillis() >= REFUSAL_BACKOFF_MILLIS) {
-        startCheck(groupId, record.toBuilder(), unknownPositions);
-      }
-      return false;
-    }
     OffsetCheckRecord.Builder next = record.toBuilder().clearInvalidOffsets();
     for (Position position : positions) {
       InvalidOffset invalid = findInvalidOffset(record, position);
@@ -164,6 +172,18 @@ final class StartOffsets {
       var result = OffsetCheckRecord.newBuilder().setAssignmentEpoch(epoch);
       positions.stream().map(StartOffsets::getTopic).distinct().forEach(result::addTopics);
       startCheck(groupId, result, positions);
+    }
+  }
+
+  private boolean isChecked(String groupId) {
+    return records.getRecord(groupId).getAssignmentEpoch() == getAssignmentEpoch(groupId);
+  }
+
+  private void repeatLookups(String groupId, List<Position> positions) {
+    Check last = lastChecksByGroupId.get(groupId);
+    if (isChecked(groupId)
+        && (last == null || last.ranges.getAgeMillis() >= REFUSAL_BACKOFF_MILLIS)) {
+      startCheck(groupId, records.getRecord(groupId).toBuilder(), positions);
     }
   }
 

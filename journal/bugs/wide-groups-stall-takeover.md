@@ -1,0 +1,11 @@
+# The offset lookups of wide groups delayed takeovers and writes
+
+Found by an independent model tester of [the lookups before evictions](eviction-skips-after-expired-offset.md).
+
+- **Symptom:** 100 groups of a topic with 2,000 partitions took over after 13 to 23 s, and writes to another topic waited 7 s, against 0.5 s in 0.3.0.
+- **Cause:** 400,000 lookups started at once, and a refused group read all its offsets at every tick.
+- **Fix:** [moving the lookups to the assignment](eviction-replays-future-timestamps.md) made the script pass, but kept their number. A broker now sends at
+  most 10,000 a second, and equal ones that wait are sent once. A test of all positions of a group is repeated only after 1 ms per partition.
+- **Test:** `PacedOffsetLookupTest`.
+- **Cost:** after an eviction, OffsetFetch waits 0.2 s per 1,000 distinct partitions of the coordinator's broker. A refused group's eviction follows its last
+  missing commit by up to 1 ms per partition.
