@@ -168,6 +168,25 @@ class DegradedNodeTest {
   }
 
   @Test
+  void aSubstituteThatIsRefusedRepeatedlyResendsOneProposalPerGroup() {
+    list.runLoad(1000, 4);
+    cluster.powerOff(2);
+    cluster.getNode(3).loop().pause();
+    list.runLoad(2000, 4);
+    list.loadIntervalMillis = 1;
+    long resentCount = list.getHost(4).getStats().getResentProposalCount();
+
+    List<Write> writes = list.runLoad(5000, 4);
+
+    assertThat(list.getHost(4).getStats().getResentProposalCount() - resentCount)
+        .isLessThan(writes.size() / 10);
+    cluster.getNode(3).loop().resume();
+    list.runLoad(3000, 4);
+    list.assertAcknowledgedWithin(list.runLoad(1000, 4), 200);
+    list.assertConsistent(1, 3);
+  }
+
+  @Test
   void aSubstituteFindsTheSuccessorOfAHungLeader() {
     list.runLoad(2000, 1, 2, 3, 4);
     cluster.getNode(3).loop().pauseThread();

@@ -39,6 +39,9 @@ public final class Forwarder {
   private static final long REMOTE_SESSION_PERIOD_MILLIS = 1_500;
   private static final long REMOTE_SESSION_IDLE_MILLIS = 10_000;
 
+  /** More refusals than an election causes. From then on, a retry sends only one proposal. */
+  private static final int MAX_FULL_RETRY_COUNT = 3;
+
   /** Longer than a leadership transfer; see {@link ProposalCallback#onLeaderless}. */
   private static final long LEADERLESS_MILLIS = 400;
 
@@ -100,7 +103,7 @@ public final class Forwarder {
     if (wasEmpty) {
       expediteElection(groupId);
       sendAll(queue);
-    } else if (queue.targetNodeId != NO_NODE) {
+    } else if (queue.targetNodeId != NO_NODE && !queue.isProbing) {
       send(queue, proposal);
     }
   }
@@ -108,8 +111,11 @@ public final class Forwarder {
   /** Sends the group's unanswered proposals again, because its leader may have changed. */
   public void reroute(long groupId) {
     ProposalQueue queue = queues.get(groupId);
-    if (queue != null && !queue.proposals.isEmpty()) {
-      sendAll(queue);
+    if (queue != null) {
+      queue.refusalCount = 0;
+      if (!queue.proposals.isEmpty()) {
+        sendAll(queue);
+      }
     }
   }
 
@@ -182,6 +188,7 @@ public final class Forwarder {
     }
     int leaderNodeId = refusal.getLeaderNodeId();
     queue.leaderHintNodeId = leaderNodeId;
+    queue.refusalCount++;
     if (queue.isRemote
         && !queue.isHeld
         && leaderNodeId != NO_NODE
@@ -266,9 +273,11 @@ public final class Forwarder {
       hold(queue, 0);
       return;
     }
+    queue.isProbing = queue.refusalCount > MAX_FULL_RETRY_COUNT;
     for (Proposal proposal : queue.proposals) {
-      if (queue.targetNodeId != NO_NODE) {
-        send(queue, proposal);
+      send(queue, proposal);
+      if (queue.targetNodeId == NO_NODE || queue.isProbing) {
+        return;
       }
     }
   }
@@ -470,6 +479,11 @@ public final class Forwarder {
     Proposal proposal = queue.proposals.remove();
     pendingLimit.addBytes(-proposal.getSizeBytes());
     queue.isHeld &= !queue.proposals.isEmpty();
+    queue.refusalCount = 0;
+    if (queue.isProbing) {
+      queue.isProbing = false;
+      hold(queue, 0);
+    }
     return proposal;
   }
 

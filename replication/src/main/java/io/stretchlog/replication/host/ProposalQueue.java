@@ -52,8 +52,14 @@ final class ProposalQueue {
   final ArrayDeque<Proposal> proposals = new ArrayDeque<>(2);
   long nextSequence = 1;
 
-  /** The node that has been sent every proposal, or {@code NO_NODE} if all must be sent again. */
+  /** The node that is sent the proposals, or {@code NO_NODE} if all must be sent again. */
   int targetNodeId = NO_NODE;
+
+  /** The refusals since the last result or the last news of a leader. */
+  int refusalCount;
+
+  /** Whether the target has been sent only the oldest proposal, whose result the others await. */
+  boolean isProbing;
 
   /** Whether the target was asked to send results, because no local replica applies the log. */
   boolean isRemote;
