@@ -43,9 +43,14 @@ public final class RoutingPolicy {
 
   private RoutingPolicy() {}
 
-  /** Returns those of a region's serving brokers that clients may use, in the same order. */
+  /**
+   * Returns those of a region's serving brokers that clients may use, in the same order.
+   *
+   * @param brokerCount the number of {@code brokerIds}, plus that of the brokers that are
+   *     restarting
+   */
   public static List<Integer> selectGatewayCandidates(
-      List<Integer> brokerIds, IntFunction<NodeStatus> statuses) {
+      List<Integer> brokerIds, int brokerCount, IntFunction<NodeStatus> statuses) {
     Set<Integer> retainedIds = selectRetainedSuspects(brokerIds, statuses);
     // The brokers of a region share its links, and a substitute needs more of them.
     boolean hasSlowLinks =
@@ -57,16 +62,16 @@ public final class RoutingPolicy {
                     || retainedIds.contains(id)
                     || (hasSlowLinks && statuses.apply(id).reason().concernsLinks()))
             .toList();
-    if (healthyIds.size() * 2 >= brokerIds.size()) {
+    if (healthyIds.size() * 2 >= brokerCount) {
       return healthyIds;
     }
-    // If most brokers lack CPU time, their clients would overload the few others too.
+    // If most brokers restart or lack CPU time, their clients would overload the few others too.
     List<Integer> usableIds =
         brokerIds.stream()
             .filter(id ->
                 healthyIds.isEmpty()
                     ? canWrite(statuses.apply(id))
-                    : healthyIds.contains(id) || statuses.apply(id).reason() == Reason.SLOW_PROCESS)
+                    : healthyIds.contains(id) || mayLackCpuTime(statuses.apply(id)))
             .toList();
     return usableIds.isEmpty() ? brokerIds : usableIds;
   }
@@ -215,6 +220,10 @@ public final class RoutingPolicy {
    */
   private static boolean isFitToLead(NodeStatus status) {
     return status.state() == State.HEALTHY || status.reason() == Reason.BACKFILLING;
+  }
+
+  private static boolean mayLackCpuTime(NodeStatus status) {
+    return status.reason() == Reason.SLOW_PROCESS || status.reason() == Reason.LATE_RESPONSES;
   }
 
   private static boolean canWrite(NodeStatus status) {

@@ -19,17 +19,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Each case lists the statuses of nodes 0, 1, 2 and so on. */
 class RoutingPolicyTest {
   private static final Map<String, NodeStatus> STATUSES =
-      Map.of(
-          "healthy", createStatus(State.HEALTHY, Reason.NONE),
-          "returned", createStatus(State.RECOVERING, Reason.RECENT_FAILURE),
-          "backfilling", createStatus(State.RECOVERING, Reason.BACKFILLING),
-          "slow", createStatus(State.SLOW, Reason.SLOW_DISK),
-          "throttled", createStatus(State.DEGRADED, Reason.SLOW_PROCESS),
-          "flapping", createStatus(State.DEGRADED, Reason.FLAPPING),
-          "distant", createStatus(State.DEGRADED, Reason.SLOW_LINK),
-          "full", createStatus(State.DEGRADED, Reason.DISK_FULL),
-          "draining", new NodeStatus(State.HEALTHY, Reason.NONE, true, true, 0),
-          "down", NodeStatus.UNREACHABLE);
+      Map.ofEntries(
+          Map.entry("healthy", createStatus(State.HEALTHY, Reason.NONE)),
+          Map.entry("returned", createStatus(State.RECOVERING, Reason.RECENT_FAILURE)),
+          Map.entry("backfilling", createStatus(State.RECOVERING, Reason.BACKFILLING)),
+          Map.entry("slow", createStatus(State.SLOW, Reason.SLOW_DISK)),
+          Map.entry("throttled", createStatus(State.DEGRADED, Reason.SLOW_PROCESS)),
+          Map.entry("late", createStatus(State.DEGRADED, Reason.LATE_RESPONSES)),
+          Map.entry("flapping", createStatus(State.DEGRADED, Reason.FLAPPING)),
+          Map.entry("distant", createStatus(State.DEGRADED, Reason.SLOW_LINK)),
+          Map.entry("full", createStatus(State.DEGRADED, Reason.DISK_FULL)),
+          Map.entry("draining", new NodeStatus(State.HEALTHY, Reason.NONE, true, true, 0)),
+          Map.entry("down", NodeStatus.UNREACHABLE));
 
   @ParameterizedTest
   @CsvSource({
@@ -70,12 +71,19 @@ class RoutingPolicyTest {
         "flapping flapping healthy | [2]",
         "flapping flapping flapping flapping flapping full healthy | [2, 3, 4, 6]",
         "flapping flapping flapping flapping | [0, 1, 2, 3]",
+        "late healthy healthy | [1, 2]",
+        "late throttled healthy | [0, 1, 2]",
+        "late draining healthy | [0, 2]",
+        "full draining healthy | [2]",
+        "late draining healthy healthy | [2, 3]",
         "full flapping | [1]",
         "full full | [0, 1]"
       })
   void avoidsAGatewayOnlyForABetterOne(String names, String expectedNodeIds) {
     List<NodeStatus> statuses = parseStatuses(names);
-    assertThat(RoutingPolicy.selectGatewayCandidates(listNodeIds(statuses), statuses::get))
+    List<Integer> servingIds =
+        listNodeIds(statuses).stream().filter(id -> statuses.get(id).acceptsClients()).toList();
+    assertThat(RoutingPolicy.selectGatewayCandidates(servingIds, statuses.size(), statuses::get))
         .hasToString(expectedNodeIds);
   }
 

@@ -10,6 +10,7 @@ import io.stretchlog.health.NodeStatus.Reason;
 import io.stretchlog.kafka.routing.TopicAutoCreator;
 import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.NewTopic;
+import io.stretchlog.metadata.Permit;
 import io.stretchlog.metadata.Topic;
 import io.stretchlog.metadata.config.Cidr;
 import io.stretchlog.metadata.config.ClusterConfig;
@@ -222,6 +223,23 @@ class RoutingTest {
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
     broker.runOnLoop(() -> broker.health.setDegraded(Reason.SLOW_DISK, 1, 2));
     assertThat(listGateways(client)).containsOnly(1);
+  }
+
+  @Test
+  void aBusyBrokerKeepsItsClientsWhileAnotherOfThreeRestarts() {
+    createTopicOn(1, 1);
+    broker.runOnLoop(() -> {
+      broker.health.setServing(2);
+      broker.health.setDegraded(Reason.SLOW_PROCESS, 1);
+    });
+    assertThat(listGateways(client)).containsOnly(2);
+
+    Permit permit =
+        new Permit(1, 3, "a", 1, Permit.State.STOPPING, false, true, 0, "", 0, false, false, false);
+    broker.runOnLoop(() -> broker.controller.applyChange(delta -> delta.putPermit(permit)));
+
+    assertThat(listGateways(client)).containsOnly(1);
+    assertThat(client.produceBatch("t", 0, createBatch(1)).errorCode()).isZero();
   }
 
   @Test

@@ -273,13 +273,24 @@ public final class ClusterView implements RoutingView {
     if (isLocal && !isDraining) {
       if (health.getStatus(self.id()).isDraining()) {
         // This broker is about to redirect its clients, so it displaces no broker that responds.
-        candidateIds.addAll(RoutingPolicy.selectGatewayCandidates(nodeIds, health::getStatus));
+        candidateIds.addAll(selectCandidates(region, nodeIds));
         candidateIds.removeIf(this::isSilent);
       }
       nodeIds.add(self.id());
     }
-    candidateIds.addAll(RoutingPolicy.selectGatewayCandidates(nodeIds, health::getStatus));
+    candidateIds.addAll(selectCandidates(region, nodeIds));
     return freshness.selectFreshest(List.copyOf(candidateIds));
+  }
+
+  private List<Integer> selectCandidates(String region, List<Integer> servingIds) {
+    long restartingCount =
+        getImage().getBrokers(region).stream()
+            .filter(broker -> !servingIds.contains(broker.nodeId()))
+            .map(broker -> getImage().findOpenPermit(broker.nodeId()))
+            .filter(permit -> permit != null && permit.state().isActive())
+            .count();
+    return RoutingPolicy.selectGatewayCandidates(
+        servingIds, servingIds.size() + (int) restartingCount, health::getStatus);
   }
 
   private boolean hasTrustedAddress(int nodeId) {
