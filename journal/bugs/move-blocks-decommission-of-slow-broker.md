@@ -12,4 +12,6 @@ An independent model tester found it.
 
 **Cost.** The other move is cancelled even if the degraded broker was in sync.
 
-**Still open.** The script missed its limit of 75 s in both complete runs, on a busy machine. The replacement was planned both times. One ended seconds later; the other had copied 3 of 94 MB, at 0.0 MB/s. From reading, `CopyQueue` prefers a source in the same region, which here is the degraded broker.
+**Second cause.** The script still missed its limit of 75 s in two runs on a busy machine. `CopyQueue` copied only from a source in the same region, which here is the degraded broker. Such a source now competes with the other regions, and gets a task only while those are busy. Excluding it would leave a region with slow links without its fast source. `CatchUpTest#movedReplicaIsSeededFromOtherRegionsIfItsSourceIsDegraded` fails without that. The cost is that such a move crosses the WAN.
+
+**The script's set-up** failed with "a lagging replica" when 20 ms in every 320 sufficed to keep up: a replica counts as in sync unless it misses the commit index of the previous scan, a second earlier. The script now shortens that time until the replica lags.

@@ -8,6 +8,7 @@ import io.stretchlog.partition.TestBatches.DecodedRecord;
 import io.stretchlog.partition.backfill.BackfillConfig;
 import io.stretchlog.partition.backfill.BackfillStats;
 import io.stretchlog.raft.ReplicaId;
+import io.stretchlog.replication.TestNode;
 import io.stretchlog.replication.api.GroupStatus;
 import io.stretchlog.replication.api.GroupStatus.ReplicaProgress;
 import io.stretchlog.replication.api.ReplicationOptions;
@@ -281,6 +282,34 @@ class CatchUpTest {
     assertThat(fixture.getServedBytes(1)).isGreaterThan(480_000);
     assertThat(fixture.getServedBytes(2)).isZero();
     assertThat(fixture.getServedBytes(3)).isZero();
+  }
+
+  @Test
+  void movedReplicaIsSeededFromOtherRegionsIfItsSourceIsDegraded() {
+    PartitionCluster fixture = new PartitionCluster(1, 1).start();
+    fixture.appendBatches(1, 500);
+    TestNode source = fixture.cluster.getNode(1);
+    for (int pauseCount = 0; pauseCount < 10; pauseCount++) {
+      source.loop().pauseThread();
+      fixture.scheduler.runForMillis(300);
+      source.loop().resume();
+      fixture.scheduler.runForMillis(20);
+    }
+    assertThat(source.host().getHealth().getStatus(1).isDegraded()).isTrue();
+    ReplicaId learner = fixture.cluster.getNode(4).getReplicaId();
+
+    fixture.getHost(4).openPartition(1, learner, List.of(), 1, fixture.settings);
+    int leaderId = fixture.cluster.getNode(2).host().getLeaderNodeId(1);
+    assertThat(
+            fixture
+                .cluster
+                .getNode(leaderId)
+                .host()
+                .changeMembership(1, fixture.getVoters(), List.of(learner)))
+        .isNull();
+
+    fixture.assertReplicasEqual(1, 4);
+    assertThat(fixture.getServedBytes(1)).isLessThan(fixture.getBackfillStats(4).copiedBytes() / 4);
   }
 
   @Test

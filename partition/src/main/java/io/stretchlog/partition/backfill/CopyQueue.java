@@ -1,6 +1,7 @@
 package io.stretchlog.partition.backfill;
 
 import io.stretchlog.transport.NodeInfo;
+import io.stretchlog.transport.PeerFlags;
 import io.stretchlog.transport.SessionView;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,7 +37,7 @@ final class CopyQueue {
       NodeInfo peer = transport.getPeer(nodeId);
       if (peer != null && !task.excludedNodeIds.contains(nodeId)) {
         sources.add(nodeId);
-        if (peer.region().equals(transport.getLocalNode().region())) {
+        if (peer.region().equals(transport.getLocalNode().region()) && !isDelayed(peer)) {
           sameRegionSources.add(nodeId);
         }
       }
@@ -71,7 +72,16 @@ final class CopyQueue {
     task.queuedNodeIds = List.of();
   }
 
-  /** Returns the available source that has the most urgent task, then the least load; or null. */
+  /** A degraded source is slow, unless its disk is merely full. */
+  private boolean isDelayed(NodeInfo source) {
+    int flags = transport.getPeerFlags(source.nodeId());
+    return (flags & (PeerFlags.DEGRADED | PeerFlags.DISK_FULL)) == PeerFlags.DEGRADED;
+  }
+
+  /**
+   * Returns the available source that has the most urgent task, then no fault, then the least load;
+   * or null.
+   */
   @Nullable NodeInfo selectSource(Predicate<NodeInfo> isAvailable, ToIntFunction<NodeInfo> load) {
     record Candidate(NodeInfo source, CopyTask task) {}
     List<Candidate> candidates = new ArrayList<>();
@@ -84,6 +94,7 @@ final class CopyQueue {
     return candidates.stream()
         .min(
             Comparator.comparing(Candidate::task, CopyTask.PRIORITY)
+                .thenComparing(candidate -> isDelayed(candidate.source()))
                 .thenComparingInt(candidate -> load.applyAsInt(candidate.source())))
         .map(Candidate::source)
         .orElse(null);
