@@ -18,16 +18,19 @@ from lib.admin_api import AdminApi
 from lib.scenario import IS_CONTROL, run_scenario
 
 PAUSE_S = 0.3
-RUN_S = 0.02
+MAX_RUN_S = 0.02
 TIMEOUT_S = 75
 
 
-def throttle_process(pid: int, stop_event: threading.Event) -> None:
+def throttle_process(pid: int, lag_event: threading.Event, stop_event: threading.Event) -> None:
+    """On a fast machine MAX_RUN_S suffices to keep up, so the time shrinks until lag_event."""
+    run_s = MAX_RUN_S
     while not stop_event.is_set():
+        run_s *= 1 if lag_event.is_set() else 0.99
         os.kill(pid, signal.SIGSTOP)
         time.sleep(PAUSE_S)
         os.kill(pid, signal.SIGCONT)
-        time.sleep(RUN_S)
+        time.sleep(run_s)
 
 
 def produce_records(bootstrap: str, stop_event: threading.Event) -> None:
@@ -53,17 +56,20 @@ def find_violation(cluster: Cluster) -> str | None:
 
     replica_ids = get_partition()["replicaIds"]
     broker = next(entry for entry in admin.regions["a"]["brokers"] if entry["id"] in replica_ids)
-    stop_event = threading.Event()
-    for function, argument in (
-        (produce_records, admin.regions["c"]["bootstrap"]),
-        (throttle_process, broker["pid"]),
+    lag_event, stop_event = threading.Event(), threading.Event()
+    for function, arguments in (
+        (produce_records, (admin.regions["c"]["bootstrap"],)),
+        (throttle_process, (broker["pid"], lag_event)),
     ):
-        threading.Thread(target=function, args=(argument, stop_event), daemon=True).start()
+        threading.Thread(target=function, args=(*arguments, stop_event), daemon=True).start()
     try:
         time.sleep(12)
         wait_until(
-            lambda: broker["id"] not in get_partition()["inSyncReplicaIds"], 60, "a lagging replica"
+            lambda: broker["id"] not in get_partition()["inSyncReplicaIds"],
+            120,
+            "a lagging replica",
         )
+        lag_event.set()
         if not IS_CONTROL:
             target_id = 4 if 3 in replica_ids else 3
             call_admin(
