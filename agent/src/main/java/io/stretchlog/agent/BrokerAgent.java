@@ -45,6 +45,9 @@ public final class BrokerAgent {
   /** The counter that holds the number of local replicas with a gap. */
   public static final String GAP_REPLICA_COUNT = "gapReplicaCount";
 
+  /** The counter that is 1 while added load delays the broker, and otherwise 0. */
+  public static final String IS_OVERLOADED = "isOverloaded";
+
   /** The counter that is equal on brokers that share their free space. */
   public static final String DISK_VOLUME_ID = "diskVolumeId";
 

@@ -212,6 +212,7 @@ public final class BrokerNode {
     counters.put("backfillCopiedBytes", backfill.copiedBytes());
     counters.put("electionWinCount", groups.getStats().getElectionWinCount());
     counters.put("leadershipTransferCount", groups.getStats().getLeadershipTransferCount());
+    counters.put(BrokerAgent.IS_OVERLOADED, groups.getHealth().isOverloaded() ? 1L : 0L);
     counters.put("diskFreeBytes", storage.freeBytes());
     counters.put("diskTotalBytes", storage.totalBytes());
     counters.put("diskMinFreeBytes", storage.minFreeBytes());

@@ -402,7 +402,8 @@ public final class NodeHealth implements HealthView, ReplicaHealth {
     updateStatuses();
   }
 
-  private boolean isOverloaded() {
+  /** Returns whether added load delays this node's own connections, loops or disk. */
+  public boolean isOverloaded() {
     return linkLoad.isOverloaded() || local.isOverloaded();
   }
 

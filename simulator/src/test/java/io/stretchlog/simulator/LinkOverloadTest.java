@@ -4,8 +4,11 @@ import static io.stretchlog.simulator.OverloadedCluster.MIN_GOODPUT;
 import static io.stretchlog.simulator.SimulatedCluster.REGIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.transport.SimulatedNetwork;
 import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -66,6 +69,36 @@ class LinkOverloadTest {
     load.cluster.scheduler.runUntil(() -> load.isJudgedImpaired(3), timeoutMillis);
   }
 
+  @Test
+  void rebalancingByBytesWaitsForTheEndOfAnOverload() {
+    startClusterWithRebalancing();
+    load.limitPartitionCount(40);
+    load.offerLoad(1.3);
+    long electionCount = load.countElections();
+
+    for (int second = 0; second < 20; second++) {
+      load.measureGoodput(1);
+      assertThat(load.cluster.getImage().getMovingGroups()).isEmpty();
+    }
+
+    assertThat(load.countElections()).isEqualTo(electionCount);
+    load.offerLoad(0.3);
+    load.cluster.waitUntil(
+        "a move starts", () -> !load.cluster.getImage().getMovingGroups().isEmpty(), 60_000);
+  }
+
+  @Test
+  void anAddedBrokerGetsReplicasDuringAnOverload() {
+    startClusterWithRebalancing();
+    load.offerLoad(1.3);
+    load.measureGoodput(3);
+
+    load.cluster.start(10);
+
+    load.cluster.waitUntil(
+        "a move starts", () -> !load.cluster.getImage().getMovingGroups().isEmpty(), 20_000);
+  }
+
   enum Fault {
     PAUSE,
     SLOW_REGION,
@@ -93,9 +126,20 @@ class LinkOverloadTest {
     }
   }
 
+  private void startClusterWithRebalancing() {
+    startCluster(
+        3,
+        cluster ->
+            cluster.tuning = cluster.tuning.with(Settings.CONTROLLER_REBALANCE_DELAY_MS, 6_000));
+  }
+
   private void startCluster(int brokersPerRegion) {
+    startCluster(brokersPerRegion, _ -> {});
+  }
+
+  private void startCluster(int brokersPerRegion, Consumer<SimulatedCluster> configurer) {
     // Each produced byte crosses two of the six directed links.
-    load = new OverloadedCluster(brokersPerRegion, 3.0 * LINK_BYTES_PER_SECOND);
+    load = new OverloadedCluster(brokersPerRegion, 3.0 * LINK_BYTES_PER_SECOND, configurer);
     network = load.cluster.network;
     for (int index = 0; index < REGIONS.size(); index++) {
       network.setBytesPerSecond(

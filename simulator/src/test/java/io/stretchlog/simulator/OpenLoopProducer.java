@@ -26,6 +26,10 @@ final class OpenLoopProducer {
   private static final int MAX_IN_FLIGHT_BYTES = 4 << 20;
 
   double offeredBytesPerSecond;
+
+  /** It writes to the topic's first partitions; initially to all. */
+  int partitionCount;
+
   long acknowledgedBytes;
   long failedRequestCount;
 
@@ -35,7 +39,6 @@ final class OpenLoopProducer {
   private final SimulatedScheduler scheduler;
   private final SimulatedClient client;
   private final String topic;
-  private final int partitionCount;
   private final byte[] value;
 
   /** The times at which the unsent records were offered. */

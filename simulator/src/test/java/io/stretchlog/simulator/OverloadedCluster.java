@@ -81,6 +81,10 @@ final class OverloadedCluster {
     }
   }
 
+  void limitPartitionCount(int partitionCount) {
+    heavyProducers.forEach(producer -> producer.partitionCount = partitionCount);
+  }
+
   double measureGoodput(int durationSeconds) {
     long startBytes = sumAcknowledgedBytes();
     cluster.scheduler.runForMillis(1000L * durationSeconds);

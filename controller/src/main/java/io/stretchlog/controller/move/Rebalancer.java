@@ -125,9 +125,12 @@ public final class Rebalancer {
     int maxMoveCount = tuning.get(Settings.CONTROLLER_MAX_REBALANCE_MOVES);
     cooldownEndNanos.values().removeIf(timeNanos -> loop.nanoTime() - timeNanos >= 0);
     DiskBudget budget = new DiskBudget(image, reports::getDiskSpace, survey::getStoredBytes);
+    boolean isMostlyOverloaded =
+        2 * currentReports.keySet().stream().filter(reports::isOverloaded).count()
+            > image.getBrokers().size();
     for (String region : image.getRegions()) {
       RegionPlanner planner = createPlanner(image, loads, budget, region, movingGroupIds);
-      if (!isDue(region, planner, delayNanos)) {
+      if (!isDue(region, planner, delayNanos, isMostlyOverloaded)) {
         continue;
       }
       while (movingGroupIds.size() < maxMoveCount) {
@@ -236,10 +239,13 @@ public final class Rebalancer {
    * Returns whether the region has been unbalanced for the configured delay, and has not been
    * evened out since.
    */
-  private boolean isDue(String region, RegionPlanner planner, long delayNanos) {
+  private boolean isDue(
+      String region, RegionPlanner planner, long delayNanos, boolean isMostlyOverloaded) {
     Long sinceNanos = unbalancedSinceNanos.get(region);
     boolean isDue = sinceNanos != null && loop.nanoTime() - sinceNanos >= delayNanos;
-    if (!planner.isUnbalanced(isDue)) {
+    // An overload distorts the rates, and a move between overloaded brokers only adds to it.
+    boolean awaitsOverloadEnd = isMostlyOverloaded && !planner.hasUnevenReplicaCounts();
+    if (awaitsOverloadEnd || !planner.isUnbalanced(isDue)) {
       unbalancedSinceNanos.remove(region);
       return false;
     }

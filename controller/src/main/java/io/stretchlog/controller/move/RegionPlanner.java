@@ -11,6 +11,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,11 @@ record RegionPlanner(
             : bytes.getMaxExcess()
                 > (hasStarted ? RegionBytes.STOP_EXCESS : RegionBytes.START_EXCESS);
     return isUneven || chooseSpreadingMove() != null;
+  }
+
+  /** Returns whether the region is unbalanced whatever its traffic, as beside an added broker. */
+  boolean hasUnevenReplicaCounts() {
+    return computeImbalance(loads::getReplicaCount) > START_IMBALANCE;
   }
 
   /** Returns a partition with its new move, which is then accounted for, or null. */
@@ -98,8 +104,11 @@ record RegionPlanner(
   }
 
   private double getImbalance() {
-    DoubleSummaryStatistics statistics =
-        brokers.stream().mapToDouble(loads::getLoad).summaryStatistics();
+    return computeImbalance(loads::getLoad);
+  }
+
+  private double computeImbalance(ToDoubleFunction<Node> measure) {
+    DoubleSummaryStatistics statistics = brokers.stream().mapToDouble(measure).summaryStatistics();
     return statistics.getAverage() == 0
         ? 0
         : (statistics.getMax() - statistics.getMin()) / statistics.getAverage();

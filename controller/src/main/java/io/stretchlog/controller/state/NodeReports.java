@@ -146,6 +146,12 @@ public final class NodeReports {
     return health.getStatus(nodeId);
   }
 
+  /** Returns whether the broker reports that added load delays it. Release 0.3.0 never does. */
+  public boolean isOverloaded(int nodeId) {
+    Wire.NodeReport report = findReport(nodeId);
+    return report != null && report.getCountersOrDefault(BrokerAgent.IS_OVERLOADED, 0) > 0;
+  }
+
   /** Returns whether the node's replicas cannot append, although they may still be in sync. */
   public boolean isDiskFull(int nodeId) {
     return getStatus(nodeId).reason() == NodeStatus.Reason.DISK_FULL;
