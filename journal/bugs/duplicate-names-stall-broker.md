@@ -44,7 +44,7 @@ A request can still take the 120 million steps that consecutive partition indexe
 
 ## Ordinary names that are refused
 
-Script: `similar-names-close-connection`. It is open. Names that end in a counter of 31 or more digits have consecutive hash codes, which form one run of slots. A port of `ProbingCost` gives these millions of steps; the limit is 500.
+Script: `similar-names-close-connection`. Names that end in a counter of 31 or more digits have consecutive hash codes, which form one run of slots. A port of `ProbingCost` gives these millions of steps; the limit is 500.
 
 | Names | 3,000 | 5,000 | 10,000 |
 | --- | --- | --- | --- |
@@ -53,4 +53,8 @@ Script: `similar-names-close-connection`. It is open. Names that end in a counte
 | Three letters | 0 | 0 | 0 |
 | Base-36 counter | 87 | 2,027 | 27,578 |
 
-At about 1 ns per step, admitting the last would stop the core loop for 27 s, so a higher limit is no fix. The tables are filled inside Kafka's generated parsers; a fix needs parsers of our own for these eleven APIs, and was not attempted.
+At about 1 ns per step, admitting the last would stop the core loop for 27 s, so a higher limit is no fix. The tables are filled inside Kafka's generated parsers; a fix seemed to need parsers of our own.
+
+It does not, for requests whose handlers only iterate. Above 1,000 entries, `TemporaryNames` gives the parser other names, and restores the real ones afterwards. That fixes CreateTopics, CreatePartitions, both AlterConfigs, ElectLeaders, DescribeLogDirs and DescribeProducers, at one string per entry. Test: `RequestCostTest.similarNamesAreAnswered`.
+
+Produce, DeleteRecords, DeleteGroups, OffsetDelete and AddPartitionsToTxn stay open (`similar-groups-close-connection`). Kafka's error responses, or its coordinator library, build further tables from their names. Patching the table's class at run time would fix all of them; it was rejected because it must precede the class's first use in every JVM.

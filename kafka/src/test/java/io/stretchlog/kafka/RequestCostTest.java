@@ -63,6 +63,11 @@ class RequestCostTest {
     return Integer.toBinaryString(KEY_COUNT + index).replace("0", "Aa").replace("1", "BB");
   }
 
+  /** Returns ascending names that end in a base-36 counter. */
+  private static String createSimilarName(int index) {
+    return "events-" + Integer.toString(36 * 36 + index, 36);
+  }
+
   /** Returns the struct at {@code path}, with one element per array on the way, and defaults. */
   private static Struct createStruct(Schema schema, List<String> path, IntFunction<Object> keys) {
     Struct struct = new Struct(schema);
@@ -144,6 +149,58 @@ class RequestCostTest {
       sendStruct(client, api, version, createStruct(schema, List.of(path.split(" ")), keys));
       assertThat(client.isClosedByBroker()).isTrue();
       assertServes(broker);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CREATE_TOPICS, 4, topics, name, topics",
+    "CREATE_TOPICS, 7, topics, name, topics",
+    "CREATE_PARTITIONS, 3, topics, name, results",
+    "ALTER_CONFIGS, 2, resources, resource_name, responses",
+    "INCREMENTAL_ALTER_CONFIGS, 1, resources, resource_name, responses",
+    "ELECT_LEADERS, 2, topic_partitions, topic, replica_election_results",
+    "DESCRIBE_PRODUCERS, 0, topics, name, topics"
+  })
+  void similarNamesAreAnswered(ApiKeys api, int version, String array, String key, String results)
+      throws Exception {
+    Schema schema = api.messageType.requestSchemas()[version];
+    Struct request = createStruct(schema, List.of(array, key), RequestCostTest::createSimilarName);
+    if (request.hasField("validate_only")) {
+      request.set("validate_only", true);
+    }
+    try (var broker = new TestBroker();
+        var client = broker.connect()) {
+      sendStruct(client, api, version, request);
+
+      assertThat(
+              Stream.of(receiveStruct(client, api, version).getArray(results))
+                  .map(result -> ((Struct) result).getString(key))
+                  .sorted())
+          .containsExactlyElementsOf(
+              IntStream.range(0, KEY_COUNT).mapToObj(RequestCostTest::createSimilarName).toList());
+    }
+  }
+
+  @Test
+  void logDirectoriesOfSimilarNamesAreDescribed() throws Exception {
+    ApiKeys api = ApiKeys.DESCRIBE_LOG_DIRS;
+    Struct request =
+        createStruct(
+            api.messageType.requestSchemas()[4],
+            List.of("topics", "topic"),
+            RequestCostTest::createSimilarName);
+    ((Struct) request.getArray("topics")[5_000]).set("partitions", new Object[] {0});
+    try (var broker = new TestBroker();
+        var client = broker.connect()) {
+      broker.createTopic(createSimilarName(5_000), 1);
+      broker.createTopic("other", 1);
+      sendStruct(client, api, 4, request);
+
+      Struct directory = (Struct) receiveStruct(client, api, 4).getArray("results")[0];
+      assertThat(directory.getArray("topics"))
+          .extracting(topic -> ((Struct) topic).getString("name"))
+          .containsExactly(createSimilarName(5_000));
     }
   }
 

@@ -7,7 +7,9 @@ import io.stretchlog.kafka.routing.TopicRoute;
 import io.stretchlog.kafka.security.AuthorizedOperations;
 import io.stretchlog.partition.PartitionClient;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData.DescribableLogDirTopic;
@@ -37,13 +39,17 @@ public final class BrokerHandlers {
   private void handleDescribeLogDirs(KafkaRequest request) {
     AuthorizedOperations.requireClusterOperation(request, AclOperation.DESCRIBE);
     var filter = ((DescribeLogDirsRequest) request.getBody()).data().topics();
+    Map<String, DescribableLogDirTopic> requestedByName = new HashMap<>();
+    if (filter != null) {
+      filter.forEach(topic -> requestedByName.putIfAbsent(topic.topic(), topic));
+    }
     DescribeLogDirsResult directory =
         new DescribeLogDirsResult().setLogDir(dataDirectory.toString());
     ResponseAssembler assembler =
         ResponseAssembler.createForPartitions(
             request, new DescribeLogDirsResponseData().setResults(List.of(directory)));
     for (TopicRoute route : view.listTopics()) {
-      DescribableLogDirTopic requested = filter == null ? null : filter.find(route.getName());
+      DescribableLogDirTopic requested = requestedByName.get(route.getName());
       if (filter != null && requested == null) {
         continue;
       }

@@ -12,6 +12,15 @@ public final class KeyedResults {
 
   private KeyedResults() {}
 
+  /** Returns unrelated values for adjacent ones, and equal values only for equal ones. */
+  public static int spreadHashCode(int hashCode) {
+    return hashCode * HASH_MULTIPLIER;
+  }
+
+  public static String createTemporaryName(int index) {
+    return Integer.toString(spreadHashCode(index));
+  }
+
   /**
    * Replaces the content of {@code table}. Each result is inserted under a temporary name, so the
    * table can afterwards be iterated and serialized, but not searched or extended.
@@ -25,7 +34,7 @@ public final class KeyedResults {
     table.clear(results.size() + 1);
     for (E result : results) {
       String name = nameGetter.apply(result);
-      nameSetter.accept(result, Integer.toString(table.size() * HASH_MULTIPLIER));
+      nameSetter.accept(result, createTemporaryName(table.size()));
       table.mustAdd(result);
       nameSetter.accept(result, name);
     }

@@ -1,5 +1,6 @@
 package io.stretchlog.kafka.network;
 
+import io.stretchlog.kafka.api.KeyedResults;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -10,12 +11,14 @@ import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.IntArrayList;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.protocol.types.BoundField;
 import org.apache.kafka.common.protocol.types.CompactArrayOf;
 import org.apache.kafka.common.protocol.types.Schema;
 import org.apache.kafka.common.protocol.types.TaggedFields;
 import org.apache.kafka.common.protocol.types.Type;
 import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a request whose keys would make Kafka's hash tables slow, before Kafka's parser fills
@@ -42,6 +45,7 @@ final class KeyCollisionGuard {
    */
   private final Map<Integer, IntArrayList> mergedHashCodes = new HashMap<>();
 
+  private @Nullable TemporaryNames temporaryNames;
   private long elementCount;
   private long stepCount;
   private boolean isFinished;
@@ -54,17 +58,20 @@ final class KeyCollisionGuard {
   }
 
   /**
-   * Checks a request's body, without changing the position of {@code bytes}.
+   * Checks a request's body, without changing the position of {@code bytes}. Returns the names that
+   * its parser must replace, if any.
    *
    * @throws RuntimeException if it is malformed or too costly
    */
-  static void checkRequest(ApiKeys api, short version, ByteBuffer bytes) {
+  static @Nullable TemporaryNames checkRequest(ApiKeys api, short version, ByteBuffer bytes) {
     Map<String, List<String>> keyFieldsByArray = KeyedArrays.getKeyFieldsByArray(api);
     if (!keyFieldsByArray.isEmpty() || api == ApiKeys.LIST_OFFSETS) {
       var guard = new KeyCollisionGuard(api, keyFieldsByArray, bytes.duplicate());
       guard.readValue("", api.messageType.requestSchemas()[version]);
       guard.mergedHashCodes.values().forEach(merged -> guard.countTable(merged.toIntArray()));
+      return guard.temporaryNames;
     }
+    return null;
   }
 
   private void readValue(String fieldName, Type type) {
@@ -115,6 +122,13 @@ final class KeyCollisionGuard {
       isFinished = true;
       return;
     }
+    TemporaryNames names =
+        isFirstArray
+                && count > MessageUtil.MAX_PREALLOCATED_ARRAY_CAPACITY
+                && keyFields != null
+                && TemporaryNames.supportsApi(api)
+            ? new TemporaryNames()
+            : null;
     int[] hashCodes = new int[keyFields == null ? 0 : count];
     Type elementType = type.arrayElementType().orElseThrow();
     for (int index = 0; index < count; index++) {
@@ -122,6 +136,12 @@ final class KeyCollisionGuard {
       int start = bytes.position();
       if (keyFields != null) {
         hashCodes[index] = readKey(elementType, keyFields);
+        if (names != null) {
+          names.addEndPosition(bytes.position());
+          // Equal hash codes still count, because they are slow in the handlers' maps too.
+          hashCodes[index] = KeyedResults.spreadHashCode(hashCodes[index]);
+          temporaryNames = names;
+        }
         bytes.position(start);
       }
       readValue(fieldName, elementType);

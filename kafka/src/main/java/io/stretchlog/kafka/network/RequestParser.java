@@ -11,6 +11,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.jspecify.annotations.Nullable;
 
 /** Parses requests in place, copying only what outlives the read buffer. */
 final class RequestParser {
@@ -54,10 +55,14 @@ final class RequestParser {
       throw new InvalidRequestException(
           "API " + header.apiKey() + " version " + header.apiVersion() + " is not advertised");
     }
-    KeyCollisionGuard.checkRequest(header.apiKey(), header.apiVersion(), bytes);
-    Reader reader = new Reader(bytes, !APIS_WITHOUT_STRING_LIMIT.contains(header.apiKey()));
+    TemporaryNames names =
+        KeyCollisionGuard.checkRequest(header.apiKey(), header.apiVersion(), bytes);
+    Reader reader = new Reader(bytes, !APIS_WITHOUT_STRING_LIMIT.contains(header.apiKey()), names);
     AbstractRequest body =
         AbstractRequest.parseRequest(header.apiKey(), header.apiVersion(), reader).request;
+    if (names != null) {
+      body = names.restoreNames(body);
+    }
     if (body.data() instanceof DescribeUserScramCredentialsRequestData data
         && data.users() == null) {
       // Both mean all users, but Kafka's class cannot create an error response for null.
@@ -70,12 +75,14 @@ final class RequestParser {
 
   private static final class Reader extends ByteBufferAccessor {
     private final boolean limitsStrings;
+    private final @Nullable TemporaryNames names;
     private int fieldCount;
     private int stringCount;
 
-    Reader(ByteBuffer bytes, boolean limitsStrings) {
+    Reader(ByteBuffer bytes, boolean limitsStrings, @Nullable TemporaryNames names) {
       super(bytes);
       this.limitsStrings = limitsStrings;
+      this.names = names;
     }
 
     /** Returns a copy whose backing array has exactly {@code length} bytes. */
@@ -90,7 +97,8 @@ final class RequestParser {
         throw new InvalidRequestException(
             "request has more than " + MAX_STRING_COUNT + " strings: split it");
       }
-      return super.readString(length);
+      String text = super.readString(length);
+      return names == null ? text : names.replaceName(text, buffer().position());
     }
 
     @Override
