@@ -227,6 +227,26 @@ class SignalledStopTest extends GateFixture {
     assertThat(isBrokerPaused ? stop.unreachableNodeIds() : stop.stoppingNodeIds()).contains(5);
   }
 
+  @Test
+  void controllerWithoutMetadataRefersTheClusterStopToAnother() {
+    startCluster(1);
+    for (int controllerId : List.of(1001, 1002)) {
+      cluster.kill(controllerId);
+      cluster.wipeDisk(controllerId);
+    }
+    List.of(1001, 1002).forEach(cluster::start);
+    cluster.scheduler.runForMillis(5_000);
+
+    assertThat(admin.call("POST", ClusterStopInfo.PATH, null).result().message())
+        .contains("has no metadata", "--via");
+    assertThat(
+            cluster
+                .getAdmin("c")
+                .call("POST", ClusterStopInfo.PATH, null)
+                .parse(ClusterStopInfo.class))
+        .isEqualTo(new ClusterStopInfo(List.of(1, 2, 3, 1001, 1002, 1003), List.of(), true));
+  }
+
   private void terminateRepeatedly(int nodeId, List<Integer> exitedNodeIds) {
     RandomGenerator random = cluster.scheduler.getRandom();
     Runnable restart =

@@ -70,6 +70,12 @@ public final class ClusterStop {
     call.runGuarded(() -> {
       call.requireAuthority(null);
       call.requireEmptyBody();
+      if (image.getVersion() == 0) {
+        throw new RequestException(
+            ControllerError.CONFLICT,
+            "controller %d has no metadata, so it knows no node. Use --via with a region whose controller has its disk; if none has, send SIGUSR1 to every node"
+                .formatted(controllerId));
+      }
       if (image.getTargetFeatureLevel() < FeatureLevel.LEVEL_2) {
         throw new RequestException(
             ControllerError.CONFLICT,
