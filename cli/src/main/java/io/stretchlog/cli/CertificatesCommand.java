@@ -3,6 +3,7 @@ package io.stretchlog.cli;
 import io.stretchlog.admin.AdminTokens;
 import io.stretchlog.local.Credentials;
 import io.stretchlog.metadata.config.ClusterConfig;
+import io.stretchlog.supervisor.AddedBrokers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -54,7 +55,7 @@ final class CertificatesCommand {
           @Nullable List<String> extraHosts,
       @Mixin Output output)
       throws IOException {
-    ClusterConfig config = configOption.read();
+    ClusterConfig config = AddedBrokers.applyTo(configOption.read());
     if (config.peerTls() == null && config.adminTokenFile() == null) {
       throw new CommandException(
           configOption.getFile()

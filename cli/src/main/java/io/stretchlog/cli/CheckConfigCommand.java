@@ -3,6 +3,7 @@ package io.stretchlog.cli;
 import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.NodeConfig;
+import io.stretchlog.supervisor.AddedBrokers;
 import io.stretchlog.supervisor.DataDirectoryCheck;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ final class CheckConfigCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterConfig config = configOption.read();
+    ClusterConfig config = AddedBrokers.applyTo(configOption.read());
     config.checkClusterWideSettings();
     checkCredentials(config);
     for (NodeConfig node : config.getNodes()) {

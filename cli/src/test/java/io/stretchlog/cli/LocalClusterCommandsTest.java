@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.stretchlog.local.LocalCluster;
 import io.stretchlog.supervisor.process.Processes;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -81,13 +82,24 @@ class LocalClusterCommandsTest {
     verifyReadinessWithDecommissionedBroker();
   }
 
-  private void verifyReadinessWithDecommissionedBroker() {
+  private void verifyReadinessWithDecommissionedBroker() throws IOException {
     runOnCluster("move", "rebalancing", "off").assertSuccess();
     runOnCluster("broker", "add", "--region", "a", "--id", 9).assertSuccess();
+    verifyReissueOfCertificate(9);
     runOnCluster("broker", "decommission", 9).assertSuccess();
     runOnCluster("local", "down").assertSuccess();
     runOnCluster("local", "up", "--timeout", "5m").assertSuccess();
     assertThat(runOnCluster("broker", "list").assertSuccess().out()).contains("decommissioned");
+  }
+
+  private void verifyReissueOfCertificate(int brokerId) throws IOException {
+    Path configFile = directory.resolve("cluster.yaml");
+    Path certificateFile = directory.resolve("tls/node-" + brokerId + ".crt");
+    Files.delete(certificateFile);
+    run("check-config", "--config", configFile, "--id", brokerId)
+        .assertFailure(1, certificateFile + " is missing");
+    run("certificates", "create", "--config", configFile).assertSuccess();
+    run("check-config", "--config", configFile, "--id", brokerId).assertSuccess();
   }
 
   private void recoverControllers() throws IOException, InterruptedException {
