@@ -67,6 +67,8 @@ public final class DataDirectoryCheck {
     List<Path> paths = new ArrayList<>();
     Optional.ofNullable(config.getRegion(region).supervisor())
         .ifPresent(supervisor -> paths.add(supervisor.dataDirectory()));
+    Optional.ofNullable(config.getRegion(region).remoteStorage())
+        .ifPresent(storage -> paths.add(storage.credentialsFile()));
     config.findAdminTokenFile(region).ifPresent(paths::add);
     config
         .findPeerTls(nodeId)
