@@ -106,7 +106,7 @@ With the default loops and transactions enabled, Streams resumed after 3.0 s, Sp
 
 ## An abort without a registration
 
-If librdkafka's AddPartitionsToTxn has failed, its abort finds the previous transaction's commit, and gets the fatal `INVALID_TXN_STATE`. Accepting it would also confirm an abort that follows a commit whose response was lost, which librdkafka's `ABORTABLE_ERROR` state permits. The failed registration would tell them apart, but the client changes its connection after it. So the error stays.
+If librdkafka's AddPartitionsToTxn has failed, its abort finds the previous transaction's commit, and gets the fatal `INVALID_TXN_STATE`. Accepting it would also confirm an abort that follows a commit whose response was lost, which librdkafka's `ABORTABLE_ERROR` state permits. The failed registration would tell them apart, but the client changes its connection after it. So the error stays, but [the gateway holds the registration](bugs/abort-in-isolation-stops-librdkafka.md).
 
 ## Withdrawn
 

@@ -284,6 +284,13 @@ class Connection:
         error_code, _ = response.read_fields("hi")
         return None if error_code else f"{response.read_string()}:{response.read_fields('i')}"
 
+    def find_transaction_coordinator(self, transactional_id: str) -> int:
+        """Returns the coordinator's node id."""
+        response = self.send_request(10, 1, encode_string(transactional_id) + pack_fields("b", 1))
+        response.read_fields("ih")
+        response.read_string()
+        return int(response.read_fields("i"))
+
     def commit_offset(
         self,
         group: str,

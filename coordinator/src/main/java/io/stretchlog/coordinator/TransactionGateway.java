@@ -20,6 +20,11 @@ record TransactionGateway(EventLoop loop, GroupGateway groups, TransactionClient
 
   static final long RETRY_DELAY_MILLIS = 10;
 
+  /** The last proposal then ends before the clients' default request timeout of 30 s. */
+  private static final long UNAVAILABLE_HOLD_MILLIS = 25_000;
+
+  private static final long UNAVAILABLE_RETRY_DELAY_MILLIS = 50;
+
   static boolean isValidId(String transactionalId) {
     return !transactionalId.isEmpty()
         && transactionalId.getBytes(StandardCharsets.UTF_8).length <= MAX_ID_BYTES;
@@ -45,28 +50,37 @@ record TransactionGateway(EventLoop loop, GroupGateway groups, TransactionClient
     checkAccess(client, AclOperation.WRITE, transactionalId).maybeThrow();
   }
 
-  /** Proposes a Register command, and repeats it while the previous transaction completes. */
+  /**
+   * Proposes a Register command, and repeats it while the previous transaction completes or the
+   * shard is unavailable. If librdkafka aborts after a failed registration, it sends EndTxn for a
+   * transaction that does not exist, and that error is fatal.
+   */
   void registerParticipants(
       KafkaRequest client,
       TransactionCommand.Builder command,
       Consumer<CoordinatorResult> callback) {
-    long deadlineNanos = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(ShardRouter.HOLD_MILLIS);
-    proposeUntil(deadlineNanos, client, command, callback);
+    proposeRegistration(loop.nanoTime(), client, command, callback);
   }
 
-  private void proposeUntil(
-      long deadlineNanos,
+  private void proposeRegistration(
+      long startNanos,
       KafkaRequest client,
       TransactionCommand.Builder command,
       Consumer<CoordinatorResult> callback) {
+    Runnable retry = () -> proposeRegistration(startNanos, client, command, callback);
     coordinator.proposeCommand(
         command,
         result -> {
+          long ageMillis = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNanos);
           if (result.status() == Status.CONCURRENT
-              && loop.nanoTime() - deadlineNanos < 0
+              && ageMillis < ShardRouter.HOLD_MILLIS
               && client.isConnected()) {
-            loop.scheduleMillis(
-                RETRY_DELAY_MILLIS, () -> proposeUntil(deadlineNanos, client, command, callback));
+            loop.scheduleMillis(RETRY_DELAY_MILLIS, retry);
+          } else if (result.status() == Status.UNAVAILABLE
+              && ageMillis < UNAVAILABLE_HOLD_MILLIS
+              && client.isConnected()
+              && !groups.shouldRedirect(client)) {
+            loop.scheduleMillis(UNAVAILABLE_RETRY_DELAY_MILLIS, retry);
           } else {
             callback.accept(result);
           }

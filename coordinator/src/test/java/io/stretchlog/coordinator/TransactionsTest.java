@@ -235,6 +235,18 @@ class TransactionsTest {
     assertThat(first.listMarkers()).containsExactlyInAnyOrder("commit 1 0>1", "commit 2 1>1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 15000, NONE", "3, 15000, NONE", "0, 30000, NOT_COORDINATOR"})
+  void registrationWaitsForTheEndOfAnIsolation(
+      int brokerIndex, int isolationMillis, Errors expected) {
+    cluster.openRegionSessions();
+    TestProducer producer = TestProducer.start(cluster, Version.V1, brokerIndex, ID);
+    cluster.network.isolateRegion("a");
+    cluster.scheduler.scheduleMillis(isolationMillis, cluster.network::heal);
+
+    assertThat(producer.addPartitions(0)).containsExactly(expected);
+  }
+
   /** Flink resumes a transaction with a producer that has not negotiated version 2. */
   @Test
   void transactionOfALostRegionStaysOpenAndCanBeCommittedRepeatedlyElsewhere() {
