@@ -115,11 +115,34 @@ class HeldWritesTest {
 
   @Test
   void partitionThatStaysUnavailableDelaysItsConnectionOnlyOnce() {
-    broker.runOnLoop(() -> partitions.refusesAppends = true);
+    broker.runOnLoop(() -> {
+      broker.health.setServing(11);
+      partitions.refusesAppends = true;
+    });
     sendBatch(0, 100);
     assertThat(receiveError()).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
     sendBatch(0, LONG_TIMEOUT_MILLIS);
     assertThat(receiveError()).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+  }
+
+  @Test
+  void isolatedRegionHoldsEachRetryOfAClientThatAwaitsItsResponses() {
+    broker.runOnLoop(() -> partitions.refusesAppends = true);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      long startNanos = System.nanoTime();
+      sendBatch(0, 500);
+      assertThat(receiveError()).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+      assertThat(System.nanoTime() - startNanos).isGreaterThan(TimeUnit.MILLISECONDS.toNanos(450));
+    }
+  }
+
+  @Test
+  void isolatedRegionDoesNotHoldARequestThatHasWaitedBehindAnother() {
+    broker.runOnLoop(() -> partitions.remainingRefusalCount = Integer.MAX_VALUE);
+    sendBatch(0, 2_000);
+    broker.waitUntil(() -> partitions.remainingRefusalCount < Integer.MAX_VALUE);
+    sendBatch(1, LONG_TIMEOUT_MILLIS);
+    assertThat(List.of(receiveError(), receiveError())).containsOnly(Errors.NOT_ENOUGH_REPLICAS);
   }
 
   @Test

@@ -337,7 +337,11 @@ final class GatewayRetries implements Connection.Attachment {
     }
 
     private void reportFailure(PartitionError error) {
-      nextRefusalHoldNanos = loop.nanoTime() + REFUSAL_HOLD_BACKOFF_NANOS;
+      // Without another region, a hold delays no available partition, and prompt refusals would
+      // use up a client's retries. But holding a queued request would exceed its client's timeout.
+      if (view.reachesOtherRegion() || connection.hasBacklog()) {
+        nextRefusalHoldNanos = loop.nanoTime() + REFUSAL_HOLD_BACKOFF_NANOS;
+      }
       callback.onComplete(error, PartitionClient.UNKNOWN);
     }
 

@@ -254,6 +254,14 @@ public final class ClusterView implements RoutingView {
     return !status.isReachable() || status.reason() == NodeStatus.Reason.UNRESPONSIVE;
   }
 
+  /** Returns false if no partition can have a quorum that includes this broker. */
+  public boolean reachesOtherRegion() {
+    return getImage().getBrokers().stream()
+        .anyMatch(broker ->
+            !broker.region().equals(localRegion)
+                && health.getStatus(broker.nodeId()).isReachable());
+  }
+
   private List<Integer> getServingBrokerIds(String region) {
     return servingBrokerIdsByRegion.computeIfAbsent(region, this::selectServingBrokerIds);
   }
