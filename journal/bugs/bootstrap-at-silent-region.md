@@ -1,6 +1,6 @@
 # A client that bootstraps at a silent region waits for its own timeout
 
-Script: `bootstrap-at-silent-region`. From [the history checker's supervised run](../promise-check-results.md), shown on real processes. **Open.**
+Script: `bootstrap-at-silent-region`. From [the history checker's supervised run](../promise-check-results.md), shown on real processes. [Apache Kafka has it too](client-timeouts-against-kafka.md).
 
 **Symptom.** With `client_cidrs`, a bootstrap list of all regions, and region c's packets dropped, 125 of 400 new Java 4.4 producers waited for one connection timeout of about 10 s. In six runs, 6 of 1,000 waited over 15 s, up to about 21 s. We had expected one in 15, so three runs of 100 passed.
 

@@ -1,6 +1,6 @@
 # A planned restart fails sends without retries
 
-Script `k24-restart-fails-sends-without-retries`, K24, which a model's review took from the documented limits. Open; nothing was built for 0.2.1.
+Script `k24-restart-fails-sends-without-retries`, K24, which a model's review took from the documented limits. [Apache Kafka has it too](client-timeouts-against-kafka.md).
 
 - **Shows as:** kafka-python, with its default `retries=0`, reports failed sends during `broker restart`.
 - **Cause:** before its metadata age has passed, only an error tells that client of another gateway, and it does not retry the send that got the error.

@@ -1,6 +1,6 @@
 # A running Java client bootstraps again, at a silent region
 
-Script: `rebootstrap-at-silent-region`. From the second episode of [the history checker's supervised run](../promise-check-results.md); the first is [another bug](k18-backlog-after-outage.md). **Open.**
+Script: `rebootstrap-at-silent-region`. From the second episode of [the history checker's supervised run](../promise-check-results.md); the first is [another bug](k18-backlog-after-outage.md). [Apache Kafka has it too](client-timeouts-against-kafka.md).
 
 **Symptom.** After a power loss of all machines, a Java producer of region c wrote 15.0 to 15.5 s after a healthy majority had returned. By the seed's schedule, region b was isolated for 25 s while the brokers started, and the writes came about 13 s after that had ended.
 

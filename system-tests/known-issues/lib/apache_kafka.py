@@ -126,6 +126,15 @@ class KafkaCluster(Cluster):
         Connection(self.direct_bootstrap).find_coordinator("any")
         wait_until(lambda: self.get_status()["partitionCount"], 60, "the offsets topic exists")
 
+    def send_clients_to_region(self, home_region: str) -> None:
+        """Like client_cidrs: every region's bootstrap addresses advertise those of home_region."""
+        for region, proxy in self.proxies.items():
+            for node_id in BROKER_IDS:
+                proxy.add_route(
+                    (self.host, BASE_PORTS[region] + node_id + PROXY_PORT_OFFSET),
+                    (self.host, BASE_PORTS[home_region] + node_id),
+                )
+
     def move_delay_to_replication(self) -> None:
         """As in Stretchlog, a write then waits for a remote replica, not for the client's link."""
         self.replication_proxy.response_delay_s = RESPONSE_DELAY_S

@@ -19,11 +19,17 @@ class FaultProxy:
     def __init__(self, response_delay_s: float) -> None:
         self.response_delay_s = response_delay_s
         self.sockets: list[socket.socket] = []
+        self.targets: dict[Address, Address] = {}
         self.forwarding_event = threading.Event()
         self.forwarding_event.set()
 
     def add_route(self, listen_address: Address, target_address: Address) -> None:
-        start_thread(self._accept_connections, socket.create_server(listen_address), target_address)
+        """For a known listen_address, only changes the target of its later connections."""
+        is_new = listen_address not in self.targets
+        self.targets[listen_address] = target_address
+        if is_new:
+            listener = socket.create_server(listen_address)
+            start_thread(self._accept_connections, listener, listen_address)
 
     def hold_traffic(self) -> None:
         """Like a silent cut: connections stay open, and their bytes arrive after release_traffic."""
@@ -38,11 +44,11 @@ class FaultProxy:
             with contextlib.suppress(OSError):
                 connection.shutdown(socket.SHUT_RDWR)
 
-    def _accept_connections(self, listener: socket.socket, target_address: Address) -> None:
+    def _accept_connections(self, listener: socket.socket, listen_address: Address) -> None:
         while True:
             client, _ = listener.accept()
             try:
-                server = socket.create_connection(target_address)
+                server = socket.create_connection(self.targets[listen_address])
             except OSError:
                 client.close()
                 continue

@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 from lib.acceptance import Cluster, find_java, require
+from lib.apache_kafka import KafkaCluster
 from lib.scenario import IS_CONTROL
 
 
@@ -18,13 +19,20 @@ def enter_network_namespace() -> None:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
-def prepare_cluster(cluster: Cluster) -> None:
+def add_client_cidr(cluster: Cluster) -> None:
     cluster.run_command("local", "down")
     config_file = cluster.directory / "cluster/cluster.yaml"
     text, header = config_file.read_text(), "\n  a:\n"
     require(header in text, f"{config_file} has no region a")
     config_file.write_text(text.replace(header, header + "    client_cidrs: [127.0.0.0/8]\n", 1))
     cluster.run_command("local", "up")
+
+
+def prepare_cluster(cluster: Cluster) -> None:
+    if isinstance(cluster, KafkaCluster):
+        cluster.send_clients_to_region("a")
+    else:
+        add_client_cidr(cluster)
     cluster.run_command("topic", "create", "events", "--partitions", 6)
     cluster.wait_until_in_sync(60)
 
