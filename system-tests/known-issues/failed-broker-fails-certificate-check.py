@@ -55,7 +55,8 @@ def find_violation(cluster: Cluster) -> str | None:
     produce_records(producers, 3)
     if not IS_CONTROL:
         cluster.run_command("local", "pause-node", 1)
-    produce_records(producers, 10)
+    # Only a write after the pins' lease of 10 s moves a producer.
+    produce_records(producers, 20)
     error_count = sum(error.code() == KafkaError._SSL for error in errors)
     return f"the producers reported {error_count} certificate errors" if error_count else None
 
