@@ -1,4 +1,5 @@
 import java.util.Map;
+import java.util.Scanner;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -12,12 +13,16 @@ public final class TransactionalClient {
     try (var producer =
         new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
       producer.initTransactions();
-      producer.beginTransaction();
-      producer.send(new ProducerRecord<>(topic, "aborted")).get();
-      producer.abortTransaction();
-      producer.beginTransaction();
-      producer.send(new ProducerRecord<>(topic, arguments[3]));
-      producer.commitTransaction();
+      for (Scanner input = new Scanner(System.in); input.hasNextLine(); ) {
+        String line = input.nextLine();
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>(topic, line, "aborted")).get();
+        producer.abortTransaction();
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>(topic, line, line)).get();
+        producer.commitTransaction();
+        System.out.println(line);
+      }
     }
   }
 }

@@ -50,13 +50,15 @@ def print_value_at(config, topic, offset):
 def run_transactions(config, topic, transactional_id):
     producer = Producer({**config, "transactional.id": transactional_id})
     producer.init_transactions(120)
-    producer.begin_transaction()
-    producer.produce(topic, "aborted")
-    producer.flush(120)
-    producer.abort_transaction(120)
-    producer.begin_transaction()
-    producer.produce(topic, transactional_id)
-    producer.commit_transaction(120)
+    for line in map(str.strip, sys.stdin):
+        producer.begin_transaction()
+        producer.produce(topic, "aborted", line)
+        producer.flush(120)
+        producer.abort_transaction(120)
+        producer.begin_transaction()
+        producer.produce(topic, line, line)
+        producer.commit_transaction(120)
+        print(line, flush=True)
 
 
 COMMANDS = {

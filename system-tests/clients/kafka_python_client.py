@@ -68,6 +68,27 @@ def print_value_at(servers, topic, offset):
     consumer.close()
 
 
+def run_transactions(servers: list[str], topic: str, transactional_id: str) -> None:
+    producer = create_client(
+        KafkaProducer, bootstrap_servers=servers, transactional_id=transactional_id
+    )
+    producer.init_transactions()
+    for line in map(bytes.strip, sys.stdin.buffer):
+        producer.begin_transaction()
+        producer.send(topic, b"aborted", line).get()
+        producer.abort_transaction()
+        producer.begin_transaction()
+        producer.send(topic, line, line).get()
+        producer.commit_transaction()
+        print(line.decode(), flush=True)
+    producer.close()
+
+
 logging.basicConfig(level=logging.WARNING)
-COMMANDS = {"produce": produce_lines, "consume": consume_values, "seek": print_value_at}
+COMMANDS = {
+    "produce": produce_lines,
+    "consume": consume_values,
+    "seek": print_value_at,
+    "transact": run_transactions,
+}
 COMMANDS[sys.argv[1]](sys.argv[2].split(","), *sys.argv[3:])

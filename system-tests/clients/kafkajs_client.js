@@ -48,12 +48,15 @@ async function runTransactions() {
   const transactionalId = process.argv.at(-1);
   const producer = kafka.producer({ transactionalId });
   await producer.connect();
-  const aborted = await producer.transaction();
-  await aborted.send({ topic, messages: [{ value: "aborted" }] });
-  await aborted.abort();
-  const committed = await producer.transaction();
-  await committed.send({ topic, messages: [{ value: transactionalId }] });
-  await committed.commit();
+  for await (const key of readline.createInterface({ input: process.stdin })) {
+    const aborted = await producer.transaction();
+    await aborted.send({ topic, messages: [{ key, value: "aborted" }] });
+    await aborted.abort();
+    const committed = await producer.transaction();
+    await committed.send({ topic, messages: [{ key, value: key }] });
+    await committed.commit();
+    console.log(key);
+  }
   await producer.disconnect();
 }
 

@@ -62,5 +62,25 @@ async function printValueAt() {
   }
 }
 
-const commands = { produce: produceLines, consume: consumeValues, seek: printValueAt };
+async function runTransactions() {
+  const transactionalId = process.argv.at(-1);
+  const producer = new Producer({ ...options, serializers: stringSerializers, idempotent: true, transactionalId });
+  for await (const key of readline.createInterface({ input: process.stdin })) {
+    const aborted = await producer.beginTransaction();
+    await aborted.send({ messages: [{ topic, key, value: "aborted" }] });
+    await aborted.abort();
+    const committed = await producer.beginTransaction();
+    await committed.send({ messages: [{ topic, key, value: key }] });
+    await committed.commit();
+    console.log(key);
+  }
+  await producer.close();
+}
+
+const commands = {
+  produce: produceLines,
+  consume: consumeValues,
+  seek: printValueAt,
+  transact: runTransactions,
+};
 commands[command]();

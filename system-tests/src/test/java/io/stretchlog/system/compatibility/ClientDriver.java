@@ -15,8 +15,8 @@ import java.util.stream.Stream;
  *   <li>{@code consume [setting=value...]} joins the group named like the topic, and prints values
  *       until its input ends.
  *   <li>{@code seek OFFSET} prints the value at that offset of partition 0.
- *   <li>{@code transact ID} aborts the value {@code aborted}, and then commits the value {@code
- *       ID}, with that transactional id. kcat only commits.
+ *   <li>{@code transact ID} uses that transactional id. For each input line, it aborts the value
+ *       {@code aborted}, commits the line and prints it. kcat only commits all lines at the end.
  * </ul>
  */
 enum ClientDriver {
@@ -35,11 +35,27 @@ enum ClientDriver {
   CONFLUENT_KAFKA_COOPERATIVE(
       CONFLUENT_KAFKA.program, "partition.assignment.strategy=cooperative-sticky"),
   KAFKA_PYTHON(List.of("/usr/bin/python3", "clients/kafka_python_client.py")),
+  CONFLUENT_KAFKA_2_14(List.of(getPythonPath("python"), "clients/confluent_client.py")),
+  KAFKA_PYTHON_2_3(List.of(getPythonPath("python"), "clients/kafka_python_client.py")),
+  AIOKAFKA(List.of(getPythonPath("aiokafka"), "clients/aiokafka_client.py")),
   KAFKAJS(List.of(getToolPath("node"), "clients/kafkajs_client.js")),
   PLATFORMATIC(List.of(getToolPath("node"), "clients/platformatic_client.js")),
   SARAMA(List.of(ClientProcess.INSTALL_DIRECTORY.resolve("sarama_client").toString())),
   FRANZ_GO_MODEL(buildJavaCommand("streams", "GoProducerModel", "franz-go")),
   KAFKA_GO_MODEL(buildJavaCommand("streams", "GoProducerModel", "kafka-go"));
+
+  /** One driver of each library and version that has transactions. */
+  static final List<ClientDriver> TRANSACTIONAL_DRIVERS =
+      List.of(
+          JAVA_3_9,
+          JAVA_4,
+          KCAT_2_13,
+          CONFLUENT_KAFKA,
+          CONFLUENT_KAFKA_2_14,
+          KAFKA_PYTHON_2_3,
+          AIOKAFKA,
+          KAFKAJS,
+          PLATFORMATIC);
 
   private final List<String> program;
   private final List<String> consumerSettings;
@@ -51,6 +67,10 @@ enum ClientDriver {
 
   private static String getToolPath(String name) {
     return ClientProcess.INSTALL_DIRECTORY.resolve("tools/bin").resolve(name).toString();
+  }
+
+  private static String getPythonPath(String environmentName) {
+    return ClientProcess.INSTALL_DIRECTORY.resolve(environmentName + "/bin/python").toString();
   }
 
   /** Returns whether this is only a wire-level model of a library's producer. */

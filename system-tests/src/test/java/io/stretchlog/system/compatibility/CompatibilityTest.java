@@ -131,7 +131,7 @@ class CompatibilityTest {
         for (ClientScenario scenario : scenarios) {
           scenario.startClients();
           feeder.scheduleWithFixedDelay(scenario::sendValue, 0, 100, TimeUnit.MILLISECONDS);
-          // One library at a time: 36 processes that start together would starve the brokers.
+          // One library at a time: 45 processes that start together would starve the brokers.
           scenario.awaitProducerStart();
         }
         runPhase("balanced", scenarios, ClientScenario::awaitSharedConsumption);
@@ -154,18 +154,13 @@ class CompatibilityTest {
     String servers = cluster.getBootstrapServers("a");
     KafkaTools tools = new KafkaTools(cluster.getBootstrapServers("b"), directory);
     tools.createTopic("payments");
-    List<ClientDriver> drivers =
-        List.of(
-            ClientDriver.JAVA_3_9,
-            ClientDriver.JAVA_4,
-            ClientDriver.KCAT_2_13,
-            ClientDriver.CONFLUENT_KAFKA,
-            ClientDriver.KAFKAJS);
+    List<ClientDriver> drivers = ClientDriver.TRANSACTIONAL_DRIVERS;
     runConcurrently(
         drivers,
         driver -> {
           try (var producer =
               new ClientProcess(directory, driver.buildTransactionCommand(servers, "payments"))) {
+            producer.writeLine(driver.name());
             producer.awaitSuccess();
           }
         });

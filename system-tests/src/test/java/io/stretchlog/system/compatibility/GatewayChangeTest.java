@@ -1,5 +1,6 @@
 package io.stretchlog.system.compatibility;
 
+import static io.stretchlog.system.compatibility.ClientDriver.AIOKAFKA;
 import static io.stretchlog.system.compatibility.ClientDriver.CONFLUENT_KAFKA;
 import static io.stretchlog.system.compatibility.ClientDriver.FRANZ_GO_MODEL;
 import static io.stretchlog.system.compatibility.ClientDriver.JAVA_3_9;
@@ -8,6 +9,7 @@ import static io.stretchlog.system.compatibility.ClientDriver.JAVA_4_CONSUMER_PR
 import static io.stretchlog.system.compatibility.ClientDriver.KAFKAJS;
 import static io.stretchlog.system.compatibility.ClientDriver.KAFKA_GO_MODEL;
 import static io.stretchlog.system.compatibility.ClientDriver.KAFKA_PYTHON;
+import static io.stretchlog.system.compatibility.ClientDriver.KAFKA_PYTHON_2_3;
 import static io.stretchlog.system.compatibility.ClientDriver.KCAT_2_13;
 import static io.stretchlog.system.compatibility.ClientDriver.PLATFORMATIC;
 import static io.stretchlog.system.compatibility.ClientDriver.SARAMA;
@@ -60,6 +62,8 @@ class GatewayChangeTest {
               CONFLUENT_KAFKA,
               KCAT_2_13,
               KAFKA_PYTHON,
+              KAFKA_PYTHON_2_3,
+              AIOKAFKA,
               KAFKAJS,
               PLATFORMATIC,
               SARAMA,
@@ -79,13 +83,17 @@ class GatewayChangeTest {
   private LocalCluster cluster;
   private TimedLoad load;
 
-  private void startLoad(LocalOptions options, List<Definition> clients) throws Throwable {
+  private void startCluster(LocalOptions options) throws Exception {
     cluster =
         LocalCluster.start(
             directory,
             LoopOptions.addLoops(options)
                 .setBrokersPerRegion(3)
                 .changeConfig(GatewayChangeTest::shrinkOtherRegions));
+  }
+
+  private void startLoad(LocalOptions options, List<Definition> clients) throws Throwable {
+    startCluster(options);
     load = new TimedLoad(cluster);
     load.startClients(clients);
   }
@@ -142,6 +150,22 @@ class GatewayChangeTest {
     load.finishProducers();
   }
 
+  @Test
+  void everyLibraryCommitsAndAbortsThroughRestartsAndAPause() throws Exception {
+    startCluster(new LocalOptions());
+    try (var transactions = new TransactionLoad(cluster)) {
+      // See kafka-python-transaction-hangs-at-restart in the known issues.
+      List<ClientDriver> drivers = new ArrayList<>(ClientDriver.TRANSACTIONAL_DRIVERS);
+      drivers.remove(KAFKA_PYTHON_2_3);
+      transactions.startClients(drivers);
+      restartBrokers();
+      transactions.startClients(List.of(KAFKA_PYTHON_2_3));
+      pauseBriefly(3);
+      transactions.awaitCommits();
+      transactions.verifyRecords();
+    }
+  }
+
   /** ClientFailoverTest has the Java client without TLS and SASL. */
   @Test
   void otherBrokersMoveTheClientsOfASilentOneOverTlsAndSasl() throws Throwable {
@@ -174,17 +198,16 @@ class GatewayChangeTest {
     load.finishProducers();
   }
 
+  private void pauseBriefly(int nodeId) throws Exception {
+    cluster.getNode(nodeId).pause();
+    Thread.sleep(3_000);
+    cluster.getNode(nodeId).resume();
+  }
+
   /** Apache Kafka's clients wait for such a pause, and resend nothing. */
   private void verifyShortPause() throws Throwable {
     long startNanos = System.nanoTime();
-    LocalNode broker = cluster.getNode(2);
-    Executable pause =
-        () -> {
-          broker.pause();
-          Thread.sleep(3_000);
-          broker.resume();
-        };
-    for (TimedClient client : load.runPhase("short pause", pause)) {
+    for (TimedClient client : load.runPhase("short pause", () -> pauseBriefly(2))) {
       assertWaits(client);
       assertThat(client.listDuplicatesSince(startNanos)).as("%s", client).isEmpty();
     }
