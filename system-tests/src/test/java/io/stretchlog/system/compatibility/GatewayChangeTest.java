@@ -207,7 +207,7 @@ class GatewayChangeTest {
   /** Apache Kafka's clients wait for such a pause, and resend nothing. */
   private void verifyShortPause() throws Throwable {
     long startNanos = System.nanoTime();
-    for (TimedClient client : load.runPhase("short pause", () -> pauseBriefly(2))) {
+    for (TimedClient client : load.runPhase("short pause", () -> pauseBriefly(3))) {
       assertWaits(client);
       assertThat(client.listDuplicatesSince(startNanos)).as("%s", client).isEmpty();
     }
