@@ -21,3 +21,10 @@ Verdicts on leads that independent model testers had found by reading, or seen o
 23 of 24 seeds pass, and no seed duplicates or reorders. In seed 20 a producer without idempotence waits 11.5 s, against the test's 10 s and the promised 15 s. The broker began its handover 1.5 s into the loss. It needed 8.1 s more, until after the loss had ended, to answer librdkafka's started writes and see its close. The wait then grew by 2.8 s while the backlog was sent.
 
 Moving that producer sooner would duplicate its batches, and the lease of 10 s begins only at the handover. So the bound holds by chance, and any change of timing can move such a seed to the test's. The test is unchanged.
+
+In a later sweep, 5 of 48 seeds waited 10.6 to 12.3 s, and again none duplicated or reordered. Two were traced.
+
+- **Seed 15: the model of librdkafka.** Its batches of one message each piled up at the lossy broker for 8.3 s. After the handover, the model resends one of them per partition and round trip, about 90 a second, so the wait grew from 8.2 to 12.3 s with every broker healthy. The real library puts failed messages back into its queue, and sends them in full batches.
+- **Seed 8: apparently one TCP connection.** The Java producer's waits of 6.6, 8.3 and 11.5 s fit the simulated retransmission timeout, which doubles from 0.2 s without fast retransmit, and so outlasts the loss. Its broker renewed the lease in between, so no other moved it.
+
+So the test's 10 s is no property of the brokers; the promised 15 s holds in all seeds.
