@@ -2,6 +2,7 @@ package io.stretchlog.broker;
 
 import io.stretchlog.agent.BrokerAgent;
 import io.stretchlog.coordinator.GroupService;
+import io.stretchlog.coordinator.OffsetLookup;
 import io.stretchlog.health.HealthView;
 import io.stretchlog.kafka.KafkaService;
 import io.stretchlog.kafka.audit.DataChangeAuditor;
@@ -73,7 +74,7 @@ public final class ClientServices {
             transport,
             node.getGroups(),
             new LoopGroupClient(loop, node.getReplication()),
-            corePartitions::listOffset,
+            OffsetLookup.of(corePartitions),
             agent.getMetadata(),
             agent.getControllerClient()::refreshMetadata,
             kafka.getView(),

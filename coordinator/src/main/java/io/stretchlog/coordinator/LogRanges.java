@@ -6,8 +6,10 @@ import io.stretchlog.partition.PartitionClient;
 import io.stretchlog.partition.PartitionError;
 import io.stretchlog.transport.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -20,11 +22,17 @@ import org.apache.kafka.common.TopicPartition;
 final class LogRanges {
   private static final long FAILURE_BACKOFF_MILLIS = 500;
 
+  /** After this wait, a partition may lack a quorum, and must not stall its member's others. */
+  private static final long CONFIRMATION_TIMEOUT_MILLIS = 1_000;
+
   /** The default session timeout, after which Apache Kafka would have reassigned the partition. */
   private static final long MAX_WAIT_MILLIS = 45_000;
 
   interface Listener {
     void onRange(Position position, long startOffset, long endOffset);
+
+    /** {@link #onRange} may follow. */
+    void onUnconfirmedStart(Position position, long startOffset);
 
     void onCompletion();
   }
@@ -37,7 +45,12 @@ final class LogRanges {
   private final Listener listener;
   private final long startNanos;
   private final Set<TopicPartition> pendingPartitions = new HashSet<>();
+
+  /** The pending partitions whose log start is unknown too. */
+  private final Map<TopicPartition, Position> awaitedPositions = new HashMap<>();
+
   private final List<Waiter> waiters = new ArrayList<>();
+  private boolean isTimerScheduled;
   private boolean isCancelled;
 
   LogRanges(EventLoop loop, AssignedOffsets offsets, OffsetLookup offsetLookup, Listener listener) {
@@ -49,7 +62,8 @@ final class LogRanges {
   }
 
   void startLookups(List<Position> positions) {
-    positions.forEach(position -> pendingPartitions.add(position.partition()));
+    positions.forEach(position -> awaitedPositions.put(position.partition(), position));
+    pendingPartitions.addAll(awaitedPositions.keySet());
     positions.forEach(this::lookUpRange);
     if (positions.isEmpty()) {
       listener.onCompletion();
@@ -64,13 +78,16 @@ final class LogRanges {
     return !pendingPartitions.isEmpty();
   }
 
-  /** Runs {@code action} when none of {@code partitions} is pending, or after a timeout. */
+  /**
+   * Runs {@code action} when the log starts of {@code partitions} are known, or after a timeout.
+   */
   void runAfterLookups(Set<TopicPartition> partitions, Runnable action) {
-    partitions.retainAll(pendingPartitions);
+    partitions.retainAll(awaitedPositions.keySet());
     if (partitions.isEmpty() || getAgeMillis() >= MAX_WAIT_MILLIS) {
       action.run();
     } else {
       waiters.add(new Waiter(partitions, action));
+      scheduleTimer();
     }
   }
 
@@ -102,15 +119,12 @@ final class LogRanges {
   }
 
   private void handleRange(Position position, OffsetResult start, OffsetResult end) {
-    if (isCancelled || offsets.runtime().isClosed()) {
+    if (hasEnded()) {
       return;
     }
     if (offsets.hasPartition(position)) {
       if (start.error() != PartitionError.NONE || end.error() != PartitionError.NONE) {
         loop.scheduleMillis(FAILURE_BACKOFF_MILLIS, () -> lookUpRange(position));
-        if (getAgeMillis() >= MAX_WAIT_MILLIS) {
-          runWaiters();
-        }
         return;
       }
       listener.onRange(position, start.offset(), end.offset());
@@ -119,6 +133,50 @@ final class LogRanges {
     if (pendingPartitions.isEmpty()) {
       listener.onCompletion();
     }
+    releaseWaiters(position);
+  }
+
+  private void scheduleTimer() {
+    if (!isTimerScheduled) {
+      isTimerScheduled = true;
+      loop.scheduleMillis(CONFIRMATION_TIMEOUT_MILLIS, this::lookUpUnconfirmedStarts);
+    }
+  }
+
+  private void lookUpUnconfirmedStarts() {
+    isTimerScheduled = false;
+    if (waiters.isEmpty() || hasEnded()) {
+      return;
+    }
+    if (getAgeMillis() >= MAX_WAIT_MILLIS) {
+      runWaiters();
+      return;
+    }
+    scheduleTimer();
+    for (Position position : awaitedPositions.values()) {
+      offsetLookup.listOffset(
+          position.raftGroupId(),
+          OffsetLookup.UNCONFIRMED_EARLIEST_TIMESTAMP,
+          start -> loop.execute(() -> handleUnconfirmedStart(position, start)));
+    }
+  }
+
+  private void handleUnconfirmedStart(Position position, OffsetResult start) {
+    if (!hasEnded()
+        && start.error() == PartitionError.NONE
+        && awaitedPositions.containsKey(position.partition())
+        && offsets.hasPartition(position)) {
+      listener.onUnconfirmedStart(position, start.offset());
+      releaseWaiters(position);
+    }
+  }
+
+  private boolean hasEnded() {
+    return isCancelled || offsets.runtime().isClosed();
+  }
+
+  private void releaseWaiters(Position position) {
+    awaitedPositions.remove(position.partition());
     for (Waiter waiter : waiters) {
       if (waiter.partitions().remove(position.partition()) && waiter.partitions().isEmpty()) {
         waiter.action().run();

@@ -263,25 +263,16 @@ final class StartOffsets {
     }
 
     @Override
+    public void onUnconfirmedStart(Position position, long startOffset) {
+      moveIntoLog(position, startOffset, Long.MAX_VALUE);
+    }
+
+    @Override
     public void onRange(Position position, long startOffset, long endOffset) {
       OffsetCheckRecord previous = records.getRecord(groupId);
       InvalidOffset invalid = findInvalidOffset(previous, position);
       long offset = position.offset();
-      if (invalid == null && offset >= startOffset && offset <= endOffset) {
-        return;
-      }
-      // An application may add 1 to its position. Any higher offset, as of a truncated log, is
-      // none.
-      boolean wasKnown =
-          invalid == null
-              ? offset >= 0
-                  && offset <= endOffset + 1
-                  && previousTopics.contains(getTopic(position))
-              : startOffset >= invalid.getLogEndOffset();
-      long validOffset = invalid == null && offset >= startOffset ? endOffset : startOffset;
-      if (wasKnown
-          && followsEviction(groupId)
-          && offsets.replaceOffset(groupId, position, validOffset)) {
+      if (moveIntoLog(position, startOffset, endOffset)) {
         result.removeInvalidOffsets(position.raftGroupId());
         return;
       }
@@ -300,6 +291,26 @@ final class StartOffsets {
     public void onCompletion() {
       long evictionMillis = records.getRecord(groupId).getEvictionMillis();
       records.putRecord(groupId, result.setEvictionMillis(evictionMillis).build());
+    }
+
+    /** Returns whether the offset is then valid. Only an eviction permits a change. */
+    private boolean moveIntoLog(Position position, long startOffset, long endOffset) {
+      InvalidOffset invalid = findInvalidOffset(records.getRecord(groupId), position);
+      long offset = position.offset();
+      if (invalid == null && offset >= startOffset && offset <= endOffset) {
+        return true;
+      }
+      // An application may add 1 to its position. A higher offset may predate a truncation.
+      boolean wasKnown =
+          invalid == null
+              ? offset >= 0
+                  && offset - 1 <= endOffset
+                  && previousTopics.contains(getTopic(position))
+              : startOffset >= invalid.getLogEndOffset();
+      long validOffset = invalid == null && offset >= startOffset ? endOffset : startOffset;
+      return wasKnown
+          && followsEviction(groupId)
+          && offsets.replaceOffset(groupId, position, validOffset);
     }
   }
 }

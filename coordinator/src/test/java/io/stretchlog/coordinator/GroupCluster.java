@@ -86,6 +86,7 @@ final class GroupCluster {
   long offsetLookupMillis = 30;
   int offsetLookupCount;
   boolean failsOffsetLookups;
+  boolean havePartitionsQuorums = true;
   boolean haveGatewaysBeenSilent;
   boolean areGatewaysDraining;
   boolean advertisesDeadBrokers;
@@ -367,13 +368,13 @@ final class GroupCluster {
 
   private OffsetResult findOffset(long timestamp) {
     offsetLookupCount++;
-    if (failsOffsetLookups) {
+    boolean needsQuorum = timestamp != OffsetLookup.UNCONFIRMED_EARLIEST_TIMESTAMP;
+    if (failsOffsetLookups || (needsQuorum && !havePartitionsQuorums)) {
       return OffsetResult.createFailure(PartitionError.UNAVAILABLE);
     }
-    assertThat(timestamp)
-        .isIn(PartitionClient.EARLIEST_TIMESTAMP, PartitionClient.LATEST_TIMESTAMP);
+    assertThat(timestamp).isNegative();
     return OffsetResult.createForOffset(
-        timestamp == PartitionClient.EARLIEST_TIMESTAMP ? logStartOffset : logEndOffset);
+        timestamp == PartitionClient.LATEST_TIMESTAMP ? logEndOffset : logStartOffset);
   }
 
   private void registerBroker(int brokerIndex) {

@@ -216,6 +216,20 @@ class StartOffsetsTest {
     cluster.awaitBalance(members.subList(0, 1), 1_000);
   }
 
+  @Test
+  void offsetFetchDoesNotWaitForAPartitionsQuorum() {
+    commitAllPartitions(COMMITTED_OFFSET);
+    List<TestMember> members = startMembers(Protocol.CLASSIC);
+    cluster.havePartitionsQuorums = false;
+    cluster.logStartOffset = COMMITTED_OFFSET + 1;
+    measureTakeoverMillis(members);
+
+    var response = cluster.connect(1).sendFetch(GROUP_ID, 9);
+
+    cluster.scheduler.runUntil(response::isDone, 1_500);
+    assertThat(TestConnection.getOffset(response.join())).isEqualTo(COMMITTED_OFFSET + 1);
+  }
+
   @ParameterizedTest
   @CsvSource({"10000, 21", "46000, 20"})
   void offsetFetchWaitsForALookupUntilTheSessionTimeout(long failureMillis, long expectedOffset) {
