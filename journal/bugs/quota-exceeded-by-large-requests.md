@@ -12,8 +12,8 @@ Script: `quota-exceeded-by-large-requests`. Found by an independent model tester
 
 **Producers** still wrote 860,233 bytes/s. Two fixes were first rejected by reasoning, because each turns an excess into a wrong answer without idempotence: a longer pause makes requests time out and be resent, and a refusal lets a later batch overtake.
 
-**Fix for producers.** The pause may last as long as the request takes at an equal share of the quota, up to 5 minutes, so light producers keep their 10 s. If a request arrives over 30 s before the pause ends, the broker discards the connection's input, and closes it at that end. The client resends on a new connection, in order. Nothing that it has given up is stored, and its pipeline does not fill the request buffer.
+**Fix for producers.** The throttle time may last as long as the request takes at an equal share of the quota, up to 5 minutes, so light producers keep their 10 s. librdkafka ignores that time, so the broker pauses it for all of it, and [other libraries for 10 s](quota-pause-reorders-java-producer.md). If a request of librdkafka would wait over 55 s, the broker discards the connection's input, and closes it when the pause ends. The client resends on a new connection, in order. Nothing that it has given up is stored, and its pipeline does not fill the request buffer.
 
 **Tests.** `QuotaTest.aLargeRequestPausesItsProducerForItsTimeAtAnEqualShare` and `requestsThatWouldTimeOutInAPauseAreNeitherKeptNorStored`.
 
-**Cost.** A producer far above its quota sees request timeouts, as with Apache Kafka. One that ignores the throttle time, like librdkafka, gets one request per reconnection. A raised quota does not end a pause.
+**Cost.** librdkafka far above its quota sees request timeouts, as with Apache Kafka, and gets one request per reconnection. Another library that ignores the throttle time still gets one per 10 s. A raised quota does not end a pause.

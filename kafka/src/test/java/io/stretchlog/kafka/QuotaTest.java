@@ -125,6 +125,7 @@ class QuotaTest {
     setQuota(CLIENT, PRODUCER_RATE, 1000.0);
     try (RawClient client = broker.connect()) {
       client.clientId = CLIENT_NAME;
+      client.identifyAs("librdkafka", "2.13.2");
       // More than the connection's buffer and the sockets' buffers hold.
       for (int index = 0; index < 100; index++) {
         client.sendBatch("t", 0, RawClient.createBatch(500_000));
@@ -133,6 +134,21 @@ class QuotaTest {
       assertThat(client.receiveProduceResult().baseOffset()).isZero();
       broker.waitUntil(() -> broker.service.getStats().listener().requestBufferBytes() == 0);
       assertThat(broker.callOnLoop(() -> broker.partitions.getEndOffset(groupId))).isOne();
+    }
+  }
+
+  @Test
+  void javaRequestsInFlightAreStoredDuringALongThrottleTime() throws Exception {
+    broker.createTopic("t", 1);
+    setQuota(CLIENT, PRODUCER_RATE, 5_000.0);
+    try (RawClient client = broker.connect()) {
+      client.clientId = CLIENT_NAME;
+      client.identifyAsJavaClient();
+      client.sendBatch("t", 0, RawClient.createBatch(500_000));
+      client.sendBatch("t", 0, RawClient.createBatch(1_000));
+
+      assertThat(client.receiveProduceResult().baseOffset()).isZero();
+      assertThat(client.receiveProduceResult().baseOffset()).isOne();
     }
   }
 

@@ -44,8 +44,11 @@ final class ClientConnection implements Connection {
    */
   private static final int STOP_LINGER_MILLIS = 2_000;
 
-  /** The default request timeout of most clients. */
-  private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  /** The default {@code socket.timeout.ms} of librdkafka, less the time for a response. */
+  private static final long LIBRDKAFKA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(55);
+
+  /** A shorter pause is not what makes a request time out, as in an overload. */
+  private static final long MIN_DISCARDING_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** The requests after which the connection of a producer without idempotence can be idle. */
   private static final Set<ApiKeys> PRODUCER_APIS =
@@ -189,7 +192,8 @@ final class ClientConnection implements Connection {
       } else if (isShutdownPending && !hasRequests()) {
         shutdownOutput(null);
       } else if (isPaused && wouldTimeOutInPause()) {
-        // The client resends these requests on another connection. Here they would fill the request
+        // librdkafka resends these requests in order on another connection. Here they would fill
+        // the request
         // buffer, and be stored as well if its close waits behind them.
         isOpen = false;
         unsentBytes.close();
@@ -204,9 +208,11 @@ final class ClientConnection implements Connection {
     return isOpen
         && !hasSentWithoutAcks
         && activeRequests.isEmpty()
-        && !waitingFrames.isEmpty()
         && !connections.isDraining()
-        && pauseEndNanos - loop.nanoTime() > REQUEST_TIMEOUT_NANOS;
+        && waitingFrames.peek() instanceof Frame.Request request
+        && pauseEndNanos - loop.nanoTime() > MIN_DISCARDING_PAUSE_NANOS
+        && pauseEndNanos - request.receivedNanos() > LIBRDKAFKA_TIMEOUT_NANOS
+        && ClientSoftware.of(this).getLibrary() == ClientSoftware.Library.LIBRDKAFKA;
   }
 
   private boolean advanceOldestRequest() {

@@ -4,6 +4,7 @@ import static io.stretchlog.kafka.security.QuotaEntity.ABSENT;
 import static io.stretchlog.kafka.security.QuotaEntity.DEFAULT;
 import static io.stretchlog.kafka.security.QuotaEntity.NAME_PREFIX;
 
+import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
 import io.stretchlog.metadata.MetadataImage;
@@ -28,7 +29,7 @@ public final class ByteRateQuota {
 
   private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_PAUSE_MILLIS = 10_000;
-  private static final int MAX_PRODUCER_PAUSE_MILLIS = 300_000;
+  private static final int MAX_THROTTLE_MILLIS = 300_000;
   private static final int MAX_BUCKET_COUNT = 50_000;
 
   /** Includes the rate, so that changing a quota discards the excess under the previous one. */
@@ -68,6 +69,7 @@ public final class ByteRateQuota {
 
   private final class ProducerBucket implements Connection.Attachment {
     @Nullable Bucket bucket;
+    long throttleEndNanos = loop.nanoTime();
 
     void setBucket(@Nullable Bucket newBucket) {
       if (bucket != null) {
@@ -124,29 +126,43 @@ public final class ByteRateQuota {
       lastFetch.bucket = bucket;
       lastFetch.deadlineNanos = nowNanos + excessNanos;
     }
-    int maxPauseMillis =
+    Connection connection = request.getConnection();
+    long excessMillis = TimeUnit.NANOSECONDS.toMillis(excessNanos);
+    int throttleMillis =
         type == QuotaType.PRODUCER_BYTE_RATE && request.isConnected()
-            ? computeMaxProducerPauseMillis(request.getConnection(), bucket, bytes)
-            : MAX_PAUSE_MILLIS;
-    int pauseMillis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(excessNanos), 0, maxPauseMillis);
-    if (pauseMillis > 0) {
-      request.getConnection().pause(pauseMillis);
+            ? throttleProducer(connection, bucket, bytes, excessMillis)
+            : Math.clamp(excessMillis, 0, MAX_PAUSE_MILLIS);
+    if (throttleMillis > 0) {
+      // librdkafka ignores the throttle time, but resends in order. Other libraries' requests in
+      // flight must not time out, because that reorders them.
+      boolean isLibrdkafka =
+          ClientSoftware.of(connection).getLibrary() == ClientSoftware.Library.LIBRDKAFKA;
+      connection.pause(isLibrdkafka ? throttleMillis : Math.min(throttleMillis, MAX_PAUSE_MILLIS));
     }
-    return pauseMillis;
+    return throttleMillis;
   }
 
   /**
-   * A request that has arrived cannot be shortened as a fetch can. So its pause may last as long as
-   * {@code bytes} take at an equal share of the quota, which spares the light producers.
+   * A request that has arrived cannot be shortened as a fetch can. So its throttle time may be as
+   * long as {@code bytes} take at an equal share of the quota, which spares the light producers.
    */
-  private int computeMaxProducerPauseMillis(Connection connection, Bucket bucket, long bytes) {
+  private int throttleProducer(
+      Connection connection, Bucket bucket, long bytes, long excessMillis) {
     ProducerBucket current = connection.getAttachment(ProducerBucket.class, ProducerBucket::new);
     if (!bucket.equals(current.bucket)) {
       current.setBucket(bucket);
     }
     long shareMillis =
         1000 * bytes * buckets.producerCounts.getOrDefault(bucket, 1) / bucket.bytesPerSecond();
-    return Math.clamp(shareMillis, MAX_PAUSE_MILLIS, MAX_PRODUCER_PAUSE_MILLIS);
+    // A request that was in flight at the last response extends that response's throttle time.
+    long remainingMillis =
+        TimeUnit.NANOSECONDS.toMillis(current.throttleEndNanos - loop.nanoTime());
+    int maxMillis =
+        Math.clamp(
+            shareMillis + Math.max(0, remainingMillis), MAX_PAUSE_MILLIS, MAX_THROTTLE_MILLIS);
+    int throttleMillis = Math.clamp(excessMillis, 0, maxMillis);
+    current.throttleEndNanos = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(throttleMillis);
+    return throttleMillis;
   }
 
   /**
