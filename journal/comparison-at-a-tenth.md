@@ -15,7 +15,7 @@ is the [shared thread](shared-loop-thread.md) the part that did? Only machines w
 ```
 
 Two or three such sets of virtual machines ran side by side, and the variants rotated among them. Their processors differ by up to a factor of two. "Host" is the largest share of a broker's cores that its host took in a phase.
-A run passes if no wait exceeds 5 s. The 20 runs of this workload that were read back lost, duplicated and reordered nothing; one more was stopped before its read-back had ended.
+A run passes if no wait exceeds 5 s. The 19 runs of this workload that were read back lost, duplicated and reordered nothing; one more was stopped before its read-back had ended.
 
 ## Code or hosts
 
