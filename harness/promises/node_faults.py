@@ -13,7 +13,7 @@ from pathlib import Path
 
 from history import RETENTION_MS
 from machine import Machine, wait_for_exit, wait_until
-from schedule import ScheduledFault
+from schedule import ALL_NODES, ScheduledFault
 from temporary_broker import TemporaryBroker, request_move
 from topology import Node
 
@@ -228,6 +228,8 @@ class NodeFault:
         timeout = f"--timeout={min(timeout_s, remaining_s)}s"
         process = subprocess.run(self._topology.create_command(*arguments, timeout))
         self._record_fault("permit-request")
+        if "rolling-restart" in arguments:
+            self._machine.record_fault("permit-request", ALL_NODES, self._start_ms)
         return process.returncode == 0
 
     def _stop_under_permit(self, pid: int) -> None:

@@ -6,7 +6,7 @@ from collections.abc import Collection
 
 from events import Events, Fault, Findings
 from outages import Broker, Outages
-from schedule import DISK_LOSSES, NETWORK_FAULTS
+from schedule import ALL_NODES, DISK_LOSSES, NETWORK_FAULTS
 from topology import FIRST_CONTROLLER_ID
 
 # A stop that begins this long into another region's outage cannot be a race with that outage.
@@ -171,6 +171,7 @@ class OperationsChecker:
             pause.name in {*PAUSES, "pause-controllers"}
             and pause.node_id == node_id
             and (request.name, request.region) == ("permit-request", pause.region)
+            and request.node_id in (node_id, ALL_NODES)
             for pause, request in itertools.permutations(faults, 2)
         )
 

@@ -83,9 +83,16 @@ class RetryChecker:
                 self._findings.add_violation(f"{name}_without_gateway_failure", ack)
 
     def _has_moved(self, ack: Send) -> bool:
+        """Returns whether the producer has just changed its region, or its remote gateway failed."""
         remote_seconds = self._outages.find_remote_seconds(ack.region, str(ack.record_id >> 32))
-        send_seconds = list_seconds(ack.scheduled_ms, ack.end_ms)
-        return any(not seconds.isdisjoint(send_seconds) for seconds in remote_seconds.values())
+        start_s = ack.scheduled_ms // 1000
+        send_seconds = set(list_seconds(ack.scheduled_ms, ack.end_ms))
+        recent_seconds = send_seconds.union(range(start_s - HANDOVER_S, start_s))
+        return any(
+            0 < len(seconds & recent_seconds) < len(recent_seconds)
+            or seconds & send_seconds & self._find_failure_seconds(region)
+            for region, seconds in remote_seconds.items()
+        )
 
     def _find_failure_seconds(self, region: str) -> set[int]:
         """Finds when a broker was dead, silent or degraded, except by a drain or short pause."""

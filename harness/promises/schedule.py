@@ -8,6 +8,8 @@ from typing import NamedTuple
 from topology import REGIONS, Node, Topology
 
 NETWORK_FAULTS = ["isolate", "drop-inbound", "drop-outbound", "cut-link", "cut-link-one-way"]
+# The node id of a rolling restart's permit request.
+ALL_NODES = 0
 DISK_LOSSES = ["wipe", "restore", "corrupt", "replace-disk"]
 DISK_FAULTS = ["slow-disk", "stall-disk", "fill-disk", "fail-fsync", "fail-write"]
 PROCESS_FAULTS = ["kill", "terminate", "pause", "pause-controllers", "kill-supervisor"]

@@ -361,6 +361,12 @@ class CheckTest(unittest.TestCase):
             ]
             self.assertEqual(list_violations(lines), expected)
 
+    def test_only_its_own_or_a_rolling_restart_explains_a_controllers_exit(self) -> None:
+        for requested_id, expected in [(0, []), (1, ["unexpected_exit"])]:
+            request = f"fault permit-request {requested_id} 7000 9000"
+            lines = ["fault pause 1001 7000 9000", request, "exit 1001 8000"]
+            self.assertEqual(list_violations(lines), expected)
+
     def test_a_peer_that_answers_in_the_second_of_a_stop_must_answer_before_it(self) -> None:
         for answer_ms, expected in [(20_100, []), (20_900, ["permit_while_other_region_down"])]:
             lines = ["fault gated-stop 1 20800 21000", f"answer 3 {answer_ms}"]
@@ -381,15 +387,17 @@ class CheckTest(unittest.TestCase):
             self.assertEqual(list_violations([*lines, *connects], ALL_IDS, outages), expected)
 
     def test_a_move_to_another_region_excuses_a_reordering_but_no_duplicate(self) -> None:
-        outages = (stop_region("a", range(1, 3)),)
+        outages = (stop_region("a", range(1, 3)), stop_region("a", range(9, 11)))
         swapped = [*format_record(2, 21_000, 21_100, record_id=THIRD_ID + 1)]
         swapped += format_record(3, 20_000, 21_100, record_id=THIRD_ID)
         reordered_ids = (FIRST_ID, SECOND_ID, THIRD_ID + 1, THIRD_ID)
-        move = ["address b 2 b:1", "connect 1 b:1 2000"]
+        move = ["address b 2 b:1", "connect 1 b:1 10000"]
+        early_move = [*move, "connect 1 b:1 2000"]
         for lines, log_ids, expected in [
             ([*move, *swapped], reordered_ids, []),
+            ([*early_move, *swapped], reordered_ids, ["reordered_without_gateway_failure"]),
             (swapped, reordered_ids, ["reordered_without_gateway_failure"]),
-            (move, (FIRST_ID, SECOND_ID, SECOND_ID), ["duplicate_without_gateway_failure"]),
+            (early_move, (FIRST_ID, SECOND_ID, SECOND_ID), ["duplicate_without_gateway_failure"]),
         ]:
             self.assertEqual(list_violations(lines, log_ids, outages, "retrying"), expected)
 
