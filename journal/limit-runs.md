@@ -22,3 +22,20 @@ producers returned at 100.
 
 That wait was in one cell, two of whose brokers lost 30 and 36% of their cores to their hosts and were judged degraded. It was not traced further. Nine sends of the killed region timed out.
 A replica loop's CPU time grew from 0.36 to 0.65 cores in the first 40 s of the load, which was not traced either.
+
+## An hour, with an outage of ten minutes
+
+`1248dd98` on a busy 32-core machine: a local cluster with one broker per region and `-Xmx1g`, 300 partitions, stock Java clients with groups of both protocols, and a light load of 2,000 JSON events/s.
+Region `a` was down from minute 5 to 15, `b` was isolated for 30 s, the link between `a` and `c` was cut for 60 s, and `b`'s broker was down for 20 s.
+
+| Region `c`, which never restarted | Minute 4 or 5 | 24 or 25 | 45 | 55 to 59 |
+| --- | --- | --- | --- | --- |
+| Broker's live heap, MB | 92 | 103 | 108 | 116 |
+| Its anonymous memory, MiB | 515 | 687 | 705 | 666 |
+| Its threads and descriptors | 61, 233 | 64, 233 | 64, 233 | 64, 235 |
+| Controller's live heap, MB | 21 | 21 | 21 | 21 |
+| Its anonymous memory, MiB | 237 | 279 | 281 | 293 |
+
+Regions without a fault waited at most 2.5 s, when `a` returned. The broker's heap grew by about 2,600 byte arrays, whose owner was not traced; an hour does not show that this ends.
+
+**No message was checked:** the generator, limited to 3 GB, ran out of heap when it read the 7.2 million messages back. The run says nothing about an hour or an outage at the target load.
