@@ -87,6 +87,7 @@ class SetupCommandsTest {
         .endsWith(
             """
               server broker second:9092 check inter 300ms fastinter 10ms fall 31
+              unique-id-format stretchlog-pinned-fallback
               server backup-1 first:9092 send-proxy-v2 proxy-v2-options unique-id backup \
             track first:9092-pinned/broker
             """);

@@ -14,6 +14,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import javax.net.SocketFactory;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.junit.jupiter.api.AfterEach;
@@ -103,6 +105,29 @@ class ProxyListenerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "stretchlog-pinned-fallback, apache-kafka-java, false",
+    "stretchlog-pinned-fallback, librdkafka, false",
+    "stretchlog-pinned-fallback, sarama, true",
+    "stretchlog-fallback, apache-kafka-java, true"
+  })
+  void backupOfAPinnedPortServesNoLibraryThatPipelinesItsWrites(
+      String mark, String name, boolean isServed) throws Exception {
+    try (RawClient client = broker.connect()) {
+      client.sendBytes(createMarkedHeader("0a010001", mark));
+      var handshake =
+          new ApiVersionsRequestData().setClientSoftwareName(name).setClientSoftwareVersion("2.0");
+      if (isServed) {
+        ApiVersionsResponseData response = client.exchange(handshake, 3);
+        assertThat(response.errorCode()).isZero();
+      } else {
+        client.sendRequest(handshake, 3);
+        assertThat(client.isClosedByBroker()).isTrue();
+      }
+    }
+  }
+
   @Test
   void sourceThatIsNoProxyIsRefused() throws Exception {
     try (RawClient client = connectToProxyListener("10.9.0.0/16")) {
@@ -146,9 +171,14 @@ class ProxyListenerTest {
   }
 
   private static byte[] createFallbackHeader(String sourceHex) {
+    return createMarkedHeader(sourceHex, "stretchlog-fallback");
+  }
+
+  private static byte[] createMarkedHeader(String sourceHex, String mark) {
     HexFormat hex = HexFormat.of();
-    String uniqueIdField = "050013" + hex.formatHex("stretchlog-fallback".getBytes(US_ASCII));
-    return hex.parseHex(SIGNATURE + "21110022" + sourceHex + "7f000001c0002384" + uniqueIdField);
+    String field = "05%04x%s".formatted(mark.length(), hex.formatHex(mark.getBytes(US_ASCII)));
+    String body = sourceHex + "7f000001c0002384" + field;
+    return hex.parseHex("%s2111%04x%s".formatted(SIGNATURE, body.length() / 2, body));
   }
 
   private RawClient connectToProxyListener(String sourceCidr) {

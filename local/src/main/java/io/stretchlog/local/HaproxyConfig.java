@@ -139,6 +139,7 @@ public final class HaproxyConfig {
                   route,
                   followsDns,
                   LATE_CLOSE_OPTIONS));
+          text.append("  unique-id-format " + ProxyListenerConfig.PINNED_FALLBACK_UNIQUE_ID + "\n");
           text.append(formatBackups(routes, index, true));
         }
       }

@@ -52,6 +52,11 @@ public interface Connection {
     return false;
   }
 
+  /** Like {@link #isProxyFallback}, if the client has connected to a {@code pinned_client_port}. */
+  default boolean isPinnedProxyFallback() {
+    return false;
+  }
+
   /** Returns whether the client or its proxy has disconnected. It costs a system call. */
   default boolean isClosedByPeer() {
     return false;

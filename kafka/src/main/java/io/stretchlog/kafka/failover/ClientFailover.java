@@ -66,6 +66,9 @@ public final class ClientFailover {
         ApiKeys.API_VERSIONS,
         handler -> request -> rebootstrap.handleApiVersions(request, handler));
     registry.decorateHandler(
+        ApiKeys.API_VERSIONS,
+        handler -> request -> WrongNodeConnections.handleApiVersions(request, handler));
+    registry.decorateHandler(
         ApiKeys.FETCH, handler -> request -> refreshTrigger.handleFetch(request, handler));
     registry.decorateAllHandlers(handler -> request -> handleRequest(request, handler));
   }

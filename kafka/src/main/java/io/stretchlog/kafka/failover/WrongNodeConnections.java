@@ -1,8 +1,11 @@
 package io.stretchlog.kafka.failover;
 
+import io.stretchlog.kafka.api.ClientSoftware;
 import io.stretchlog.kafka.api.Connection;
 import io.stretchlog.kafka.api.KafkaRequest;
+import io.stretchlog.kafka.api.RequestHandler;
 import io.stretchlog.kafka.routing.ClusterView;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 
@@ -21,6 +24,24 @@ final class WrongNodeConnections {
 
   WrongNodeConnections(ClusterView view) {
     this.view = view;
+  }
+
+  /**
+   * Refuses Java and librdkafka at the backup of a {@code pinned_client_port}, so that they refresh
+   * their metadata. They would pipeline their writes there, and reorder them at the failback.
+   */
+  static void handleApiVersions(KafkaRequest request, RequestHandler handler) {
+    ApiVersionsRequestData body = ((ApiVersionsRequest) request.getBody()).data();
+    if (request.getConnection().isPinnedProxyFallback()) {
+      ClientSoftware software = new ClientSoftware();
+      software.setIdentity(body.clientSoftwareName(), body.clientSoftwareVersion());
+      if (software.pipelinesBatches()) {
+        request.getConnection().closeWhenIdle();
+        request.completeWithoutResponse();
+        return;
+      }
+    }
+    handler.handle(request);
   }
 
   /** Call it for every request, after its handler has started. */

@@ -1,5 +1,7 @@
 package io.stretchlog.kafka.network;
 
+import static io.stretchlog.metadata.config.ProxyListenerConfig.PINNED_FALLBACK_UNIQUE_ID;
+
 import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.DuplexChannel;
@@ -426,7 +428,13 @@ final class ClientConnection implements Connection {
 
   @Override
   public boolean isProxyFallback() {
-    return channel.hasAttr(ProxyHeaderReader.IS_FALLBACK);
+    return channel.hasAttr(ProxyHeaderReader.FALLBACK_MARK);
+  }
+
+  @Override
+  public boolean isPinnedProxyFallback() {
+    return isProxyFallback()
+        && PINNED_FALLBACK_UNIQUE_ID.equals(channel.attr(ProxyHeaderReader.FALLBACK_MARK).get());
   }
 
   @Override

@@ -22,12 +22,11 @@ final class FallbackMarkReader extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (message instanceof HAProxyMessage header) {
-      boolean isMarked = ProxyHeaderReader.hasFallbackMark(header);
+      ProxyHeaderReader.recordFallbackMark(context.channel(), header);
       header.release();
-      if (!isMarked) {
+      if (!context.channel().hasAttr(ProxyHeaderReader.FALLBACK_MARK)) {
         throw new DecoderException("client_port accepts no client address from a proxy");
       }
-      context.channel().attr(ProxyHeaderReader.IS_FALLBACK).set(true);
       context.pipeline().remove(this);
     } else if (hasDecoder) {
       // The header was refused, and the channel is closing.

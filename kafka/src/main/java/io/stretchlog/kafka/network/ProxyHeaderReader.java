@@ -7,12 +7,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.haproxy.HAProxyMessage;
 import io.netty.handler.codec.haproxy.HAProxyMessageDecoder;
-import io.netty.handler.codec.haproxy.HAProxyTLV;
 import io.netty.util.AttributeKey;
 import io.stretchlog.metadata.config.ProxyListenerConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -23,7 +23,10 @@ import java.util.function.Consumer;
  */
 final class ProxyHeaderReader extends SimpleChannelInboundHandler<HAProxyMessage> {
   static final AttributeKey<Boolean> HAS_HEADER = AttributeKey.valueOf("hasProxyHeader");
-  static final AttributeKey<Boolean> IS_FALLBACK = AttributeKey.valueOf("isProxyFallback");
+  static final AttributeKey<String> FALLBACK_MARK = AttributeKey.valueOf("proxyFallbackMark");
+
+  private static final Set<String> FALLBACK_MARKS =
+      Set.of(ProxyListenerConfig.FALLBACK_UNIQUE_ID, ProxyListenerConfig.PINNED_FALLBACK_UNIQUE_ID);
 
   /** PP2_TYPE_UNIQUE_ID of the PROXY protocol. */
   private static final byte UNIQUE_ID_TYPE = 0x05;
@@ -64,9 +67,7 @@ final class ProxyHeaderReader extends SimpleChannelInboundHandler<HAProxyMessage
   @Override
   protected void channelRead0(ChannelHandlerContext context, HAProxyMessage header) {
     context.channel().attr(HAS_HEADER).set(true);
-    if (hasFallbackMark(header)) {
-      context.channel().attr(IS_FALLBACK).set(true);
-    }
+    recordFallbackMark(context.channel(), header);
     onClientAddress.accept(
         switch (header.proxiedProtocol()) {
           case TCP4, TCP6 -> InetAddress.ofLiteral(header.sourceAddress());
@@ -76,13 +77,12 @@ final class ProxyHeaderReader extends SimpleChannelInboundHandler<HAProxyMessage
     context.pipeline().remove(this);
   }
 
-  static boolean hasFallbackMark(HAProxyMessage header) {
-    return header.tlvs().stream().anyMatch(ProxyHeaderReader::isFallbackMark);
-  }
-
-  private static boolean isFallbackMark(HAProxyTLV field) {
-    return field.typeByteValue() == UNIQUE_ID_TYPE
-        && field.content().toString(US_ASCII).equals(ProxyListenerConfig.FALLBACK_UNIQUE_ID);
+  static void recordFallbackMark(Channel channel, HAProxyMessage header) {
+    header.tlvs().stream()
+        .filter(field -> field.typeByteValue() == UNIQUE_ID_TYPE)
+        .map(field -> field.content().toString(US_ASCII))
+        .filter(FALLBACK_MARKS::contains)
+        .forEach(mark -> channel.attr(FALLBACK_MARK).set(mark));
   }
 
   @Override

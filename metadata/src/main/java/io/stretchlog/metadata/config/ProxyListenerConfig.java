@@ -12,6 +12,9 @@ public record ProxyListenerConfig(int port, List<Cidr> sourceCidrs) {
   /** The PROXY header's unique id on a connection that a client has opened for another broker. */
   public static final String FALLBACK_UNIQUE_ID = "stretchlog-fallback";
 
+  /** Replaces {@link #FALLBACK_UNIQUE_ID} on a connection to a {@code pinned_client_port}. */
+  public static final String PINNED_FALLBACK_UNIQUE_ID = "stretchlog-pinned-fallback";
+
   public ProxyListenerConfig {
     Checks.checkPort("port", port);
     sourceCidrs = Checks.copyOrEmpty(sourceCidrs);
