@@ -75,7 +75,7 @@ loadBalancer:
   enabled: false
   replicas: 2
   image: haproxy:3.2
-  # Writes HAProxy's configuration. Default: image. Set it, or each upgrade closes all client connections.
+  # Writes HAProxy's configuration. Default: image. Set it with a release's tag, or each upgrade closes all client connections.
   configImage: ""
   # Passes the clients' addresses to the brokers. Set it once the brokers run with brokers.proxyCidrs.
   proxyProtocol: false

@@ -63,8 +63,13 @@ The port of the load balancer's Services that Metadata names. Empty if the image
 HAProxy's configuration is known to predate it, because brokers must advertise no closed port.
 */}}
 {{- define "stretchlog.pinnedClientPort" -}}
-{{- $version := regexFind ":[0-9]+\\.[0-9]+\\.[0-9]+" ((.Values.loadBalancer).configImage | default .Values.image) | trimPrefix ":" -}}
-{{- if or (not $version) (semverCompare ">=0.3.1" ($version | default "0.0.0")) }}9095{{ end -}}
+{{- $configImage := (.Values.loadBalancer).configImage -}}
+{{- $version := regexFind ":[0-9]+\\.[0-9]+\\.[0-9]+" ($configImage | default .Values.image) | trimPrefix ":" | default "0.0.0" -}}
+{{- $isUnknown := semverCompare "<0.1.0" $version -}}
+{{- if and $configImage $isUnknown -}}
+{{- fail "loadBalancer.configImage needs its release as its tag, such as NAME:0.3.1 or NAME:0.3.1@sha256:DIGEST" -}}
+{{- end -}}
+{{- if or $isUnknown (semverCompare ">=0.3.1" $version) }}9095{{ end -}}
 {{- end -}}
 
 {{/*

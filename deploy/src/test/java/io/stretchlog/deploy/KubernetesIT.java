@@ -71,6 +71,18 @@ class KubernetesIT extends KubernetesFixture {
     }
   }
 
+  @Test
+  @Order(0)
+  void chartRefusesAConfigImageOfAnUnknownRelease() throws IOException {
+    String command =
+        "upgrade stretchlog %s --reuse-values --dry-run=server --set %s"
+            .formatted(
+                regionA.release().home().resolve("deploy/helm/stretchlog"),
+                "loadBalancer.enabled=true,loadBalancer.configImage=stretchlog:latest");
+    assertThat(regionA.controlPlane().startTool("helm", command).awaitFailure())
+        .contains("loadBalancer.configImage needs its release as its tag");
+  }
+
   /** The test itself acts as the storage driver, which reports the new capacity. */
   @Test
   @Order(0)
