@@ -199,11 +199,12 @@ class ProducerRebootstrapTest {
     assertThat(getEndOffset(1)).isEqualTo(3);
   }
 
-  @Test
-  void withIdempotenceAbandonsItsRequestToABrokerThatLosesPackets() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"LATE_RESPONSES", "SLOW_PROCESS"})
+  void withIdempotenceAbandonsItsRequestToABrokerThatStalls(Reason reason) throws Exception {
     var producer = startProducer(Map.of());
     Future<?> heldSend = sendHeldRecord(producer, failing);
-    reportFailure(Reason.LATE_RESPONSES);
+    reportFailure(reason);
 
     assertAcknowledged(List.of(sendRecord(producer, 0), heldSend));
 
@@ -212,7 +213,7 @@ class ProducerRebootstrapTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"SLOW_PROCESS", "SLOW_DISK"})
+  @EnumSource(names = {"DISK_FULL", "SLOW_DISK"})
   void keepsItsRequestToADegradedBroker(Reason reason) throws Exception {
     var producer = startProducer(Map.of());
     Future<?> heldSend = sendHeldRecord(producer, failing);

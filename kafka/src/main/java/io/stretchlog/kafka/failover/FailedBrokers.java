@@ -24,8 +24,11 @@ final class FailedBrokers {
   /** By then every client's own default request timeout has ended its wait. */
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  private static final Set<NodeStatus.Reason> LOSS_REASONS =
-      Set.of(NodeStatus.Reason.LATE_RESPONSES, NodeStatus.Reason.FLAPPING);
+  private static final Set<NodeStatus.Reason> STALL_REASONS =
+      Set.of(
+          NodeStatus.Reason.LATE_RESPONSES,
+          NodeStatus.Reason.FLAPPING,
+          NodeStatus.Reason.SLOW_PROCESS);
 
   private final EventLoop loop;
   private final ClusterView view;
@@ -106,12 +109,12 @@ final class FailedBrokers {
   }
 
   /**
-   * Returns the failed brokers that lose packets. TCP's backoff can silence one of their
-   * connections for seconds while the others work.
+   * Returns the failed brokers that lose packets or lack CPU time. TCP's backoff or one slow loop
+   * can silence a connection for seconds while the others work.
    */
-  List<Integer> listLossyNodeIds() {
+  List<Integer> listStallingNodeIds() {
     return getNodeIds().stream()
-        .filter(nodeId -> LOSS_REASONS.contains(health.getStatus(nodeId).reason()))
+        .filter(nodeId -> STALL_REASONS.contains(health.getStatus(nodeId).reason()))
         .toList();
   }
 

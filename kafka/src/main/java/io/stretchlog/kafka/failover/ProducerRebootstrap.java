@@ -16,7 +16,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
  * Makes a Java producer of release 4.4 or later abandon its requests to a silent broker, and with
- * idempotence also those to one that loses packets. It does so only when it rebootstraps, which
+ * idempotence also those to one that stalls at times. It does so only when it rebootstraps, which
  * closes its connections to all listed brokers and continues with any bootstrap address. That must
  * not be the silent broker's, so it takes four Metadata responses:
  *
@@ -121,7 +121,7 @@ final class ProducerRebootstrap {
     return state.role == Role.GATEWAY
         && state.handledFailureNanos != failedBrokers.getLastFailureNanos()
         && (!failedBrokers.listSilentNodeIds().isEmpty()
-            || (state.isIdempotent && !failedBrokers.listLossyNodeIds().isEmpty()));
+            || (state.isIdempotent && !failedBrokers.listStallingNodeIds().isEmpty()));
   }
 
   /** Records that the client can abandon requests without duplicating their records. */
@@ -183,7 +183,7 @@ final class ProducerRebootstrap {
     List<Integer> nodeIds = new ArrayList<>(failedBrokers.listSilentNodeIds());
     // Beside a silent broker, the producer may lack idempotence.
     if (nodeIds.isEmpty()) {
-      nodeIds.addAll(failedBrokers.listLossyNodeIds());
+      nodeIds.addAll(failedBrokers.listStallingNodeIds());
     }
     // The client prefers its own temporary id, because only that connection is ready.
     producers.forEach(producer -> nodeIds.add(producer.temporaryId()));
