@@ -61,9 +61,9 @@ The second run's failed send got `INVALID_PRODUCER_EPOCH`, which was not traced.
 
 | Gap | Measurement | Next step |
 | --- | --- | --- |
-| **A verdict turns a shortage of CPU time into a collapse** | In the third run, brokers 44 and 74 lost 1.3 to 2 of their 4 cores. Their peer 14 began to drain at second 225, and within 4 s both were judged degraded. For 150 s they mostly had no Produce requests of their own: substitutes forwarded that load to them. All 503 leaderships went to one starved broker, then to the other. Most sampled sends over 20 s were in that cell. | Move no clients or leaders when a cell has no faster replica. Let the gate wait for such a cell: it let broker 14, the only one with CPU time, stop at second 243. |
-| Verdicts spread | Forwarded reads rose from 12,000 to over 50,000 a second during the second run's bursts of verdicts. The third run had bursts too, so the quick merge was at most a part of their cause. | Compare with loops that never share a thread, and with the ramp of 8 s, on the same machines |
-| Writes resume later than in 0.3.0 | 2.8 s against 0.9. Suspects: the hosts, a shared thread in a burst of elections, and the 30,000 lookups before the evictions. | The same comparison |
+| **A verdict turns a shortage of CPU time into a collapse** | In the third run, brokers 44 and 74 lost 1.3 to 2 of their 4 cores. Their peer 14 began to drain at second 225, and within 4 s both were judged degraded. For 150 s they mostly had no Produce requests of their own: substitutes forwarded that load to them. All 503 leaderships went to one starved broker, then to the other. Most sampled sends over 20 s were in that cell. | Traced since: [resends multiplied the load, and the gate stopped broker 14](bugs/starved-cell-collapses.md). |
+| Verdicts spread | Forwarded reads rose from 12,000 to over 50,000 a second during the second run's bursts of verdicts. The third run had bursts too, so the quick merge was at most a part of their cause. | [Four causes](bugs/verdicts-spread-under-load.md) are fixed since. |
+| Writes resume later than in 0.3.0 | 2.8 s against 0.9. Suspects: the hosts, a shared thread in a burst of elections, and the 30,000 lookups before the evictions. | Compare with loops that never share a thread, on the same machines |
 | Backfill and the survivors share the hosts | Without pauses it took 29 s and the survivors waited 63 s; with them 63 s and 13 s. The loops changed too. | Pace it by the hosts' idle time |
 | CPU time | Two profiles per run: 28% kernel, 16 to 19% zstd, 6% collector, and no Java method above about 2%. One thread saves at most a fifth of the loops' time. | None is known that halves it |
 
