@@ -83,7 +83,7 @@ class RetryChecker:
                 self._findings.add_violation(f"{name}_without_gateway_failure", ack)
 
     def _has_moved(self, ack: Send) -> bool:
-        """Returns whether the producer has just changed its region, or its remote gateway failed."""
+        """Returns whether the producer has just moved, or its gateway in another region failed."""
         remote_seconds = self._outages.find_remote_seconds(ack.region, str(ack.record_id >> 32))
         start_s = ack.scheduled_ms // 1000
         send_seconds = set(list_seconds(ack.scheduled_ms, ack.end_ms))
