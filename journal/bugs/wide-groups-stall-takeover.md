@@ -9,3 +9,5 @@ Found by an independent model tester of [the lookups before evictions](eviction-
 - **Test:** `PacedOffsetLookupTest`.
 - **Cost:** after an eviction, OffsetFetch waits 0.2 s per 1,000 distinct partitions of the coordinator's broker. A refused group's eviction follows its last
   missing commit by up to 1 ms per partition.
+- **The script** failed three times after the fix, on an overloaded machine. Thread dumps showed 75 of its consumers registering per-partition metrics in JMX.
+  With `metric.reporters` empty and the same bounds, one local run took over after 2.1 to 4.2 s, and the longest write took 0.6 s.

@@ -27,7 +27,8 @@ public final class WideGroups {
   private static void runMember(String groupId, String region, String bootstrap) {
     var deserializer = new ByteArrayDeserializer();
     Map<String, Object> config =
-        Map.of("bootstrap.servers", bootstrap, "group.id", groupId, "enable.auto.commit", false);
+        Map.of("bootstrap.servers", bootstrap, "group.id", groupId, "enable.auto.commit", false,
+            "metric.reporters", "");
     var consumer = new KafkaConsumer<>(config, deserializer, deserializer);
     consumer.subscribe(
         List.of("input"),
