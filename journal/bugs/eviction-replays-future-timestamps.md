@@ -19,8 +19,8 @@ An independent model tester found the replay in [the first fix](eviction-skips-u
   now follow its rebalance instead of meeting the elections, and an outage under 1.5 s causes none. At full size that is 500 per surviving
   broker; that was not measured. [Wide groups](wide-groups-stall-takeover.md) share them.
 - **Cost:** two lookups per partition at every rebalance, at most 2,000 a second for one group. After an eviction, OffsetFetch takes one lookup
-  longer, and after 1 s uses any replica's unconfirmed log start. The first version waited 45 s for a partition without a quorum, which
-  stalled its member's other partitions too; now only one without any replica does. One record per group, at feature
+  longer, and after 1 s uses any replica's unconfirmed log start. It waits up to 45 s only for a partition
+  [without any reachable replica](offline-partition-stalls-group.md). One record per group, at feature
   level 3. Below it, a new coordinator repeats the check, and records that have arrived since the assignment then count as older.
 - **Remaining:** retention can pass an offset in the round trip between the check and the successor's Fetch, which names no group. The
   check starts up to 0.1 s after an assignment, so the log can grow past an offset in between. An owner's commit counts as its position,

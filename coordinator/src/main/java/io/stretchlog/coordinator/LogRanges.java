@@ -50,6 +50,7 @@ final class LogRanges {
   private final Map<TopicPartition, Position> awaitedPositions = new HashMap<>();
 
   private final List<Waiter> waiters = new ArrayList<>();
+  private long waitStartNanos;
   private boolean isTimerScheduled;
   private boolean isCancelled;
 
@@ -59,6 +60,7 @@ final class LogRanges {
     this.offsetLookup = offsetLookup;
     this.listener = listener;
     startNanos = loop.nanoTime();
+    waitStartNanos = startNanos;
   }
 
   void startLookups(List<Position> positions) {
@@ -83,7 +85,7 @@ final class LogRanges {
    */
   void runAfterLookups(Set<TopicPartition> partitions, Runnable action) {
     partitions.retainAll(awaitedPositions.keySet());
-    if (partitions.isEmpty() || getAgeMillis() >= MAX_WAIT_MILLIS) {
+    if (partitions.isEmpty() || hasWaitEnded()) {
       action.run();
     } else {
       waiters.add(new Waiter(partitions, action));
@@ -94,6 +96,10 @@ final class LogRanges {
   /** Ends the lookups. The waiting actions wait for {@code successor} instead. */
   void transferWaiters(LogRanges successor) {
     isCancelled = true;
+    if (!awaitedPositions.isEmpty()) {
+      // KafkaJS rejoins after an OffsetFetch has timed out, which must not extend the wait.
+      successor.waitStartNanos = waitStartNanos;
+    }
     waiters.forEach(waiter -> successor.runAfterLookups(waiter.partitions(), waiter.action()));
     waiters.clear();
   }
@@ -148,7 +154,7 @@ final class LogRanges {
     if (waiters.isEmpty() || hasEnded()) {
       return;
     }
-    if (getAgeMillis() >= MAX_WAIT_MILLIS) {
+    if (hasWaitEnded()) {
       runWaiters();
       return;
     }
@@ -169,6 +175,10 @@ final class LogRanges {
       listener.onUnconfirmedStart(position, start.offset());
       releaseWaiters(position);
     }
+  }
+
+  private boolean hasWaitEnded() {
+    return TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - waitStartNanos) >= MAX_WAIT_MILLIS;
   }
 
   private boolean hasEnded() {

@@ -238,7 +238,9 @@ class StartOffsetsTest {
     cluster.failsOffsetLookups = true;
     cluster.logStartOffset = COMMITTED_OFFSET + 1;
     measureTakeoverMillis(members);
-    cluster.scheduler.runForMillis(failureMillis - 5_000);
+    cluster.scheduler.runForMillis(failureMillis - 9_000);
+    TestMember.start(cluster, Protocol.CLASSIC, 1, GROUP_ID);
+    cluster.scheduler.runForMillis(4_000);
     TestConnection connection = cluster.connect(1);
     var response = connection.sendFetch(GROUP_ID, 9);
 
