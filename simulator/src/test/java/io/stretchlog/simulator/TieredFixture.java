@@ -50,6 +50,7 @@ abstract class TieredFixture {
   String instanceId = "";
 
   long lowFreeBytes;
+  long cacheBytes = 32 << 10;
   long auditIntervalMillis = 86_400_000;
   long groupId;
 
@@ -93,7 +94,7 @@ abstract class TieredFixture {
                   instanceId,
                   broker.getAgent().getMetadata()::getImage,
                   new RemoteStorage.Limits(
-                      16 << 10, 2 << 10, 4 << 10, 32 << 10, lowFreeBytes, auditIntervalMillis)));
+                      16 << 10, 2 << 10, 4 << 10, cacheBytes, lowFreeBytes, auditIntervalMillis)));
     }
   }
 

@@ -91,8 +91,12 @@ public final class Backfill {
   }
 
   /** Answers a peer's request, all of whose ranges belong to this loop. */
-  void readLocalRanges(CopyRequest request, int maxBytes, Consumer<List<CopiedChunk>> callback) {
-    new RangeReader(replicas::get, request, maxBytes, callback).readRemainingRanges();
+  void readLocalRanges(
+      CopyRequest request, int maxBytes, long timeoutNanos, Consumer<List<CopiedChunk>> callback) {
+    long deadlineNanos = loop.nanoTime() + timeoutNanos;
+    new RangeReader(
+            replicas::get, request, maxBytes, () -> loop.nanoTime() - deadlineNanos >= 0, callback)
+        .readRemainingRanges();
   }
 
   void setConfig(BackfillConfig config) {

@@ -8,16 +8,23 @@ import io.stretchlog.storage.api.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Answers one {@link CopyRequest} from the local logs, with one disk read at a time. */
+/**
+ * Answers one {@link CopyRequest} from the local logs, with one read at a time. After its deadline
+ * it answers with the prefix that it has, because each read from a bucket can take 100 ms.
+ */
 final class RangeReader {
   /** A smaller read rarely holds a whole block of a segment. */
   private static final int MIN_BLOCK_READ_BYTES = 576 << 10;
 
+  private static final int PREFETCHED_RANGE_COUNT = 8;
+
   private final LongFunction<@Nullable BackfillReplica> replicas;
+  private final BooleanSupplier isPastDeadline;
   private final CopyRequest request;
   private final Consumer<List<CopiedChunk>> callback;
   private final List<CopiedChunk> chunks = new ArrayList<>();
@@ -27,7 +34,9 @@ final class RangeReader {
       LongFunction<@Nullable BackfillReplica> replicas,
       CopyRequest request,
       int maxBytes,
+      BooleanSupplier isPastDeadline,
       Consumer<List<CopiedChunk>> callback) {
+    this.isPastDeadline = isPastDeadline;
     this.replicas = replicas;
     this.request = request;
     this.callback = callback;
@@ -35,7 +44,9 @@ final class RangeReader {
   }
 
   void readRemainingRanges() {
-    while (remainingBytes > 0 && chunks.size() < request.getRangesCount()) {
+    while (remainingBytes > 0
+        && chunks.size() < request.getRangesCount()
+        && (chunks.isEmpty() || !isPastDeadline.getAsBoolean())) {
       CopyRequest.Range range = request.getRanges(chunks.size());
       long offset = range.getStartOffset();
       chunks.add(CopiedChunk.createEmpty(offset, 0));
@@ -81,6 +92,8 @@ final class RangeReader {
 
   private void extendLastChunk(PartitionLog log, long endOffset, int maxBytes) {
     long offset = chunks.getLast().endOffset();
+    log.prefetchRange(offset, endOffset);
+    prefetchNextRanges();
     int readLimitBytes = Math.min(maxBytes, remainingBytes);
     BiConsumer<ReadResult, List<CompressedBlock>> onRead =
         (result, blocks) -> {
@@ -92,7 +105,9 @@ final class RangeReader {
               || (hasMore && !blocks.isEmpty() && remainingBytes < MIN_BLOCK_READ_BYTES)) {
             remainingBytes = 0;
           }
-          if (remainingBytes > 0 && maxBytes - readBytes > readBytes / 8 && hasMore) {
+          // A consumer cannot advance past a response without batches.
+          boolean isLate = isPastDeadline.getAsBoolean() && !chunks.getLast().batches().isEmpty();
+          if (remainingBytes > 0 && maxBytes - readBytes > readBytes / 8 && hasMore && !isLate) {
             extendLastChunk(log, endOffset, maxBytes - readBytes);
           } else {
             readRemainingRanges();
@@ -102,6 +117,16 @@ final class RangeReader {
       log.readBlocks(offset, endOffset, readLimitBytes, onRead);
     } else {
       log.read(offset, endOffset, readLimitBytes, result -> onRead.accept(result, List.of()));
+    }
+  }
+
+  private void prefetchNextRanges() {
+    int endIndex = Math.min(request.getRangesCount(), chunks.size() + PREFETCHED_RANGE_COUNT);
+    for (CopyRequest.Range range : request.getRangesList().subList(chunks.size(), endIndex)) {
+      BackfillReplica replica = replicas.apply(range.getGroupId());
+      if (replica != null) {
+        replica.getLog().prefetchRange(range.getStartOffset(), range.getEndOffset());
+      }
     }
   }
 

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -35,6 +36,9 @@ import java.util.function.Consumer;
  */
 public final class TransferService {
   static final long TICK_MILLIS = 500;
+
+  /** After this time a source starts no further read for a request. */
+  private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final OwnerLoops loops;
   private final NodeHealth health;
@@ -156,6 +160,7 @@ public final class TransferService {
     readRanges(
         request,
         maxBytes,
+        loops.getCoreLoop().nanoTime() + READ_TIMEOUT_NANOS,
         new ArrayList<>(),
         chunks -> {
           if (request.getAcceptsCompression()) {
@@ -184,11 +189,13 @@ public final class TransferService {
   private void readRanges(
       CopyRequest request,
       int maxBytes,
+      long deadlineNanos,
       List<CopiedChunk> chunks,
       Consumer<List<CopiedChunk>> callback) {
     List<CopyRequest.Range> ranges =
         request.getRangesList().subList(chunks.size(), request.getRangesCount());
-    if (ranges.isEmpty() || maxBytes <= 0) {
+    long timeoutNanos = deadlineNanos - loops.getCoreLoop().nanoTime();
+    if (ranges.isEmpty() || maxBytes <= 0 || (timeoutNanos <= 0 && !chunks.isEmpty())) {
       callback.accept(chunks);
       return;
     }
@@ -203,13 +210,13 @@ public final class TransferService {
     loops
         .getBridge(loopIndex)
         .<List<CopiedChunk>>callOnOwner(
-            onRead -> backfill.readLocalRanges(run, maxBytes, onRead),
+            onRead -> backfill.readLocalRanges(run, maxBytes, timeoutNanos, onRead),
             part -> {
               boolean isComplete = part.size() == run.getRangesCount();
               long partBytes = part.stream().mapToLong(CopiedChunk::countBytes).sum();
               chunks.addAll(part);
               int remainingBytes = isComplete ? (int) (maxBytes - partBytes) : 0;
-              readRanges(request, remainingBytes, chunks, callback);
+              readRanges(request, remainingBytes, deadlineNanos, chunks, callback);
             });
   }
 

@@ -11,6 +11,7 @@ import io.stretchlog.storage.remote.StoreResult;
 import io.stretchlog.storage.segment.BlockCodec;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -26,6 +27,9 @@ final class ObjectReader {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectReader.class);
 
   private static final int MAX_WAITING_READ_COUNT = 16_384;
+
+  /** An object of at most this fraction of the cache is small: it is requested whole. */
+  private static final int SMALL_OBJECT_DIVISOR = 512;
 
   /** Why a read has no result. */
   enum Failure {
@@ -60,11 +64,14 @@ final class ObjectReader {
   private final RangePlanner planner;
   private final JobQueue reads;
   private final int maxRunningCount;
+  private final long maxSmallObjectBytes;
 
   /** Each running read holds one range and its result. */
   ObjectReader(Bucket bucket, long cacheBytes, int maxRunningCount) {
     this.bucket = bucket;
     this.maxRunningCount = maxRunningCount;
+    maxSmallObjectBytes =
+        Math.min(bucket.getStorage().limits().blockBytes(), cacheBytes / SMALL_OBJECT_DIVISOR);
     cache = new RangeCache(bucket, cacheBytes);
     planner =
         new RangePlanner(
@@ -81,6 +88,25 @@ final class ObjectReader {
 
   long getReadBytes() {
     return cache.getReadBytes();
+  }
+
+  /** Requests a small object unless it is cached. Returns false if it is large, or must wait. */
+  boolean prefetchObject(Location location) {
+    int storedBytes = location.object().storedBytes();
+    if (storedBytes > maxSmallObjectBytes || cache.getRunningCount() >= maxRunningCount) {
+      return false;
+    }
+    Range range = new Range(location.getKey(), 0, storedBytes);
+    if (cache.findRange(range.key(), 0) == null) {
+      cache.readRange(
+          range,
+          result -> {
+            if (result.status() == StoreResult.Status.UNAVAILABLE) {
+              location.onRequestFailure().accept(range);
+            }
+          });
+    }
+    return true;
   }
 
   /** Runs {@code onIntact} if the bucket now has the object, with an intact index. */
@@ -120,12 +146,18 @@ final class ObjectReader {
       Consumer<ObjectIndex> callback,
       Consumer<Failure> onFailure) {
     RemoteObject object = location.object();
-    int length = object.getIndexBytes();
+    int indexPosition = object.storedBytes() - object.getIndexBytes();
+    // The read of the blocks then finds them in the cache.
+    int position = usesCache && object.storedBytes() <= maxSmallObjectBytes ? 0 : indexPosition;
     readVerified(
         location,
-        new Range(location.getKey(), object.storedBytes() - length, length),
+        new Range(location.getKey(), position, object.storedBytes() - position),
         usesCache,
-        bytes -> ObjectIndex.parse(object, bytes),
+        bytes ->
+            ObjectIndex.parse(
+                object,
+                Arrays.copyOfRange(
+                    bytes, Math.min(indexPosition - position, bytes.length), bytes.length)),
         callback,
         onFailure);
   }

@@ -190,6 +190,11 @@ public final class RemotePartition implements TieredLog.ObjectSource {
             failure -> handleFailure(object, failure, onFailure));
   }
 
+  @Override
+  public boolean prefetchObject(RemoteObject object) {
+    return !rechecker.isFailing(object) && tier.getReader().prefetchObject(createLocation(object));
+  }
+
   private ObjectReader.Location createLocation(RemoteObject object) {
     return new ObjectReader.Location(
         prefix, object, range -> rechecker.recordFailure(object, range));

@@ -24,6 +24,8 @@ public final class TieredLog implements PartitionLog {
   /** About one block. */
   private static final int SEARCH_BYTES = 512 << 10;
 
+  private static final int MAX_PREFETCHED_OBJECT_COUNT = 8;
+
   private final LocalLog local;
   private final ObjectCatalog catalog;
 
@@ -35,6 +37,9 @@ public final class TieredLog implements PartitionLog {
   /** Reads the objects of the catalog. */
   interface ObjectSource {
     boolean isAvailable();
+
+    /** See {@link ObjectReader#prefetchObject}. */
+    boolean prefetchObject(RemoteObject object);
 
     /**
      * See {@link ObjectReader#readBatches}. {@code onFailure} runs after a lost object has left the
@@ -120,6 +125,18 @@ public final class TieredLog implements PartitionLog {
                   callback,
                   () -> callback.accept(result));
         });
+  }
+
+  @Override
+  public void prefetchRange(long offset, long toOffset) {
+    long nextOffset = offset;
+    for (int count = 0; count < MAX_PREFETCHED_OBJECT_COUNT && nextOffset < toOffset; count++) {
+      RemoteObject object = local.isCovered(nextOffset) ? null : findReadableObject(nextOffset);
+      if (object == null || !Objects.requireNonNull(source).prefetchObject(object)) {
+        return;
+      }
+      nextOffset = object.toOffset();
+    }
   }
 
   @Override

@@ -91,6 +91,9 @@ public interface PartitionLog {
       int maxBytes,
       BiConsumer<ReadResult, List<CompressedBlock>> callback);
 
+  /** Announces reads of {@code [offset, toOffset)}, so that slow requests for it can overlap. */
+  default void prefetchRange(long offset, long toOffset) {}
+
   /**
    * Finds the first retained batch from {@code fromOffset} whose maximum timestamp is at least
    * {@code timestamp}, or null. Gaps are skipped, so check {@link #getGaps} in the callback.
