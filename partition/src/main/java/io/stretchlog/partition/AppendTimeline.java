@@ -6,8 +6,8 @@ import org.agrona.collections.LongArrayList;
 /**
  * Samples of a partition's end offset over time. They give the time since a record was appended,
  * which its timestamp does not. Older samples are sparser: a record counts as having an age at most
- * 1.5 times that age after it was sampled, and never early. Not replicated; a lost sample only
- * makes records seem younger.
+ * 1.5 times that age after it was sampled, and never before its sample. Not replicated; a lost
+ * sample only makes records seem younger.
  */
 final class AppendTimeline {
   /** Parallel lists, both strictly ascending. */
@@ -57,6 +57,15 @@ final class AppendTimeline {
   void writeSamples(LocalProgress.Builder progress) {
     endOffsets.forEachOrderedLong(progress::addSampleEndOffsets);
     timesMillis.forEachOrderedLong(progress::addSampleTimesMillis);
+  }
+
+  /** Adds a last sample to {@code progress}: the records after its others are never replayed. */
+  void writeEndSample(LocalProgress.Builder progress, long endOffset, long timeMillis) {
+    if (endOffsets.isEmpty()
+        ? endOffset > 0
+        : endOffset > endOffsets.getLast() && timeMillis > timesMillis.getLast()) {
+      progress.addSampleEndOffsets(endOffset).addSampleTimesMillis(timeMillis);
+    }
   }
 
   private void removeSample(int index) {

@@ -81,6 +81,7 @@ public final class PartitionHost implements Partitions {
     services =
         new PartitionReplica.Services(
             loop,
+            clock,
             worker,
             groups,
             storage.getSegments(),

@@ -18,6 +18,7 @@ import io.stretchlog.storage.api.OffsetRange;
 import io.stretchlog.storage.api.PartitionLog;
 import io.stretchlog.storage.api.SegmentStore;
 import io.stretchlog.storage.api.StoredBatch;
+import io.stretchlog.transport.ClusterClock;
 import io.stretchlog.transport.EventLoop;
 import java.io.IOException;
 import java.util.List;
@@ -38,6 +39,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   /** What all replicas of a broker share. */
   record Services(
       EventLoop loop,
+      ClusterClock clock,
       Executor worker,
       Groups groups,
       SegmentStore segments,
@@ -145,7 +147,18 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
   private void appendBatch(long baseOffset, byte[] batch) {
     replicaLog.storeBatch(baseOffset, batch);
     compaction.addDirtyBytes(batch.length);
+    if (settings.hasMaxCompactionLag() && !services.groups().hasCaughtUp(groupId)) {
+      sampleReplayedBatch(new StoredBatch(baseOffset, batch));
+    }
     listeners.notifyListeners(groupId);
+  }
+
+  /** A crash has lost the time of the append, so a timestamp from the past stands for it. */
+  private void sampleReplayedBatch(StoredBatch batch) {
+    long timestamp = batch.getMaxTimestamp();
+    if (timestamp >= 0 && timestamp <= services.clock().getTimeMillis()) {
+      timeline.addSample(batch.getEndOffset(), timestamp);
+    }
   }
 
   @Override
@@ -182,6 +195,9 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
         LocalProgress.newBuilder().setDiskId(self.diskId()).setGeneration(self.generation());
     gaps.writeProgress(progress);
     timeline.writeSamples(progress);
+    if (services.clock().getConfirmedTimeMillis() != ClusterClock.UNKNOWN) {
+      timeline.writeEndSample(progress, state.getEndOffset(), services.clock().getTimeMillis());
+    }
     return state.buildSnapshot().setLocalProgress(progress).build().toByteArray();
   }
 

@@ -55,6 +55,10 @@ public record PartitionSettings(
         RemoteSettings.parseTopicConfig(config));
   }
 
+  boolean hasMaxCompactionLag() {
+    return isCompactEnabled && maxCompactionLagMillis != Long.MAX_VALUE;
+  }
+
   /** Returns the size of a segment file. */
   int getSegmentFileBytes() {
     return Math.min(

@@ -17,6 +17,8 @@ import java.util.Random;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CompactionTest {
   private static final long SETTLE_MILLIS = 40_000;
@@ -169,6 +171,32 @@ class CompactionTest {
     assertThat(getValuesOfKey(2, "k")).containsExactly("1", "2");
 
     fixture.scheduler.runForMillis(SETTLE_MILLIS);
+
+    assertThat(getValuesOfKey(2, "k")).containsExactly("2");
+  }
+
+  /** A checkpoint just after the appends precedes the sweep's sample, and prevents a replay. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void crashOfAllReplicasDoesNotRestartTheMaximumLag(boolean hasCheckpoint) {
+    startCluster(Map.of("segment.ms", "604800000", "max.compaction.lag.ms", "60000"));
+    fixture.scheduler.runForMillis(1_000);
+    long futureMillis = fixture.getWallClockMillis() + 3_600_000;
+    fixture.append(1, 1, createBatch(createRecord(futureMillis, "future", "1")));
+    appendRecord("k", "1");
+    appendRecord("k", "2");
+    fixture.awaitTail(2, 1);
+    if (hasCheckpoint) {
+      fixture.awaitResult(
+          callback -> fixture.cluster.getNode(2).storage().checkpoint(() -> callback.accept(true)));
+    }
+    fixture.scheduler.runForMillis(50_000);
+    List.of(1, 2, 3).forEach(fixture.cluster::kill);
+    List.of(1, 2, 3).forEach(fixture.cluster::start);
+    fixture.scheduler.runForMillis(5_000);
+    assertThat(getValuesOfKey(2, "k")).containsExactly("1", "2");
+
+    fixture.scheduler.runForMillis(20_000);
 
     assertThat(getValuesOfKey(2, "k")).containsExactly("2");
   }
