@@ -176,6 +176,10 @@ abstract class TieredFixture {
   }
 
   <T> T callPartition(int brokerId, BiConsumer<PartitionHost, Consumer<T>> call) {
+    return callPartition(brokerId, groupId, call);
+  }
+
+  <T> T callPartition(int brokerId, long groupId, BiConsumer<PartitionHost, Consumer<T>> call) {
     SimulatedProcess process = cluster.getProcess(brokerId);
     AtomicReference<T> result = new AtomicReference<>();
     process
