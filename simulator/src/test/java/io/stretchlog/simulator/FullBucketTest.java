@@ -26,6 +26,25 @@ class FullBucketTest extends TieredFixture {
     assertRecords(1);
   }
 
+  /** Its stored metadata is then ahead of the owner record. */
+  @Test
+  void brokerThatRestartsTwiceEvictsItsSegmentsAndDeletesExpiredObjects() {
+    startCluster();
+    alterTopic("local.retention.ms", 3_600_000);
+    appendRecords(1, 300);
+    cluster.scheduler.runForMillis(20_000);
+    refuseWritesUntilEmpty();
+    for (int count = 0; count < 2; count++) {
+      restartBroker(1);
+      cluster.awaitInSync();
+    }
+
+    alterTopic("local.retention.ms", 0);
+    awaitEviction(1);
+    deleteRecords(2, 300);
+    waitUntil("the objects are deleted", () -> getBucket(1).listDataKeys().isEmpty());
+  }
+
   @Test
   void topicIsDeletedAfterElectionsOfTheControllerLeader() {
     startWithFullBucket();
@@ -78,6 +97,10 @@ class FullBucketTest extends TieredFixture {
 
   private void startWithFullBucket() {
     startWithEvictedHistory();
+    refuseWritesUntilEmpty();
+  }
+
+  private void refuseWritesUntilEmpty() {
     SimulatedObjectStore bucket = getBucket(1);
     List<String> keys = bucket.listDataKeys();
     bucket.faults =

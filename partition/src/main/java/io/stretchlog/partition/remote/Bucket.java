@@ -1,6 +1,7 @@
 package io.stretchlog.partition.remote;
 
 import io.stretchlog.metadata.BucketState;
+import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.storage.remote.ObjectStore;
 import io.stretchlog.storage.remote.StoreResult;
 import io.stretchlog.storage.remote.StoreResult.Status;
@@ -147,10 +148,13 @@ final class Bucket {
 
   /**
    * Returns whether the owner record proves that the group has existed. Only then may it have
-   * objects, or a cluster from an earlier backup could take its topic for a deleted one.
+   * objects, or a cluster from an earlier backup could take its topic for a deleted one. Other
+   * operations concern existing objects, so they need no write of the record.
    */
-  boolean isOwnedFor(long groupId) {
-    return isOwned() && groupId < ownership.getOwnedImage().getNextGroupId();
+  boolean isOwnedFor(long groupId, Operation operation) {
+    MetadataImage image =
+        operation == Operation.WRITE ? ownership.getOwnedImage() : ownership.getProvenImage();
+    return isOwned() && groupId < image.getNextGroupId();
   }
 
   /** Returns whether another history that uses the bucket has had the time to contest it. */

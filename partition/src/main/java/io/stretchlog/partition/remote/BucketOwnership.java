@@ -75,6 +75,10 @@ final class BucketOwnership {
     return ownedImage;
   }
 
+  MetadataImage getProvenImage() {
+    return provenImage;
+  }
+
   /** Returns whether the current branch, and this process, have been the owner for long enough. */
   boolean isEstablished() {
     return hasRegistration(provenImage)

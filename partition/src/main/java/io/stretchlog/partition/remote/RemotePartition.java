@@ -252,7 +252,7 @@ public final class RemotePartition implements TieredLog.ObjectSource {
     Bucket bucket = tier.getBucket();
     return !log.isDeleted()
         && replica.isTrusted()
-        && bucket.isOwnedFor(replica.getGroupId())
+        && bucket.isOwnedFor(replica.getGroupId(), operation)
         && bucket.isAvailable(operation);
   }
 
