@@ -133,6 +133,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
       }
       inheritedLog.discardIfUnsafe();
       replicaLog.openTierIfNeeded();
+      replicaLog.storeCompactedEndOffset();
       return result;
     }
     replicaLog.lowerLogStartToStateEnd();
@@ -241,6 +242,7 @@ final class PartitionReplica implements StateMachine, BackfillReplica {
     getLog().deleteBefore(state.getLogStartOffset());
     connectState();
     replicaLog.openTierIfNeeded();
+    replicaLog.storeCompactedEndOffset();
     if (state.getProducers().hasArchive()
         || services.segments().containsLog(SegmentStore.getAuxiliaryLogId(groupId))) {
       openArchive().deleteExpiredBlocks();

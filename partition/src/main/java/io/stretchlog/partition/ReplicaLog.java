@@ -68,12 +68,23 @@ final class ReplicaLog {
   }
 
   /**
-   * Entries that are applied again hold uncompacted batches. Stored in place of a lost file, they
-   * could restore values whose tombstones the later files no longer have, so that range stays a
-   * gap.
+   * Stores with the log how far the partition may be compacted, which the state of a replay learns
+   * only after the batches. The log's end is the limit, because a recovery can reuse later offsets.
+   */
+  void storeCompactedEndOffset() {
+    long offset = replica.getState().getCleanup().getCompactedEndOffset();
+    log.raiseCompactedEndOffset(Math.min(offset, log.getUndamagedEndOffset()));
+  }
+
+  /**
+   * Entries that are applied again hold uncompacted batches. Stored in place of a lost or evicted
+   * file, they could restore values and aborted records whose tombstones and markers the later
+   * files no longer have, so that range stays a gap.
    */
   void storeBatch(long baseOffset, byte[] batch) {
-    boolean mayBeCompacted = baseOffset < log.getUndamagedEndOffset() && replica.mayBeCompacted();
+    boolean mayBeCompacted =
+        baseOffset < log.getCompactedEndOffset()
+            || (baseOffset < log.getUndamagedEndOffset() && replica.mayBeCompacted());
     if (!mayBeCompacted || baseOffset < log.getStartOffset() || log.isCovered(baseOffset)) {
       log.append(baseOffset, batch);
     } else {

@@ -1,6 +1,5 @@
 package io.stretchlog.partition;
 
-import io.stretchlog.partition.cleanup.CleanupState;
 import io.stretchlog.partition.proto.PartitionProto.ControlCommand;
 import io.stretchlog.partition.proto.PartitionProto.UploadSection;
 import io.stretchlog.partition.remote.RemotePartition;
@@ -144,11 +143,9 @@ final class ReplicaTier implements TieredReplica {
 
   @Override
   public long getMinUploadOffset() {
-    if (replica.getReplicaLog().mayUploadCompactedRange()) {
-      return 0;
-    }
-    CleanupState cleanup = replica.getState().getCleanup();
-    return Math.max(cleanup.getCompactionOffset(), cleanup.getTombstoneMark().getOffset());
+    return replica.getReplicaLog().mayUploadCompactedRange()
+        ? 0
+        : replica.getState().getCleanup().getCompactedEndOffset();
   }
 
   @Override

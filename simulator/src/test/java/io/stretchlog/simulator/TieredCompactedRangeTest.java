@@ -8,12 +8,15 @@ import io.stretchlog.partition.PartitionError;
 import io.stretchlog.partition.TestBatches;
 import io.stretchlog.partition.TestBatches.DecodedRecord;
 import io.stretchlog.storage.api.ReadResult;
+import io.stretchlog.storage.api.StorageConfig;
 import io.stretchlog.storage.remote.ObjectBuilder;
 import java.io.ByteArrayOutputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A topic is compacted, and then moves to object storage. */
 class TieredCompactedRangeTest extends TieredFixture {
@@ -65,8 +68,12 @@ class TieredCompactedRangeTest extends TieredFixture {
     assertThat(bucket.listDataKeys()).hasSize(2);
   }
 
-  @Test
-  void replayOfTheWalRestoresNoCompactedValue() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replayOfTheWalRestoresNoCompactedValue(boolean restartsWithBucket) {
+    // No checkpoint releases the entries.
+    cluster.storageConfig =
+        new StorageConfig(1 << 20, 16 << 20, 8 << 10, 1 << 10, 16 << 10, 16 << 10, 256 << 10);
     startWithCompactedTopic(Map.of("delete.retention.ms", "1000"));
     appendRecord("deleted", "value");
     appendRecord("deleted", null);
@@ -77,6 +84,9 @@ class TieredCompactedRangeTest extends TieredFixture {
     enableTiering();
     awaitEviction(1, 2, 3);
     alterTopic("local.retention.ms", 3_600_000);
+    if (!restartsWithBucket) {
+      buckets.remove("a");
+    }
 
     restartBroker(1);
     cluster.awaitInSync();
@@ -88,7 +98,7 @@ class TieredCompactedRangeTest extends TieredFixture {
   void retentionBySizeCountsTheSmallestReplica() {
     startWithCompactedTopic(Map.of("min.compaction.lag.ms", "30000"));
     appendRecord("unchanged", "value");
-    appendRecords(1, 90);
+    appendRecords(1, 300);
     int leaderId = cluster.getProcess(1).getGroups(groupId).getLeaderNodeId(groupId);
     cluster.kill(leaderId);
     int otherId = leaderId % 3 + 1;
@@ -107,7 +117,7 @@ class TieredCompactedRangeTest extends TieredFixture {
     appendRecords(1, 90);
 
     waitUntil(
-        "the compacted range expires", () -> getHost(otherId).getLogStartOffset(groupId) > 90);
+        "the compacted range expires", () -> getHost(otherId).getLogStartOffset(groupId) > 300);
   }
 
   private void startWithCompactedTopic(Map<String, String> overrides) {

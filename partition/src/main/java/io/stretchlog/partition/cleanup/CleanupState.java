@@ -86,6 +86,11 @@ public final class CleanupState {
     return compactionOffset;
   }
 
+  /** Returns the end of the range that a committed pass or a tombstone mark covers. */
+  public long getCompactedEndOffset() {
+    return Math.max(compactionOffset, tombstoneMark.getOffset());
+  }
+
   /** Returns the end of the range that replicas may have compacted before feature level 2. */
   public long getUnrecordedEndOffset() {
     return unrecordedEndOffset;

@@ -99,6 +99,16 @@ public final class TieredLog implements PartitionLog {
   }
 
   @Override
+  public void raiseCompactedEndOffset(long offset) {
+    local.raiseCompactedEndOffset(offset);
+  }
+
+  @Override
+  public long getCompactedEndOffset() {
+    return local.getCompactedEndOffset();
+  }
+
+  @Override
   public List<OffsetRange> getGaps(long toOffset) {
     return OffsetRange.subtractRanges(local.getGaps(toOffset), catalog.getCoveredRanges());
   }

@@ -53,6 +53,12 @@ public interface PartitionLog {
   /** Returns the end offset that the log would have if no segment had been damaged or lost. */
   long getUndamagedEndOffset();
 
+  /** Raises {@link #getCompactedEndOffset}, durably no later than any later change of the log. */
+  void raiseCompactedEndOffset(long offset);
+
+  /** Returns the end of the range that compaction may have changed, here or in another replica. */
+  long getCompactedEndOffset();
+
   /**
    * Returns the ascending ranges between the start offset and {@code toOffset} that are missing.
    */

@@ -37,8 +37,9 @@ final class LogState {
 
   private int segmentBytes;
   private long lostEndOffset;
+  private long compactedEndOffset;
 
-  /** Whether the log's record, which also holds {@code lostEndOffset}, has changed. */
+  /** Whether the log's record, which also holds those two offsets, has changed. */
   private boolean isStartDirty;
 
   private boolean isSyncing;
@@ -89,6 +90,7 @@ final class LogState {
   void loadRecord(LogRecord record) {
     map.setStartOffset(record.getStartOffset());
     lostEndOffset = record.getLostEndOffset();
+    compactedEndOffset = record.getCompactedEndOffset();
   }
 
   Mutation toMutation() {
@@ -96,6 +98,7 @@ final class LogState {
         LogRecord.newBuilder()
             .setStartOffset(map.getStartOffset())
             .setLostEndOffset(lostEndOffset)
+            .setCompactedEndOffset(compactedEndOffset)
             .build();
     return CheckpointKey.LOG.put(logId, record.toByteString());
   }
@@ -108,6 +111,17 @@ final class LogState {
 
   long getLostEndOffset() {
     return lostEndOffset;
+  }
+
+  void raiseCompactedEndOffset(long offset) {
+    if (!isDeleted && offset > compactedEndOffset) {
+      compactedEndOffset = offset;
+      isStartDirty = true;
+    }
+  }
+
+  long getCompactedEndOffset() {
+    return compactedEndOffset;
   }
 
   /** Adds a segment that the checkpoint file already has. */

@@ -208,6 +208,16 @@ final class SegmentedLog implements LocalLog {
   }
 
   @Override
+  public void raiseCompactedEndOffset(long offset) {
+    state.raiseCompactedEndOffset(offset);
+  }
+
+  @Override
+  public long getCompactedEndOffset() {
+    return state.getCompactedEndOffset();
+  }
+
+  @Override
   public List<OffsetRange> getGaps(long toOffset) {
     return OffsetRange.intersectRanges(
         OffsetRange.uniteRanges(map.findUncovered(0, toOffset), unsyncedBackfills),
