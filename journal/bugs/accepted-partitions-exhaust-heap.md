@@ -28,6 +28,8 @@ About 100 MiB are the tail cache and the empty broker. A replica takes 9 KiB, an
 
 **Tests.** `HeapCapacityTest` and `HeapBudgetTest`. `BudgetChecker` requires every budget to return to zero after each simulated schedule. It failed 14 of 120 seeds at first: the outcome queries of a deleted partition stayed for their five minutes. They now end at once.
 
+**Script.** It passes by the refusal. [Other runs](../heap-and-disk-limits.md) have the largest accepted size.
+
 **Cost.** A heap holds 27% of the replicas that it accepted before. Arrays that two budgets share count twice, so caches can shrink earlier than necessary.
 
 **Not covered.** The limits on groups, producers and connections are separate from that on replicas. If several are reached together, the state alone can exceed two thirds of the heap; the broker then logs a warning. The estimates per segment, connection and cursor were not measured for this change.

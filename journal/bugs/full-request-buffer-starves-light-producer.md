@@ -12,4 +12,6 @@ Script: `full-request-buffer-starves-light-producer`. Found by an independent mo
 
 **Tests.** `ListenerTest.readsALightProducersPipelineWhileABacklogFillsTheRequestBuffer` and `RequestBudgetTest`.
 
+**Script.** The light producer wrote 37 of 40 KB/s, and waited up to 9.1 s on saturated cores.
+
 **Cost.** 16 MiB more of requests, and two atomic additions when a connection passes 17 KiB and returns.

@@ -43,3 +43,5 @@ Simulated seconds until the acknowledgement, with retries, for gateways 1, 2 and
 **Test.** `LargeCommandTest.changeOfLeaderCostsOneMoreTransfer`.
 
 **Cost.** A leader that lacks the batch still needs all of it, so each forced change costs one transfer. Gateway 3 lost the luck of a stale proposal that reached the returning leader.
+
+**Script.** It passed once after this fix, on saturated cores. It had failed only intermittently.

@@ -16,4 +16,6 @@ Script: `quota-exceeded-by-large-requests`. Found by an independent model tester
 
 **Tests.** `QuotaTest.aLargeRequestPausesItsProducerForItsTimeAtAnEqualShare` and `requestsThatWouldTimeOutInAPauseAreNeitherKeptNorStored`.
 
+**Script.** The producers wrote 71,366 bytes/s.
+
 **Cost.** librdkafka far above its quota sees request timeouts, as with Apache Kafka, and gets one request per reconnection. Another library that ignores the throttle time still gets one per 10 s. A raised quota does not end a pause.
