@@ -19,3 +19,5 @@ Routes without a `proxy_listener` kept the close until [a later fix](early-proxy
 | A header on `client_port` too | The chart restarts its proxies before its brokers, which would refuse every client. |
 | Close the connections that were opened while a neighbor was down | It misses an outage that only the proxy sees, whose clients would be refused for ever. |
 | Close after every redirection | kafka-go and franz-go refresh on a timer, so they would be disconnected for seconds in each planned restart, and lose writes with `acks=0`. |
+
+**kafka-python still duplicated**, two records in one of five runs of `GatewayChangeTest`. Its `_recv` discards all that it has read if the same call reaches the end of the stream, and the backup ended its output right behind the last response. It now waits 500 ms on a fallback connection that has produced, which delays those writes at a failback by as much. A client that does not run for that long can still duplicate. `ProxyListenerTest` checks the delay.

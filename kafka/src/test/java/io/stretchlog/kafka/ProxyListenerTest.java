@@ -10,6 +10,7 @@ import io.stretchlog.metadata.config.RegionConfig;
 import io.stretchlog.metadata.config.Settings;
 import io.stretchlog.metadata.config.Tuning;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -99,9 +100,13 @@ class ProxyListenerTest {
     broker.runOnLoop(() -> broker.health.setServing(2));
     try (RawClient fallback = connectToProxyListener("127.0.0.0/8")) {
       fallback.sendBytes(createFallbackHeader("0a010001"));
+      long startNanos = System.nanoTime();
 
       assertThat(fallback.produceBatch("t", 0, RawClient.createBatch(1)).errorCode()).isZero();
       assertThat(fallback.isClosedByBroker()).isTrue();
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .as("time to read the response without the end of the stream")
+          .isGreaterThanOrEqualTo(Duration.ofMillis(500));
     }
   }
 

@@ -26,13 +26,20 @@ final class ChannelClosing {
     channel.eventLoop().execute(() -> shutdownOutputNow(channel));
   }
 
-  /** Ends the output, and discards the input until the client closes. */
-  static void closeAfterClient(Channel channel) {
+  /** Ends the output after {@code delayMillis}, and discards the input until the client closes. */
+  static void closeAfterClient(Channel channel, int delayMillis) {
     channel
         .eventLoop()
         .execute(() -> {
           if (channel.isActive()) {
-            shutdownOutputNow(channel);
+            if (delayMillis == 0) {
+              shutdownOutputNow(channel);
+            } else {
+              channel
+                  .flush()
+                  .eventLoop()
+                  .schedule(() -> shutdownOutputNow(channel), delayMillis, TimeUnit.MILLISECONDS);
+            }
             channel.pipeline().get(FrameCodec.class).detachConnection();
             channel.config().setAutoRead(true);
             channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
@@ -51,7 +58,7 @@ final class ChannelClosing {
             Future<?> closing =
                 channel
                     .eventLoop()
-                    .schedule(() -> closeAfterClient(channel), delayNanos, TimeUnit.NANOSECONDS);
+                    .schedule(() -> closeAfterClient(channel, 0), delayNanos, TimeUnit.NANOSECONDS);
             channel.closeFuture().addListener(_ -> closing.cancel(false));
           }
         });

@@ -52,6 +52,9 @@ final class ClientConnection implements Connection {
   /** A shorter pause is not what makes a request time out, as in an overload. */
   private static final long MIN_DISCARDING_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** kafka-python discards the responses that it reads together with the end of the stream. */
+  private static final int FAILBACK_DELAY_MILLIS = 500;
+
   /** The requests after which the connection of a producer without idempotence can be idle. */
   private static final Set<ApiKeys> PRODUCER_APIS =
       Set.of(ApiKeys.API_VERSIONS, ApiKeys.SASL_AUTHENTICATE, ApiKeys.METADATA, ApiKeys.PRODUCE);
@@ -571,7 +574,8 @@ final class ClientConnection implements Connection {
     if (produceGate.hasProduced() && ClientSoftware.of(this).pipelinesBatches()) {
       connections.addLingeringProducer(channel);
     }
-    ChannelClosing.closeAfterClient(channel);
+    ChannelClosing.closeAfterClient(
+        channel, isProxyFallback() && produceGate.hasProduced() ? FAILBACK_DELAY_MILLIS : 0);
   }
 
   private void releaseState() {
