@@ -25,3 +25,5 @@ Scripts: `early-proxy-close-duplicates-records`, `unmarked-failback-duplicates-r
 **Cost.** Those libraries wait [10 to 14 s](../../docs/compatibility.md#waits-at-a-gateway-change) for a silent broker instead of 1.4 to 6.7 s, and with `acks=0` they lose that much at a power loss.
 
 **What remains.** Until the brokers have restarted at level 3, Metadata names `client_port`, as in 0.3.0.
+
+With two brokers per region, an independent model tester measured reads of 15.4 s for KafkaJS and writes of 14.8 s for @platformatic/kafka, and 18.3 and 16.7 s on busy cores. That is **open**, and not traced: `kafkajs-reads-late-behind-proxy` waited 11.7 s in its one run. An earlier close would duplicate again.
