@@ -20,6 +20,8 @@ The third [full-size run of 0.3.1](../where-the-time-goes.md) showed it: in a ro
 | Without the second fix | 181,778 | 22,062 | 50 s |
 | All | 10,810 | 25,212 | 47 s |
 
+As committed, it gave 54,003 resends for 45,401 batches before, with a wait of 25 s, and 13,420 for 47,854 after, with 45 s. The two brokers' share of the core varied with the machine's other load.
+
 The wait remains, because no quorum has CPU time. The script's limit was first a guess, a quarter of the batches, which the last run missed. It is now the number of batches.
 
 **Wrong guesses.** That the substitutes' forwarding itself was the added load. And that the first fix sufficed: only the script showed the second cause. A simulation with a CPU limit per byte showed a goodput of 0.02 to 0.4 during verdicts, but few resends, because its writes are large and few.
