@@ -26,4 +26,4 @@ Scripts: `early-proxy-close-duplicates-records`, `unmarked-failback-duplicates-r
 
 **What remains.** Until the brokers have restarted at level 3, Metadata names `client_port`, as in 0.3.0.
 
-With two brokers per region, an independent model tester measured reads of 15.4 s for KafkaJS and writes of 14.8 s for @platformatic/kafka, and 18.3 and 16.7 s on busy cores. That is **open**, and not traced: `kafkajs-reads-late-behind-proxy` waited 11.7 s in its one run. An earlier close would duplicate again.
+With two brokers per region, an independent model tester measured reads of 15.4 s for KafkaJS and writes of 14.8 s for @platformatic/kafka, and 18.3 and 16.7 s on busy cores. That is **open**; `kafkajs-reads-late-behind-proxy` waited 11.7 s in its one run. By its source, KafkaJS sleeps for `maxWaitTimeInMs` (5 s) for each listed broker that leads none of its partitions, and here it has one gateway, so up to 5 s follow the close. Not tried: listing only that gateway. An earlier close would duplicate again.
