@@ -12,7 +12,7 @@ After a 35 s cut, every key of the evicted instance's tasks was undercounted for
 
 **Test.** `EvictionTest.streamsOrConnectMemberKeepsItsTasksUntilItsSessionTimeout`. The script exits with 0 ("0 of 40 keys are undercounted, by 0 records"). With `--control` it exits with 0.
 
-**Cost.** The tasks of a lost region wait for `session.timeout.ms`, 45 s by default, instead of 2 s, and those of a degraded region stay there. With a full disk they then produce nothing (`streams-stall-in-impaired-region`), which an independent model tester of this fix found; evicting that instance would bring the loss back.
+**Cost.** The tasks of a lost region wait for `session.timeout.ms`, 45 s by default, instead of 2 s, and those of a degraded region stay there. With a full disk they then produce nothing (`streams-stall-in-impaired-region`), which an independent model tester of this fix found; evicting that instance would bring the loss back. A full broker could instead forward its region's writes, as a substitute does; that was not tried.
 
 ## Why eviction and correct counts exclude each other
 

@@ -366,9 +366,13 @@ final class MemberRegions {
 
   private void evictFromGroup(
       String groupId, List<String> memberIds, String reason, Runnable onStart) {
-    if (startOffsets.commitStartOffsets(groupId) && fenceMembers(groupId, memberIds, reason)) {
-      onStart.run();
-    }
+    startOffsets.runWithValidOffsets(
+        groupId,
+        () -> {
+          if (isEvictionSafe(groupId) && fenceMembers(groupId, memberIds, reason)) {
+            onStart.run();
+          }
+        });
   }
 
   /** Returns false, and evicts nobody, if one of the members has a writer that is unknown. */

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each assignment is <i>checked</i>: its committed offsets are compared with their logs. An
  * owner's position is <i>known</i> if it has started at a valid offset or has committed since, or
  * if the log has no record from before the check. An eviction needs all positions, and the checks
- * that follow it move each into its log before OffsetFetch returns it.
+ * that follow it raise each to its log start before OffsetFetch returns it.
  */
 final class StartOffsets {
   /**
@@ -46,6 +46,7 @@ final class StartOffsets {
   private final OffsetLookup offsetLookup;
   private final AssignedOffsets offsets;
   private final OffsetCheckRecords records;
+  private final LogEndChecks endChecks;
   private final GroupVerdicts positionVerdicts;
   private final GroupVerdicts plainCommitVerdicts;
 
@@ -61,6 +62,7 @@ final class StartOffsets {
     this.offsetLookup = offsetLookup;
     offsets = new AssignedOffsets(runtime);
     records = new OffsetCheckRecords(runtime, writer);
+    endChecks = new LogEndChecks(loop, offsetLookup);
     positionVerdicts = new GroupVerdicts(loop, offsets);
     plainCommitVerdicts = new GroupVerdicts(loop, offsets);
   }
@@ -86,6 +88,10 @@ final class StartOffsets {
 
   /** Returns false if the group's last check shows that it cannot be evicted. */
   boolean mayHaveKnownPositions(String groupId) {
+    return !endChecks.isRefused(groupId) && hasOffsetsForAllPositions(groupId);
+  }
+
+  private boolean hasOffsetsForAllPositions(String groupId) {
     return positionVerdicts.getVerdict(
         groupId,
         positions -> {
@@ -97,14 +103,31 @@ final class StartOffsets {
         });
   }
 
-  /** Returns whether each assigned partition then has a committed offset that is its position. */
-  boolean commitStartOffsets(String groupId) {
+  /** Runs {@code action} if each assigned partition's position is known, and then committed. */
+  void runWithValidOffsets(String groupId, Runnable action) {
     if (!runtime.getStoredMembers().hasMembers(groupId)) {
-      return true;
+      action.run();
+    } else if (isChecked(groupId)
+        && !endChecks.isBusy(groupId)
+        && hasOffsetsForAllPositions(groupId)) {
+      OffsetCheckRecord record = records.getRecord(groupId);
+      List<Position> committedPositions =
+          offsets.listPositions(groupId).stream()
+              .filter(
+                  position -> position.offset() > 0 && findInvalidOffset(record, position) == null)
+              .toList();
+      endChecks.checkEnds(
+          groupId,
+          committedPositions,
+          () -> {
+            if (!runtime.isClosed() && isChecked(groupId) && commitStartOffsets(groupId)) {
+              action.run();
+            }
+          });
     }
-    if (!isChecked(groupId) || !mayHaveKnownPositions(groupId)) {
-      return false;
-    }
+  }
+
+  private boolean commitStartOffsets(String groupId) {
     List<Position> positions = offsets.listPositions(groupId);
     if (!commitsOffsets(positions) || !listUnknownPositions(groupId, positions).isEmpty()) {
       return false;
@@ -158,6 +181,7 @@ final class StartOffsets {
     if (!runtime.getStoredMembers().hasMembers(groupId)) {
       changedGroupIds.remove(groupId);
       records.removeRecord(groupId);
+      endChecks.removeRefusal(groupId);
       if (lastChecksByGroupId.remove(groupId) instanceof Check removed) {
         removed.ranges.cancelLookups();
       }
@@ -300,17 +324,13 @@ final class StartOffsets {
       if (invalid == null && offset >= startOffset && offset <= endOffset) {
         return true;
       }
-      // An application may add 1 to its position. A higher offset may predate a truncation.
       boolean wasKnown =
           invalid == null
-              ? offset >= 0
-                  && offset - 1 <= endOffset
-                  && previousTopics.contains(getTopic(position))
+              ? offset >= 0 && offset < startOffset && previousTopics.contains(getTopic(position))
               : startOffset >= invalid.getLogEndOffset();
-      long validOffset = invalid == null && offset >= startOffset ? endOffset : startOffset;
       return wasKnown
           && followsEviction(groupId)
-          && offsets.replaceOffset(groupId, position, validOffset);
+          && offsets.replaceOffset(groupId, position, startOffset);
     }
   }
 }

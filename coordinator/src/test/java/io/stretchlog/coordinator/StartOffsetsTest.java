@@ -31,7 +31,7 @@ class StartOffsetsTest {
   @CsvSource({"CLASSIC, 7", "CLASSIC, 1000", "CONSUMER, 7", "CONSUMER, 1000"})
   void partitionWithoutEarlierRecordsIsTakenOverAtItsStart(Protocol protocol, long endOffset) {
     cluster.logEndOffset = LOG_START_OFFSET;
-    List<TestMember> members = startMembers(protocol);
+    List<TestMember> members = startMembers(protocol, LOG_START_OFFSET);
     cluster.logEndOffset = endOffset;
     cluster.moveCoordinator(0, 0, 2);
     assertThat(fetchOffset(5)).isEqualTo(-1);
@@ -104,16 +104,15 @@ class StartOffsetsTest {
 
   @ParameterizedTest
   @CsvSource({"CLASSIC, 7", "CLASSIC, 1000", "CONSUMER, 7", "CONSUMER, 1000"})
-  void evictionWithValidOffsetsWaitsForNoLookup(Protocol protocol, long offset) {
+  void evictionWithValidOffsetsTakesThreeLookupsPerPartition(Protocol protocol, long offset) {
     commitAllPartitions(offset);
     List<TestMember> members = startMembers(protocol);
-    cluster.offsetLookupMillis = 4_000;
     cluster.offsetLookupCount = 0;
 
     assertThat(measureTakeoverMillis(members)).isLessThan(3_000);
 
     assertThat(fetchOffset(5)).isEqualTo(offset);
-    assertThat(cluster.offsetLookupCount).isEqualTo(2 * GroupCluster.PARTITION_COUNT);
+    assertThat(cluster.offsetLookupCount).isEqualTo(3 * GroupCluster.PARTITION_COUNT);
   }
 
   @ParameterizedTest
@@ -131,16 +130,16 @@ class StartOffsetsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1001, 1000", "1002, 1002"})
-  void ownersOffsetIsLoweredToTheEndOnlyByOne(long offset, long expectedOffset) {
+  @CsvSource({"CLASSIC, 1001", "CLASSIC, 1002", "CONSUMER, 1001"})
+  void ownersOffsetAboveTheEndPreventsEviction(Protocol protocol, long offset) {
     commitAllPartitions(COMMITTED_OFFSET);
-    List<TestMember> members = startMembers(Protocol.CLASSIC);
+    List<TestMember> members = startMembers(protocol);
     TestConnection connection = cluster.connect(0);
     connection.await(connection.sendCommit(members.getFirst(), offset));
 
-    measureTakeoverMillis(members);
+    assertThat(measureTakeoverMillis(members)).isGreaterThan(42_000);
 
-    assertThat(fetchOffset(0)).isEqualTo(expectedOffset);
+    assertThat(fetchOffset(0)).isEqualTo(offset);
   }
 
   @Test
@@ -220,9 +219,10 @@ class StartOffsetsTest {
   void offsetFetchDoesNotWaitForAPartitionsQuorum() {
     commitAllPartitions(COMMITTED_OFFSET);
     List<TestMember> members = startMembers(Protocol.CLASSIC);
+    startEviction();
     cluster.havePartitionsQuorums = false;
     cluster.logStartOffset = COMMITTED_OFFSET + 1;
-    measureTakeoverMillis(members);
+    cluster.awaitBalance(members.subList(0, 1), 3_000);
 
     var response = cluster.connect(1).sendFetch(GROUP_ID, 9);
 
@@ -235,9 +235,10 @@ class StartOffsetsTest {
   void offsetFetchWaitsForALookupUntilTheSessionTimeout(long failureMillis, long expectedOffset) {
     commitAllPartitions(COMMITTED_OFFSET);
     List<TestMember> members = startMembers(Protocol.CLASSIC);
+    startEviction();
     cluster.failsOffsetLookups = true;
     cluster.logStartOffset = COMMITTED_OFFSET + 1;
-    measureTakeoverMillis(members);
+    cluster.awaitBalance(members.subList(0, 1), 3_000);
     cluster.scheduler.runForMillis(failureMillis - 9_000);
     TestMember.start(cluster, Protocol.CLASSIC, 1, GROUP_ID);
     cluster.scheduler.runForMillis(4_000);
@@ -270,10 +271,14 @@ class StartOffsetsTest {
   }
 
   private List<TestMember> startMembers(Protocol protocol) {
+    return startMembers(protocol, COMMITTED_OFFSET);
+  }
+
+  private List<TestMember> startMembers(Protocol protocol, long offset) {
     List<TestMember> members = cluster.startMembers(protocol, GROUP_ID, 0, 2);
     cluster.scheduler.runForMillis(1_000);
     TestConnection connection = cluster.connect(0);
-    connection.await(connection.sendCommit(members.getFirst(), COMMITTED_OFFSET));
+    connection.await(connection.sendCommit(members.getFirst(), offset));
     return members;
   }
 
@@ -283,6 +288,14 @@ class StartOffsetsTest {
       connection.partitionIndex = index;
       connection.commit(GROUP_ID, offset);
     }
+  }
+
+  /** Returns when the log ends have been checked. */
+  private void startEviction() {
+    cluster.offsetLookupCount = 0;
+    cluster.network.isolateRegion("c");
+    cluster.scheduler.runUntil(
+        () -> cluster.offsetLookupCount == GroupCluster.PARTITION_COUNT, 3_000);
   }
 
   private long measureTakeoverMillis(List<TestMember> members) {
