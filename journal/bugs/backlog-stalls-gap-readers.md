@@ -6,4 +6,4 @@ An independent model tester found it in the [new pacing](../backlog-scheduling.m
 - **Cause:** `9d1754c8` paused backfill while its gateway's writes waited, and counted the shaper's own delay. Consumers' reads of gaps share that window, which stayed at 8 KiB although the inbound links were idle.
 - **Fix:** a broker's own backlog leaves each source 2 MB/s (`cc1b587d`).
 - **Tests:** `BacklogGapTest`, and the script `backlog-stalls-gap-readers`.
-- **Not tried:** reads of gaps during an overload of live writes, which still pauses the window.
+- **Related:** [an overload of live writes](overload-stalls-gap-readers.md).

@@ -8,6 +8,7 @@ import io.stretchlog.transport.EventLoop;
 import io.stretchlog.transport.NodeInfo;
 import io.stretchlog.transport.SessionListener;
 import io.stretchlog.transport.SessionView;
+import io.stretchlog.transport.Timer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -162,15 +163,26 @@ public final class Backfill {
       long waitMillis = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - read.queuedNanos());
       if (reservedReadBytes + read.reservedBytes() <= maxConsumerReadBytes) {
         reservedReadBytes += read.reservedBytes();
-        queuedReads.removeFirst().operation().accept(result -> finishRead(read, result));
+        startRead(queuedReads.removeFirst());
       } else if (waitMillis >= BackfillScheduler.READER_TIMEOUT_MILLIS
           || queuedReads.size() > MAX_QUEUED_READ_COUNT) {
         queuedReads.removeFirst();
+        client.recordStalledReader();
         loop.execute(() -> read.callback().accept(new ReadResult(List.of(), read.fromOffset())));
       } else {
         return;
       }
     }
+  }
+
+  private void startRead(QueuedRead read) {
+    Timer stallTimer =
+        loop.scheduleMillis(BackfillScheduler.READER_TIMEOUT_MILLIS, client::recordStalledReader);
+    read.operation()
+        .accept(result -> {
+          stallTimer.cancel();
+          finishRead(read, result);
+        });
   }
 
   private void finishRead(QueuedRead read, ReadResult result) {

@@ -182,6 +182,7 @@ final class BackfillScheduler {
         READER_TIMEOUT_MILLIS,
         () -> {
           if (task.readers.remove(reader)) {
+            client.recordStalledReader();
             reader.callback().run();
           }
         });

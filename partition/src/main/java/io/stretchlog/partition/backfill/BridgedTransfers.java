@@ -31,6 +31,11 @@ final class BridgedTransfers implements Transfers {
   }
 
   @Override
+  public void recordStalledReader() {
+    bridge.runOnCore(client::recordStalledReader);
+  }
+
+  @Override
   public void copyRanges(
       int nodeId,
       CopyRequest request,

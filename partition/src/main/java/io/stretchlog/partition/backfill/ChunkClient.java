@@ -57,6 +57,11 @@ final class ChunkClient {
     transfers.compareSources(slowNodeId, nodeIds, callback);
   }
 
+  /** See {@link Transfers#recordStalledReader}. */
+  void recordStalledReader() {
+    transfers.recordStalledReader();
+  }
+
   /** See {@link Transfers#copyRanges}. */
   void copyRanges(
       int nodeId,

@@ -43,6 +43,16 @@ final class TransferClient implements Transfers {
   /** Bounds the time for which a wait under an earlier cap continues. */
   private static final long MAX_TIMER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * The least rate from all sources together while consumers stall. A transfer has at least one
+   * batch, so at the rate of a paused window each would take seconds.
+   */
+  private static final double STALLED_READER_BYTES_PER_SECOND = 3e6;
+
+  /** That rate lasts until a consumer that still waits has been reported again. */
+  private static final long STALLED_READER_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(2 * BackfillScheduler.READER_TIMEOUT_MILLIS);
+
   /** The transfers from one source. */
   private final class Flow {
     TransferWindow window = createWindow();
@@ -68,6 +78,7 @@ final class TransferClient implements Transfers {
   private final Map<Integer, Flow> flowsByNodeId = new HashMap<>();
   private volatile BackfillConfig config;
   private RateLimiter operatorCap;
+  private long stalledReaderDeadlineNanos;
 
   TransferClient(
       EventLoop loop,
@@ -83,6 +94,7 @@ final class TransferClient implements Transfers {
     this.isDiskCongested = isDiskCongested;
     this.areWritesDelayed = areWritesDelayed;
     operatorCap = new RateLimiter(loop.nanoTime());
+    stalledReaderDeadlineNanos = loop.nanoTime();
   }
 
   /** Applies {@code newConfig} to the running transfers too. */
@@ -122,6 +134,20 @@ final class TransferClient implements Transfers {
     callback.accept(
         nodeIds.stream()
             .anyMatch(id -> transport.isUp(id) && getFlow(id).window.getBytes() > minBytes));
+  }
+
+  @Override
+  public void recordStalledReader() {
+    stalledReaderDeadlineNanos = loop.nanoTime() + STALLED_READER_NANOS;
+  }
+
+  private double computeMinBytesPerSecond() {
+    if (loop.nanoTime() - stalledReaderDeadlineNanos >= 0) {
+      return 0;
+    }
+    long flowCount =
+        flowsByNodeId.values().stream().filter(flow -> selectTransfer(flow) != null).count();
+    return STALLED_READER_BYTES_PER_SECOND / Math.max(1, flowCount);
   }
 
   @Override
@@ -173,6 +199,7 @@ final class TransferClient implements Transfers {
   }
 
   private void requestSlices(Flow flow) {
+    flow.window.setMinRate(computeMinBytesPerSecond());
     while (!flow.hasTimer
         && flow.inFlightBytes < flow.window.updateLimitBytes(loop.currentTimeMillis())) {
       Transfer transfer = selectTransfer(flow);

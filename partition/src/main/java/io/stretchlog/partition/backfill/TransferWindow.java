@@ -61,6 +61,9 @@ final class TransferWindow {
   /** Takes a decrease below the link's capacity, so that bursts of live traffic drain quickly. */
   private static final double BACKOFF_FACTOR = 0.99;
 
+  /** {@link #setMinRate} yields to a longer queue, because the link may be slower than its rate. */
+  private static final long MAX_MIN_RATE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final double MIN_FACTOR = 0.7;
   private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_TIMER_LATENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -84,6 +87,7 @@ final class TransferWindow {
   private final NoiseEstimator noise = new NoiseEstimator();
   private final RateFollower follower;
   private double windowBytes;
+  private double minLimitBytes;
   private boolean isProbing;
   private long rttNanos;
   private long pathRttNanos;
@@ -145,6 +149,12 @@ final class TransferWindow {
             getBytes() >> 10, rttNanos / 1e6, pathRttNanos / 1e6, noise.getNoiseNanos() / 1e6);
   }
 
+  /** Sets the rate that the in-flight limit permits whatever the window; 0 is none. */
+  void setMinRate(double bytesPerSecond) {
+    minLimitBytes =
+        bytesPerSecond * Math.min(rttNanos, pathRttNanos + MAX_MIN_RATE_DELAY_NANOS) / 1e9;
+  }
+
   /** Starts or ends a probe at wall-clock {@code nowMillis}, and returns the in-flight limit. */
   int updateLimitBytes(long nowMillis) {
     isProbing =
@@ -154,7 +164,10 @@ final class TransferWindow {
 
   /** Returns the size of a slice: small enough not to build a queue by itself. */
   int getSliceBytes() {
-    return Math.clamp((long) windowBytes / SLICES_PER_WINDOW, MIN_SLICE_BYTES, MAX_SLICE_BYTES);
+    return Math.clamp(
+        (long) Math.max(windowBytes, minLimitBytes) / SLICES_PER_WINDOW,
+        MIN_SLICE_BYTES,
+        MAX_SLICE_BYTES);
   }
 
   /** Returns the interval that spreads slices of {@code sliceBytes} over a round trip. */
@@ -299,9 +312,10 @@ final class TransferWindow {
 
   private double getLimitBytes() {
     // A probe must drain the queue however long it is, or the queue would pass for jitter.
+    double limitBytes = Math.max(windowBytes, minLimitBytes);
     return isProbing
-        ? Math.max(MIN_BYTES, windowBytes * PROBE_FACTOR * unqueuedFraction)
-        : windowBytes;
+        ? Math.max(MIN_BYTES, limitBytes * PROBE_FACTOR * unqueuedFraction)
+        : limitBytes;
   }
 
   private void finishRound(long nowNanos, long baseNanos) {

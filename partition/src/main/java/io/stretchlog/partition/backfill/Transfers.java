@@ -18,6 +18,11 @@ interface Transfers {
   void compareSources(int slowNodeId, List<Integer> nodeIds, Consumer<Boolean> callback);
 
   /**
+   * Reports that a consumer's read has waited for {@link BackfillScheduler#READER_TIMEOUT_MILLIS}.
+   */
+  void recordStalledReader();
+
+  /**
    * Copies ranges from a node. The callback receives null on any failure.
    *
    * @param isConsumerRead whether a consumer waits; reads and backfill share a link equally
