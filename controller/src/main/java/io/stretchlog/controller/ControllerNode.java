@@ -70,6 +70,7 @@ public final class ControllerNode {
   private static final long STATUS_TIMEOUT_MILLIS = 1_500;
   private static final long READ_TIMEOUT_MILLIS = 3_000;
   private static final long WRITE_TIMEOUT_MILLIS = 15_000;
+  private static final long HISTORY_COPY_TIMEOUT_MILLIS = 60_000;
   private static final long STOP_POLL_INTERVAL_MILLIS = 100;
 
   private final EventLoop loop;
@@ -190,7 +191,20 @@ public final class ControllerNode {
     // the gate.
     groups.setPreferredLeader(GROUP_ID, Groups.NO_NODE);
     agent.start();
-    history.start(controllers);
+    history.start();
+    copyHistoryFromLeader();
+  }
+
+  private void copyHistoryFromLeader() {
+    var request = Wire.AdminRequest.newBuilder().setMethod("GET").setPath(StatusHistory.PATH);
+    controllers.callLeader(
+        Wire.ControllerRequest.newBuilder().setAdmin(request).build(),
+        HISTORY_COPY_TIMEOUT_MILLIS,
+        response -> {
+          if (MetadataCodec.decodeResult(response).isSuccess()) {
+            history.prependSamples(AdminCall.decodeSuccess(response, StatusHistory.class));
+          }
+        });
   }
 
   /** May be called on any thread. */

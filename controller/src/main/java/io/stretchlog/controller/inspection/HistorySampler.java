@@ -3,9 +3,6 @@ package io.stretchlog.controller.inspection;
 import io.stretchlog.admin.LatencyInfo;
 import io.stretchlog.admin.StatusHistory;
 import io.stretchlog.admin.StatusHistory.RegionSample;
-import io.stretchlog.agent.ControllerChannel;
-import io.stretchlog.controller.admin.AdminCall;
-import io.stretchlog.metadata.MetadataCodec;
 import io.stretchlog.metadata.MetadataImage;
 import io.stretchlog.metadata.wire.Wire;
 import io.stretchlog.transport.EventLoop;
@@ -17,16 +14,12 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/**
- * Keeps the last hour of the status page's charts in this controller's memory. A controller that
- * starts copies the earlier samples from the leader.
- */
+/** Keeps the last hour of the status page's charts in this controller's memory. */
 public final class HistorySampler {
   /** Equals the window of the brokers' reports, so that the samples cover all traffic. */
   private static final long INTERVAL_MILLIS = 5_000;
 
   private static final long MAX_SAMPLE_COUNT = TimeUnit.HOURS.toMillis(1) / INTERVAL_MILLIS;
-  private static final long COPY_TIMEOUT_MILLIS = 60_000;
 
   private final EventLoop loop;
   private final Supplier<MetadataImage> imageSupplier;
@@ -42,24 +35,16 @@ public final class HistorySampler {
     this.reportsSupplier = reportsSupplier;
   }
 
-  public void start(ControllerChannel controllers) {
+  public void start() {
     loop.scheduleMillis(INTERVAL_MILLIS, this::addSample);
-    var request = Wire.AdminRequest.newBuilder().setMethod("GET").setPath(StatusHistory.PATH);
-    controllers.callLeader(
-        Wire.ControllerRequest.newBuilder().setAdmin(request).build(),
-        COPY_TIMEOUT_MILLIS,
-        response -> {
-          if (MetadataCodec.decodeResult(response).isSuccess()) {
-            prependSamples(AdminCall.decodeSuccess(response, StatusHistory.class));
-          }
-        });
   }
 
   public StatusHistory getHistory() {
     return new StatusHistory(loop.currentTimeMillis(), List.copyOf(samples));
   }
 
-  private void prependSamples(StatusHistory history) {
+  /** Adds the samples of another controller that precede this one's. */
+  public void prependSamples(StatusHistory history) {
     long clockOffsetMillis = loop.currentTimeMillis() - history.nowMillis();
     for (StatusHistory.Sample sample : history.samples().reversed()) {
       long timeMillis = sample.timeMillis() + clockOffsetMillis;
@@ -71,7 +56,7 @@ public final class HistorySampler {
   }
 
   private void addSample() {
-    loop.scheduleMillis(INTERVAL_MILLIS, this::addSample);
+    start();
     MetadataImage image = imageSupplier.get();
     Map<Integer, Wire.NodeReport> reports = reportsSupplier.get();
     LatencyInfo latency = StageLatencies.describeLatency(image, reports);
