@@ -25,6 +25,7 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [cold-start](cold-start.md): The start of a broker, and its cold JVM
 - [compaction-head](compaction-head.md): The head of a compacted log
 - [compaction-intent](compaction-intent.md): Replicating the intent to compact
+- [comparison-at-a-tenth](comparison-at-a-tenth.md): 0.3.0 against 0.3.1 on the same machines
 - [compatibility-and-fuzzing](compatibility-and-fuzzing.md): Compatibility and fuzzing
 - [compression-at-rest](compression-at-rest.md): Compression at rest, and of backfill
 - [consumer-takeover](consumer-takeover.md): Consumer takeover
@@ -48,6 +49,7 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [full-size-runs](full-size-runs.md): Region loss and full size on separate machines
 - [group-coordinator](group-coordinator.md): Running Kafka's group coordinator on the event loop
 - [health-at-scale](health-at-scale.md): The cost of health reports with 90 brokers
+- [heap-and-disk-limits](heap-and-disk-limits.md): Runs at the limits of heap and disk
 - [holding-writes](holding-writes.md): Holding writes and commits until the client's timeout
 - [kafka-request-path](kafka-request-path.md): The Kafka request path
 - [kubernetes-operator](kubernetes-operator.md): The Kubernetes operator
@@ -56,6 +58,7 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [lagging-consumers](lagging-consumers.md): Consumers that were behind without a fault
 - [latency-stages](latency-stages.md): Splitting produce latency
 - [leader-placement](leader-placement.md): Where leaders go
+- [limit-runs](limit-runs.md): Runs at the limits
 - [link-compression](link-compression.md): Compression of peer links
 - [live-settings](live-settings.md): Live settings
 - [liveness-under-packet-loss](liveness-under-packet-loss.md): Liveness under packet loss

@@ -59,6 +59,8 @@ The second run's failed send got `INVALID_PRODUCER_EPOCH`, which was not traced.
 
 ## What stands in the way of 0.3.1
 
+The first three rows were later examined [at a tenth of the size](comparison-at-a-tenth.md). The first one's guess was wrong: substitutes had resent their whole queues.
+
 | Gap | Measurement | Next step |
 | --- | --- | --- |
 | **A verdict turns a shortage of CPU time into a collapse** | In the third run, brokers 44 and 74 lost 1.3 to 2 of their 4 cores. Their peer 14 began to drain at second 225, and within 4 s both were judged degraded. For 150 s they mostly had no Produce requests of their own: substitutes forwarded that load to them. All 503 leaderships went to one starved broker, then to the other. Most sampled sends over 20 s were in that cell. | Traced since: [resends multiplied the load, and the gate stopped broker 14](bugs/starved-cell-collapses.md). |

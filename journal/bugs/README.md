@@ -7,6 +7,9 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [abandoned-copies-with-wiped-survivor](abandoned-copies-with-wiped-survivor.md): Abandoned copies elected a leader beside a survivor without its replica
 - [abandoned-copies-without-survivor](abandoned-copies-without-survivor.md): Abandoned copies elected a leader while nobody could tell them
 - [abandoned-copy-backfills](abandoned-copy-backfills.md): An abandoned copy was a source of backfill
+- [abort-in-isolation-stops-librdkafka](abort-in-isolation-stops-librdkafka.md): An abort in an isolation stopped librdkafka
+- [accepted-partitions-exhaust-heap](accepted-partitions-exhaust-heap.md): Accepted partitions exhausted the heap in an outage
+- [added-broker-certificate-not-reissued](added-broker-certificate-not-reissued.md): The certificate of an added broker was not reissued
 - [added-broker-loses-directory](added-broker-loses-directory.md): Added brokers restarted on empty directories
 - [admin-api-ignores-unknown-input](admin-api-ignores-unknown-input.md): The admin API executed requests with unknown fields
 - [aws-config-file-prevents-start](aws-config-file-prevents-start.md): An unrelated AWS configuration file kept a broker from starting
@@ -22,6 +25,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [cancelled-rollback](cancelled-rollback.md): A cancelled rollback applied to the next crash
 - [cancelled-upgrade-keeps-broken-release](cancelled-upgrade-keeps-broken-release.md): A cancelled upgrade kept a node on a broken release
 - [cancelled-upgrade-leaves-withdrawing-permit](cancelled-upgrade-leaves-withdrawing-permit.md): A cancelled upgrade leaves a dead broker's permit open
+- [chart-routes-refused-by-config-image](chart-routes-refused-by-config-image.md): The chart gave HAProxy's configuration command routes that it refused
 - [check-config-passes-unstartable-node](check-config-passes-unstartable-node.md): `check-config --id` passed nodes that could not start
 - [checker-excuses](checker-excuses.md): The checkers excused more than the documents
 - [checker-takes-slow-peer-for-down](checker-takes-slow-peer-for-down.md): The history checker took a slow peer for one that is down
@@ -31,21 +35,24 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [claim-of-unregistered-broker](claim-of-unregistered-broker.md): The claim of a broker that never started could not be deleted
 - [cleanup-policy-update-lost](cleanup-policy-update-lost.md): Concurrent list operations on cleanup.policy lost one of them
 - [client-certificate-joins-as-broker](client-certificate-joins-as-broker.md): With one CA, a client's certificate registered a broker
+- [client-timeouts-against-kafka](client-timeouts-against-kafka.md): Five waits and errors that Apache Kafka has too
 - [clock-beside-previous-release](clock-beside-previous-release.md): The first upgraded broker trusted its own clock
 - [close-drops-responses](close-drops-responses.md): Closing a connection duplicated its last batches
 - [commits-displace-audit-events](commits-displace-audit-events.md): One user's commits erased other users' resets from the audit trail
+- [compacted-range-is-never-tiered](compacted-range-is-never-tiered.md): Formerly compacted records never moved to object storage
 - [compaction-changes-header-name](compaction-changes-header-name.md): Compaction changed header names
 - [compaction-drops-batch-timestamp](compaction-drops-batch-timestamp.md): Compaction made a record without a timestamp expire early
 - [compressed-batches-pause-broker](compressed-batches-pause-broker.md): One client's highly compressed batches stalled a broker's other clients
 - [confirm-with-degraded-peer](confirm-with-degraded-peer.md): The last check passed beside a full disk
 - [connect-task-waits-five-minutes](connect-task-waits-five-minutes.md): A lost Connect worker's tasks wait for five minutes
 - [consumer-protocol-offsets-expire](consumer-protocol-offsets-expire.md): Offsets of idle partitions expired during a short stop
+- [consumer-waits-for-returned-broker](consumer-waits-for-returned-broker.md): A Java consumer waits for a broker that returns after a power loss
 - [controller-recovery-elects-empty-replicas](controller-recovery-elects-empty-replicas.md): `recover-controllers` replaced a partition's log with an empty one
 - [controller-recovery-strands-recovered-partition](controller-recovery-strands-recovered-partition.md): `recover-controllers` after a single-copy recovery left partitions leaderless
 - [converted-batches-exhaust-heap](converted-batches-exhaust-heap.md): Converted batches exhausted a broker's heap
 - [crash-applies-blocked-rollout](crash-applies-blocked-rollout.md): The operator applied a blocked rollout to a crashed pod
 - [crash-applies-pending-upgrade](crash-applies-pending-upgrade.md): A supervisor applied a blocked upgrade to a crashed node
-- [crash-restarts-maximum-lag](crash-restarts-maximum-lag.md): Behind a future timestamp, a crash restarts `max.compaction.lag.ms`
+- [crash-restarts-maximum-lag](crash-restarts-maximum-lag.md): Behind a future timestamp, a crash restarted `max.compaction.lag.ms`
 - [crash-wipes-disk-past-gate](crash-wipes-disk-past-gate.md): A crashed broker's volume was deleted past the gate
 - [crashed-broker-omits-audit-events](crashed-broker-omits-audit-events.md): A broker's crash omitted acknowledged resets from the audit trail
 - [create-topics-reports-wrong-settings](create-topics-reports-wrong-settings.md): CreateTopics reported other settings than the topic got
@@ -71,6 +78,8 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [disk-replacement-stalls-beside-full-disk](disk-replacement-stalls-beside-full-disk.md): A disk replacement never ended beside a full disk
 - [drill-clients-routed-to-original](drill-clients-routed-to-original.md): A restored copy sent its clients to the original's brokers
 - [duplicate-names-stall-broker](duplicate-names-stall-broker.md): One request with repeated names stalled a broker
+- [early-proxy-close-duplicates-records](early-proxy-close-duplicates-records.md): HAProxy duplicated the records of other libraries
+- [empty-controller-refuses-stop-cluster](empty-controller-refuses-stop-cluster.md): An empty controller advised SIGTERM instead of `stop-cluster`
 - [evicted-kafkajs-member-commits](evicted-kafkajs-member-commits.md): An evicted KafkaJS member committed its transaction
 - [evicted-member-cannot-rejoin-mixed-group](evicted-member-cannot-rejoin-mixed-group.md): An evicted member of the consumer protocol could not rejoin its mixed group
 - [evicted-member-commits-its-positions](evicted-member-commits-its-positions.md): An evicted Java member that committed its positions duplicated its batch
@@ -79,6 +88,8 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [evicted-streams-punctuator-commits](evicted-streams-punctuator-commits.md): An evicted Streams thread committed its punctuator's output
 - [eviction-at-free-space-limit-crashes-broker](eviction-at-free-space-limit-crashes-broker.md): A broker exited if its free space rose as an eviction started
 - [eviction-leaves-topic-unread](eviction-leaves-topic-unread.md): An eviction left a topic without a reader
+- [eviction-replays-future-timestamps](eviction-replays-future-timestamps.md): An eviction replayed history, and three more ways for it to skip records
+- [eviction-skips-after-commit-above-end](eviction-skips-after-commit-above-end.md): An eviction skipped records after a commit above the log's end
 - [eviction-skips-after-expired-offset](eviction-skips-after-expired-offset.md): An eviction skipped records after an expired offset
 - [eviction-skips-uncommitted-partition](eviction-skips-uncommitted-partition.md): An eviction made a default group skip records
 - [exception-forges-log-line](exception-forges-log-line.md): An exception's message could forge a log line
@@ -89,7 +100,9 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [failed-node-keeps-recovering-broker](failed-node-keeps-recovering-broker.md): A recovering broker stayed on a failed Kubernetes node
 - [failed-s3-response-with-status-200](failed-s3-response-with-status-200.md): A failed S3 response with status 200 counted as a success
 - [finalize-duplicates-records-behind-proxy](finalize-duplicates-records-behind-proxy.md): `upgrade finalize` behind HAProxy duplicated records
+- [first-transaction-after-eviction](first-transaction-after-eviction.md): The first transaction after an eviction duplicated its input
 - [follower-gap-permits-uncompacted-deletion](follower-gap-permits-uncompacted-deletion.md): An uncompacted leader deleted a live key while its only follower backfilled
+- [full-bucket-is-never-freed](full-bucket-is-never-freed.md): A bucket at its quota kept its expired objects
 - [full-disk-prevents-start](full-disk-prevents-start.md): A broker on a completely full disk started only once
 - [full-disk-retention-prevents-start](full-disk-retention-prevents-start.md): A broker could not start after retention on a completely full disk
 - [full-disk-stops-compaction](full-disk-stops-compaction.md): A disk full of superseded records stayed full
@@ -101,16 +114,19 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [full-follower-stops-size-retention](full-follower-stops-size-retention.md): A full follower stopped retention by size
 - [full-leader-gap-stops-retention](full-leader-gap-stops-retention.md): A leader's gap stopped retention when all disks were full
 - [full-region-stops-reads](full-region-stops-reads.md): A broker without a free byte reported its old end
-- [full-replica-keeps-deleted-values](full-replica-keeps-deleted-values.md): A full broker stays full after its keys are deleted
+- [full-replica-keeps-deleted-values](full-replica-keeps-deleted-values.md): A full broker stayed full after its keys were deleted
+- [full-request-buffer-starves-light-producer](full-request-buffer-starves-light-producer.md): A full request buffer starved light producers
 - [full-survivor-drops-writes](full-survivor-drops-writes.md): A log started after its state's end
 - [full-tmpdir-disables-snappy](full-tmpdir-disables-snappy.md): A full `java.io.tmpdir` disabled the codecs
 - [future-timestamp-suspends-maximum-lag](future-timestamp-suspends-maximum-lag.md): A future timestamp suspended `max.compaction.lag.ms`
+- [gap-keeps-compacted-disk-full](gap-keeps-compacted-disk-full.md): A full broker never compacted the records behind a gap
 - [gap-reader-waits-for-other-readers](gap-reader-waits-for-other-readers.md): A reader in a gap waits for the readers of other partitions
 - [gap-reader-waits-for-slow-source](gap-reader-waits-for-slow-source.md): A reader in a gap waited for a slow source beside a healthy one
 - [gate-checker-judges-withdrawn-permit](gate-checker-judges-withdrawn-permit.md): The simulator judged a stop by a withdrawn permit
 - [haproxy-restart-crashes-consumers](haproxy-restart-crashes-consumers.md): Behind HAProxy, a broker's restart made Java consumers' poll throw
 - [held-batch-follows-its-refusal](held-batch-follows-its-refusal.md): A held batch was stored after the refusal of its retry, and its successor twice
 - [idempotent-librdkafka-duplicates](idempotent-librdkafka-duplicates.md): A silent broker made idempotent librdkafka producers store records twice
+- [idle-group-is-not-evicted](idle-group-is-not-evicted.md): An idle group waited for its session timeout
 - [idle-java-reordered-after-pause](idle-java-reordered-after-pause.md): A pause reordered a Java producer that was idle during it
 - [idle-librdkafka-reordered-at-recovery](idle-librdkafka-reordered-at-recovery.md): A recovery reordered librdkafka that had been idle during the degradation
 - [init-after-start](init-after-start.md): init reported success on a directory that it had not formatted
@@ -121,7 +137,9 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [isolated-region-earliest-offset](isolated-region-earliest-offset.md): A cut-off region reported an old end and an old start
 - [isolated-stale-quorum-loses-writes](isolated-stale-quorum-loses-writes.md): An isolated quorum of a deleted topic acknowledged its successor's writes
 - [java-first-batch-duplicated](java-first-batch-duplicated.md): A Java producer's first batch was stored twice
+- [java-producer-waits-for-slow-broker](java-producer-waits-for-slow-broker.md): An idempotent Java producer waited for a slow broker that it had left
 - [java3-blocks-after-timed-out-abort](java3-blocks-after-timed-out-abort.md): Java 3.9 blocked after it had aborted a timed-out transaction
+- [java3-blocks-in-timed-out-transaction](java3-blocks-in-timed-out-transaction.md): Java 3.9 blocks in a transaction that has timed out
 - [joint-configuration-unrecoverable](joint-configuration-unrecoverable.md): Partitions whose voters were changing could not be recovered
 - [k1-restored-disk-votes](k1-restored-disk-votes.md): K1: a restored disk voted while its only witness was down
 - [k1-volume-snapshot-votes](k1-volume-snapshot-votes.md): After a volume's rollback, two histories shared a term
@@ -148,11 +166,13 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [kafka-python-forgets-restarted-broker](kafka-python-forgets-restarted-broker.md): After a planned restart, kafka-python knew only one broker
 - [kafka-python-offsets-hang-after-abort](kafka-python-offsets-hang-after-abort.md): kafka-python hung in `send_offsets_to_transaction`
 - [kafka-python-reordered-at-restart](kafka-python-reordered-at-restart.md): A planned restart reorders kafka-python's retries
+- [kafka-python-transaction-hangs-at-restart](kafka-python-transaction-hangs-at-restart.md): A transaction of kafka-python 2.3 hangs at a restart
 - [kafkajs-acknowledged-not-stored](kafkajs-acknowledged-not-stored.md): KafkaJS got success for a record that was never stored
 - [kafkajs-acks0-lost-at-restart](kafkajs-acks0-lost-at-restart.md): A planned restart lost KafkaJS's messages with acks=0
 - [kafkajs-batch-lost-at-restart](kafkajs-batch-lost-at-restart.md): A KafkaJS send to several partitions succeeded with records missing
 - [kafkajs-commit-refused-after-restart](kafkajs-commit-refused-after-restart.md): A planned restart failed KafkaJS's commit
 - [kafkajs-commit-refused-during-drain](kafkajs-commit-refused-during-drain.md): A drain failed KafkaJS's commit
+- [kafkajs-group-stalls-at-region-return](kafkajs-group-stalls-at-region-return.md): A KafkaJS group stalled for 30 s when a region returned
 - [kafkajs-high-watermark-unknown](kafkajs-high-watermark-unknown.md): KafkaJS got no high watermark with forwarded records
 - [kafkajs-lost-after-compaction](kafkajs-lost-after-compaction.md): KafkaJS got success for a record that was never stored, after compaction
 - [kafkajs-offsets-refused-after-abort](kafkajs-offsets-refused-after-abort.md): After one abort, KafkaJS never committed offsets again
@@ -225,8 +245,10 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [nested-data-directory-wiped](nested-data-directory-wiped.md): A disk replacement deleted another node's data
 - [new-address-without-controllers](new-address-without-controllers.md): Without controllers, a broker's new address was not advertised
 - [new-disk-id-discards-compacted-log](new-disk-id-discards-compacted-log.md): A replica with a new disk id discarded its compacted log at once
+- [new-epoch-overtakes-java-batch](new-epoch-overtakes-java-batch.md): A Java producer's send failed with `INVALID_PRODUCER_EPOCH`
 - [no-inode-blocks-topic-deletion](no-inode-blocks-topic-deletion.md): Without a free inode, a deleted topic was never freed
 - [no-space-blocks-topic-deletion](no-space-blocks-topic-deletion.md): A broker without a free byte never learned that a topic was deleted
+- [offline-partition-stalls-group](offline-partition-stalls-group.md): After an eviction, a partition without a quorum stalled its member's other partitions
 - [offset-reset-missing-from-audit](offset-reset-missing-from-audit.md): After 1,024 partitions, a connection's resets were not audited
 - [old-controller-not-refused](old-controller-not-refused.md): A controller that outlived recover-controllers was never refused
 - [old-release-copy-joins-original](old-release-copy-joins-original.md): A restored copy can still reach its original
@@ -236,8 +258,10 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [operator-ends-reservation](operator-ends-reservation.md): The Kubernetes operator ended other requesters' permits
 - [operator-overrides-disruption-budget](operator-overrides-disruption-budget.md): The operator deleted a pod whose eviction a disruption budget had refused
 - [orphan-is-missing-from-age-metric](orphan-is-missing-from-age-metric.md): The age metric missed an orphan
+- [orphan-outlives-eviction](orphan-outlives-eviction.md): An orphaned transaction outlived its member's eviction
 - [outage-permits-uncompacted-deletion](outage-permits-uncompacted-deletion.md): An outage of the only compacted replica lets retention delete live keys
 - [overlapping-pauses-without-witness](overlapping-pauses-without-witness.md): Overlapping pauses of a region's only two brokers unpinned producers
+- [overload-stalls-gap-readers](overload-stalls-gap-readers.md): An overload of the links stalled a returned region's consumers
 - [partial-copy-stays-on-full-disk](partial-copy-stays-on-full-disk.md): The partial copy of a rewrite stayed on a full disk
 - [partial-copy-trusts-original](partial-copy-trusts-original.md): A copy of two regions trusted the original's third controller
 - [pause-behind-proxy-duplicates-records](pause-behind-proxy-duplicates-records.md): A pause behind HAProxy duplicated records
@@ -252,12 +276,16 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [platformatic-commits-fail-after-rebalance](platformatic-commits-fail-after-rebalance.md): Commits of @platformatic/kafka failed after a plain rebalance
 - [platformatic-resend-lowers-offset](platformatic-resend-lowers-offset.md): Resent commits of @platformatic/kafka lowered offsets
 - [producer-pool-outlives-eviction](producer-pool-outlives-eviction.md): An eviction missed the open transaction of a producer pool
+- [promise-check-false-reports](promise-check-false-reports.md): The long promise check reported four things that were allowed
 - [proxy-failback-duplicates-records](proxy-failback-duplicates-records.md): A broker's return behind HAProxy duplicated records
+- [proxy-failback-reorders-java](proxy-failback-reorders-java.md): The backups of the pinned listener reordered Java producers
 - [queued-wipe-applies-blocked-upgrade](queued-wipe-applies-blocked-upgrade.md): A queued disk replacement applied a blocked upgrade
 - [quota-exceeded-by-large-requests](quota-exceeded-by-large-requests.md): Large requests exceeded a byte rate quota
 - [quota-filter-closes-connection](quota-filter-closes-connection.md): A malformed quota filter closed its connection
+- [quota-pause-reorders-java-producer](quota-pause-reorders-java-producer.md): A long quota pause reordered a Java producer
 - [rebalance-ignores-spread](rebalance-ignores-spread.md): Rebalancing pinned topics that set their number of brokers
 - [rebalance-onto-full-disk](rebalance-onto-full-disk.md): Replicas moved onto a full disk
+- [rebalancing-during-overload](rebalancing-during-overload.md): Rebalancing started moves during an overload
 - [rebootstrap-at-silent-region](rebootstrap-at-silent-region.md): A running Java client bootstraps again, at a silent region
 - [rebootstrap-on-open-bootstrap-connection](rebootstrap-on-open-bootstrap-connection.md): A rebootstrap ended early if the producer's bootstrap connection was still open
 - [recompressed-batch-stops-backfill](recompressed-batch-stops-backfill.md): Backfill refused a batch that compaction had expanded
@@ -298,6 +326,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [replace-disk-lost-and-found](replace-disk-lost-and-found.md): A disk replacement stopped halfway at `lost+found`
 - [replaced-broker-resumes](replaced-broker-resumes.md): A replaced broker that resumed displaced its replacement without end
 - [replay-before-snapshot-restores-deleted-keys](replay-before-snapshot-restores-deleted-keys.md): Replay restored deleted keys in place of a log's last file
+- [replay-restores-evicted-values](replay-restores-evicted-values.md): A replay restored deleted keys and aborted records of a formerly compacted topic
 - [request-burst-delays-timers](request-burst-delays-timers.md): A burst of requests delayed timers and sockets
 - [request-overtakes-retry-after-refresh](request-overtakes-retry-after-refresh.md): A request that had waited for metadata overtook the gateway's retry
 - [reschedule-behind-load-balancer](reschedule-behind-load-balancer.md): A rescheduled broker was unreachable behind its load balancer
@@ -315,6 +344,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [restore-in-place-undetected](restore-in-place-undetected.md): A restore over the existing files was not detected as a copy
 - [restore-misses-node](restore-misses-node.md): A node that a restore missed invalidates the restored ones
 - [restore-over-existing-files](restore-over-existing-files.md): A backup that was unpacked over the data directories was taken for damage
+- [restore-without-region-stays-leaderless](restore-without-region-stays-leaderless.md): The runbook's restore without a region gave no leader
 - [restored-copy-misses-compaction](restored-copy-misses-compaction.md): A restored backup served deleted keys of a topic that it took for uncompacted
 - [restored-disk-serves-deleted-keys](restored-disk-serves-deleted-keys.md): A restored disk served deleted keys
 - [rollback-check-skipped](rollback-check-skipped.md): A rollback skipped its check while the controller was silent
@@ -349,6 +379,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [slow-region-blocks-returning-region](slow-region-blocks-returning-region.md): A slow region formed no session with a returning one
 - [slow-region-exhausts-heap](slow-region-exhausts-heap.md): A slow region filled the heaps of the others' brokers
 - [slow-responses-reorder-handover](slow-responses-reorder-handover.md): A handover reordered librdkafka when the degraded broker's responses were slow
+- [small-objects-stall-gap-readers](small-objects-stall-gap-readers.md): Small objects stalled the consumers of a returned region
 - [snapshot-without-sync](snapshot-without-sync.md): Installing a snapshot without a segment sync
 - [split-batch-reordered](split-batch-reordered.md): A Java producer without idempotence is reordered when it splits a batch
 - [stale-broker-denies-topic](stale-broker-denies-topic.md): Without controllers, a returning broker denied a topic that exists
@@ -359,9 +390,11 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [stale-local-state](stale-local-state.md): Answers from a broker's local state
 - [stale-region-serves-deleted-topic-offsets](stale-region-serves-deleted-topic-offsets.md): A lagging region served a recreated topic's predecessor
 - [stale-retention-setting](stale-retention-setting.md): Old metadata deleted records
+- [starved-cell-collapses](starved-cell-collapses.md): Two replicas without CPU time collapsed their partitions
 - [static-member-fenced-at-failover](static-member-fenced-at-failover.md): A failover fenced a restarted static member
 - [status-after-swap](status-after-swap.md): Status ignored a move's target that already voted
 - [status-page-overstates-disk-rebuild](status-page-overstates-disk-rebuild.md): The status page during a disk's rebuild
+- [status-page](status-page.md): Six faults of the status page
 - [stop-cluster-names-no-node](stop-cluster-names-no-node.md): A supervisor stopped its controller before `stop-cluster` had its answer
 - [stop-cluster-trusts-old-controller](stop-cluster-trusts-old-controller.md): `stop-cluster` took an earlier release's answer for a confirmation
 - [streams-counts-regress](streams-counts-regress.md): An evicted Streams instance overwrote its successor's state
@@ -390,6 +423,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [unreadable-segment-block-crash-loop](unreadable-segment-block-crash-loop.md): An unreadable block of an open segment stopped every start
 - [upgrade-keeps-dead-brokers-permit](upgrade-keeps-dead-brokers-permit.md): An upgrade kept a dead broker's permit after its decommission
 - [upgrade-skips-starting-node](upgrade-skips-starting-node.md): `supervisor upgrade` left a starting node on its old release
+- [verdicts-spread-under-load](verdicts-spread-under-load.md): Load got healthy brokers judged degraded
 - [verify-advises-deleting-moved-producers-records](verify-advises-deleting-moved-producers-records.md): The verification advised deleting an early producer's records
 - [verify-advises-skipping-offset](verify-advises-skipping-offset.md): The verification named an offset that skipped unread records
 - [verify-misses-group-before-marker](verify-misses-group-before-marker.md): The verification missed a finished group before a transaction marker
@@ -400,6 +434,8 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [wal-replay-restores-deleted-keys](wal-replay-restores-deleted-keys.md): WAL replay restored compacted values
 - [weakened-degradation-checks](weakened-degradation-checks.md): Three checks of degraded brokers had been weakened
 - [webhook-token-in-url](webhook-token-in-url.md): The webhook's token was in a printed URL
+- [wide-groups-stall-takeover](wide-groups-stall-takeover.md): The offset lookups of wide groups delayed takeovers and writes
+- [wipe-deletes-bucket-credentials](wipe-deletes-bucket-credentials.md): A disk replacement could delete the bucket's credentials
 - [wiped-broker-reports-empty-partitions](wiped-broker-reports-empty-partitions.md): A wiped broker reported empty partitions
 - [withheld-offset-acknowledges-later-record](withheld-offset-acknowledges-later-record.md): A withheld offset acknowledged a later record
 - [zero-rebalance-timeout-floods-log](zero-rebalance-timeout-floods-log.md): A rebalance timeout of 0 flooded the log
