@@ -32,12 +32,16 @@ class StartOffsetsTest {
   void partitionWithoutEarlierRecordsIsTakenOverAtItsStart(Protocol protocol, long endOffset) {
     cluster.logEndOffset = LOG_START_OFFSET;
     List<TestMember> members = startMembers(protocol, LOG_START_OFFSET);
+    long committedOffset = Math.min(COMMITTED_OFFSET, endOffset);
     cluster.logEndOffset = endOffset;
+    TestConnection connection = cluster.connect(0);
+    connection.await(connection.sendCommit(members.getFirst(), committedOffset));
     cluster.moveCoordinator(0, 0, 2);
     assertThat(fetchOffset(5)).isEqualTo(-1);
 
     assertThat(measureTakeoverMillis(members)).isLessThan(3_000);
 
+    assertThat(fetchOffset(0)).isEqualTo(committedOffset);
     for (int index = 1; index < GroupCluster.PARTITION_COUNT; index++) {
       assertThat(fetchOffset(index)).isEqualTo(LOG_START_OFFSET);
     }
@@ -298,10 +302,14 @@ class StartOffsetsTest {
         () -> cluster.offsetLookupCount == GroupCluster.PARTITION_COUNT, 3_000);
   }
 
+  /** Includes the successor's OffsetFetch. */
   private long measureTakeoverMillis(List<TestMember> members) {
+    long startMillis = cluster.scheduler.getNowMillis();
     cluster.network.isolateRegion("c");
-    return cluster.scheduler.runUntil(
+    cluster.scheduler.runUntil(
         () -> members.getFirst().partitions.size() == GroupCluster.PARTITION_COUNT, 50_000);
+    fetchOffset(5);
+    return cluster.scheduler.getNowMillis() - startMillis;
   }
 
   private long fetchOffset(int partitionIndex) {
