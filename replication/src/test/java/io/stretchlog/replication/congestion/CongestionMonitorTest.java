@@ -47,6 +47,17 @@ class CongestionMonitorTest {
     assertThat(monitor.getSharedQueueingDelayNanos()).isEqualTo(MILLISECONDS.toNanos(900));
   }
 
+  /** A backfill that yields keeps 2 MB/s per source, which consumers at gaps need. */
+  @Test
+  void ownBacklogMakesBackfillYieldButNotPause() {
+    long latencyNanos = MILLISECONDS.toNanos(3_000);
+    monitor.recordWaitingWrites(/* hasWaited= */ true, /* isQueueStanding= */ true);
+    monitor.recordLocalLatency(latencyNanos, latencyNanos);
+
+    assertThat(monitor.shouldBackfillYield()).isTrue();
+    assertThat(monitor.shouldBackfillPause(0)).isFalse();
+  }
+
   @Test
   void backfillPausesOnlyWhileAnOverloadDelaysLiveWrites() {
     recordReport(4, "b", 0, true);

@@ -9,12 +9,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 /** Region c returns with gaps of large batches, and a consumer reads each beside heavy writes. */
-class BacklogGapTest {
+class OverloadedGapReaderTest {
   private static final long LINK_BYTES_PER_SECOND = 6_000_000;
   private static final String TOPIC = "history";
   private static final int PARTITION_COUNT = 12;
@@ -28,26 +27,6 @@ class BacklogGapTest {
   private final Map<Long, Long> lastReadMillis = new HashMap<>();
 
   private long longestWaitMillis;
-
-  @Test
-  void ownBacklogDoesNotPauseTheTransfers() {
-    createGaps();
-    load.offerLoad(0.05);
-    List<OpenLoopProducer> producers =
-        IntStream.range(20, 26)
-            .mapToObj(index -> new OpenLoopProducer(cluster, "c", index, "events", BATCH_BYTES))
-            .toList();
-    producers.forEach(producer -> producer.offeredBytesPerSecond = 10 * BATCH_BYTES);
-    load.measureGoodput(5);
-    producers.forEach(producer -> producer.offeredBytesPerSecond = 0);
-    cluster.network.heal();
-
-    assertThat(measureLongestWaitMillis(20_000)).isLessThan(5_000);
-    assertThat(lastReadMillis).isEmpty();
-    assertThat(producers)
-        .anyMatch(producer -> producer.acknowledgedBytes > 0)
-        .anyMatch(producer -> producer.getBacklogBytes() > 0);
-  }
 
   @Test
   void readersAdvanceDuringAnOverloadOfTheLinks() {
