@@ -29,7 +29,7 @@ public class SendAfterIdle {
       for (int producerIndex = 0; producerIndex < producers.size(); producerIndex++) {
         producers.get(producerIndex).send(new ProducerRecord<>(topic, producerIndex + ":" + index));
       }
-      Thread.sleep(10);
+      Thread.sleep(Long.getLong("intervalMillis", 10));
     }
     producers.forEach(KafkaProducer::close);
     System.out.println(index);

@@ -571,11 +571,13 @@ final class ClientConnection implements Connection {
     }
     isOpen = false;
     unsentBytes.close();
-    if (produceGate.hasProduced() && ClientSoftware.of(this).pipelinesBatches()) {
+    boolean pipelinesBatches = ClientSoftware.of(this).pipelinesBatches();
+    if (produceGate.hasProduced() && pipelinesBatches) {
       connections.addLingeringProducer(channel);
     }
-    ChannelClosing.closeAfterClient(
-        channel, isProxyFallback() && produceGate.hasProduced() ? FAILBACK_DELAY_MILLIS : 0);
+    // During the delay, Java would fill a pipeline that it then resends in reverse.
+    boolean isDelayed = produceGate.hasProduced() && !pipelinesBatches && isProxyFallback();
+    ChannelClosing.closeAfterClient(channel, isDelayed ? FAILBACK_DELAY_MILLIS : 0);
   }
 
   private void releaseState() {
