@@ -27,4 +27,6 @@ In a later sweep, 5 of 48 seeds waited 10.6 to 12.3 s, and again none duplicated
 - **Seed 15: the model of librdkafka.** Its batches of one message each piled up at the lossy broker for 8.3 s. After the handover, the model resends one of them per partition and round trip, about 90 a second, so the wait grew from 8.2 to 12.3 s with every broker healthy. The real library puts failed messages back into its queue, and sends them in full batches.
 - **Seed 8: apparently one TCP connection.** The Java producer's waits of 6.6, 8.3 and 11.5 s fit the simulated retransmission timeout, which doubles from 0.2 s without fast retransmit, and so outlasts the loss. Its broker renewed the lease in between, so no other moved it.
 
+The first cause then failed the pause of 15 s in CI, with 12,012 ms against 12,000: the first resent batch was acknowledged after 10.2 s, and the rest followed one per round trip. In this test the model now pipelines its retries. The bounds and seeds are unchanged, and the brokers must keep more batches in order.
+
 So the test's 10 s is no property of the brokers; the promised 15 s holds in all seeds.

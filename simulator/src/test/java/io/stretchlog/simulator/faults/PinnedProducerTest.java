@@ -102,10 +102,11 @@ final class PinnedProducerTest {
         CheckedCluster checked, Library library, String region, boolean isIdempotent) {
       ProtocolProducer producer =
           new ProtocolProducer(
-              checked,
-              cluster.createClient(library, region, library.requestTimeoutMillis),
-              isIdempotent,
-              MEAN_MESSAGE_INTERVAL_MILLIS);
+                  checked,
+                  cluster.createClient(library, region, library.requestTimeoutMillis),
+                  isIdempotent,
+                  MEAN_MESSAGE_INTERVAL_MILLIS)
+              .pipelineRetries();
       LongSummaryStatistics waitMillis = isIdempotent ? idempotentWaitMillis : pinnedWaitMillis;
       producer.setAcknowledgementListener(
           sendMillis -> waitMillis.accept(cluster.scheduler.getNowMillis() - sendMillis));

@@ -55,6 +55,7 @@ final class ProtocolProducer extends ProtocolClient {
   private LongConsumer acknowledgementListener = scheduledMillis -> {};
   private boolean isStopped;
   private int serverTimeoutMillis = 30_000;
+  private boolean pipelinesRetries;
 
   ProtocolProducer(
       CheckedCluster checked,
@@ -127,6 +128,15 @@ final class ProtocolProducer extends ProtocolClient {
       }
     }
     batchesByLeader.forEach(this::sendRequest);
+  }
+
+  /**
+   * Lets librdkafka resend a batch while its predecessors are in flight to the same broker, as the
+   * library does. By default it resends one batch per round trip, which prolongs its waits.
+   */
+  ProtocolProducer pipelineRetries() {
+    pipelinesRetries = true;
+    return this;
   }
 
   /**
@@ -236,7 +246,7 @@ final class ProtocolProducer extends ProtocolClient {
       // librdkafka waits only with idempotence. Always waiting leaves reordering to the brokers.
       if (client.library == SimulatedClient.Library.LIBRDKAFKA
           && !isDrained
-          && (failed != null || !currentLeader.equals(leader))) {
+          && ((failed != null && !canPipelineRetry(failed)) || !currentLeader.equals(leader))) {
         return false;
       }
       if (failed != null) {
@@ -245,6 +255,11 @@ final class ProtocolProducer extends ProtocolClient {
       }
       return !messageMillis.isEmpty()
           && (!isIdempotent || batches.size() < MAX_IDEMPOTENT_IN_FLIGHT_COUNT);
+    }
+
+    private boolean canPipelineRetry(PendingBatch failed) {
+      return pipelinesRetries
+          && batches.stream().skip(batches.indexOf(failed)).noneMatch(later -> later.isInFlight);
     }
 
     PendingBatch takeBatch(Node currentLeader) {
