@@ -157,6 +157,8 @@ class GatewayChangeTest {
       // See kafka-python-transaction-hangs-at-restart in the known issues.
       List<ClientDriver> drivers = new ArrayList<>(ClientDriver.TRANSACTIONAL_DRIVERS);
       drivers.remove(KAFKA_PYTHON_2_3);
+      // See platformatic-transaction-fails-at-restart.
+      drivers.remove(PLATFORMATIC);
       transactions.startClients(drivers);
       restartBrokers();
       transactions.startClients(List.of(KAFKA_PYTHON_2_3));
