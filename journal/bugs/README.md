@@ -275,6 +275,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [platformatic-close-race](platformatic-close-race.md): The @platformatic/kafka test driver could exit with 1 while it closed
 - [platformatic-commits-fail-after-rebalance](platformatic-commits-fail-after-rebalance.md): Commits of @platformatic/kafka failed after a plain rebalance
 - [platformatic-resend-lowers-offset](platformatic-resend-lowers-offset.md): Resent commits of @platformatic/kafka lowered offsets
+- [platformatic-transaction-fails-at-restart](platformatic-transaction-fails-at-restart.md): A restart fails a transaction of @platformatic/kafka
 - [producer-pool-outlives-eviction](producer-pool-outlives-eviction.md): An eviction missed the open transaction of a producer pool
 - [promise-check-false-reports](promise-check-false-reports.md): The long promise check reported four things that were allowed
 - [proxy-failback-duplicates-records](proxy-failback-duplicates-records.md): A broker's return behind HAProxy duplicated records
@@ -418,6 +419,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [uncompacted-leader-deletes-by-size](uncompacted-leader-deletes-by-size.md): A leader that had missed a compaction deleted live keys by its size
 - [undetected-copy-deletes-objects](undetected-copy-deletes-objects.md): An exact copy of a stopped cluster deleted its original's objects
 - [unordered-commits-fail](unordered-commits-fail.md): Commits that were out of order overflowed the queue
+- [unpinned-failback-reorders-java](unpinned-failback-reorders-java.md): Without a pinned port, a restart reorders Java producers
 - [unreadable-object-is-never-repaired](unreadable-object-is-never-repaired.md): An object that its server could not read was never repaired
 - [unreadable-sector-prevents-start](unreadable-sector-prevents-start.md): One unreadable sector kept a broker from starting
 - [unreadable-segment-block-crash-loop](unreadable-segment-block-crash-loop.md): An unreadable block of an open segment stopped every start
