@@ -284,6 +284,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [quota-exceeded-by-large-requests](quota-exceeded-by-large-requests.md): Large requests exceeded a byte rate quota
 - [quota-filter-closes-connection](quota-filter-closes-connection.md): A malformed quota filter closed its connection
 - [quota-pause-reorders-java-producer](quota-pause-reorders-java-producer.md): A long quota pause reordered a Java producer
+- [quota-test-race](quota-test-race.md): `QuotaTest` failed now and then with several loops
 - [rebalance-ignores-spread](rebalance-ignores-spread.md): Rebalancing pinned topics that set their number of brokers
 - [rebalance-onto-full-disk](rebalance-onto-full-disk.md): Replicas moved onto a full disk
 - [rebalancing-during-overload](rebalancing-during-overload.md): Rebalancing started moves during an overload

@@ -194,17 +194,18 @@ class QuotaTest {
         RawClient second = broker.connect()) {
       first.clientId = CLIENT_NAME;
       second.clientId = CLIENT_NAME;
-      assertThat(fetchBytes(second)).isZero();
+      assertThat(fetchBytes(second, 0)).isZero();
       first.produceBatch("t", 0, RawClient.createBatch(120_000));
 
-      assertThat(fetchBytes(first)).isPositive();
-      assertThat(fetchBytes(second)).isPositive();
+      assertThat(fetchBytes(first, 0)).isPositive();
+      // Another loop learns of the append asynchronously. An exhausted quota is answered at once.
+      assertThat(fetchBytes(second, 10_000)).isPositive();
     }
   }
 
-  private static int fetchBytes(RawClient consumer) {
+  private static int fetchBytes(RawClient consumer, int maxWaitMillis) {
     return FetchTest.sumSizes(
-        FetchTest.listPartitions(consumer.exchange(FetchTest.createFetch(0, 0), 12)));
+        FetchTest.listPartitions(consumer.exchange(FetchTest.createFetch(maxWaitMillis, 0), 12)));
   }
 
   @Test
