@@ -176,3 +176,8 @@ One machine shows the returned region's wait and the cold broker only on cores t
 The cluster is that of the tenth run: 90 brokers on 4 cores, three controllers on 2, and 36 client machines on 8.
 
 Three runs followed; [the table](where-the-time-goes.md) has them. They leave a fourth question: which of their waits the hosts caused, and which the new code. That needs both releases on the same machines.
+
+## After the fixes of the overload: the question
+
+Those fixes have run only [at a tenth](comparison-at-a-tenth.md), where a region has two substitutes and the gate restarts one broker at a time. Do 90 brokers keep the 15 s through a region's return and
+a whole rolling restart, with five brokers down at once? No smaller cluster has that, so the cluster is the same, `full-outage` is unchanged, and the generators get `-Xms5g`.
