@@ -90,3 +90,7 @@ With one loop, `small` took 5.4 cores against 4.4 for 0.2.1, in one run each. Th
 
 - The p99: probably copying live batches on the heap, and CPUs that the brokers share with their clients. No run separated the two. Keeping payloads off the heap, in one ring per loop that the retained entries, the write buffer and the tail cache share, would remove most of the collector's work. It changes `Entry` and `StoredBatch` everywhere, and was not built.
 - The CPU: cache misses over 5,000 Raft groups, with no part above 3%. Cost reductions in `EntryRing`, the flush and the producer table are each worth 1 to 2%, and were not built.
+
+## One disk for three brokers
+
+On one virtual disk with ext4, [the p99 passed 100 ms](../docs/performance.md#one-broker-per-region) at 70,000 messages/s. The disk took 2.4 GB/s of zeros in synchronous writes of 2 MiB, so its bandwidth does not explain that.

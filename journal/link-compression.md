@@ -34,5 +34,13 @@ Headers alone shrink random values by a few percent, so the back-off's threshold
 
 ## Result
 
-[Three alternating runs](../docs/performance.md#compression) gave 1.00 WAN bytes per payload byte instead of 2.41, for 8 to 15% more CPU and 0.1 to 2.1 ms more p99 in each pair. Not measured on real processes:
+`small` with `values=freight-json`, stock clients without authentication, on one idle 32-core machine; three alternating runs of 15 s.
+
+| | Without (`dac2ca9`) | With (`c658afa`) | Target |
+| --- | --- | --- | --- |
+| WAN bytes per payload byte | 2.41 | 1.00 to 1.01 | 1.1 |
+| Acknowledgement p99 | 55.0 to 55.8 ms | 55.1 to 57.4 ms | 2 ms more |
+| Server cores | 5.94 to 6.01 | 6.50 to 6.84 | 25% more |
+
+That is 1.00 WAN bytes per payload byte instead of 2.41, for 8 to 15% more CPU and 0.1 to 2.1 ms more p99 in each pair. Not measured on real processes:
 the cost on random bytes, the streams per topic, and any rate near a broker's capacity.
