@@ -103,7 +103,7 @@ Simulated figures are steady-state, for one seed.
 
 ### Floors
 
-A WAL that was 10 ms slower than its best reduced the window to 2 KiB, which noisy machines did constantly. It now stops at 2 MB/s per source. That is 77% of the spare capacity in `PacingTest.slowWalReduces...`, so **the test's link became 12 times faster**, with its limits unchanged. A second reader accepted this.
+A WAL that was 10 ms slower than its best reduced the window to 2 KiB, which noisy machines did constantly. It now stops at 2 MB/s per source. That is 77% of the spare capacity in `PacingTest.slowWalReduces...`, so **the test's link became 12 times faster**, with its limits unchanged. A second model accepted this.
 
 At full size, most brokers then closed 280 MB in 15 to 25 s, but three whose event loops ran only 20 to 50 times a second stayed under 1 MB/s for minutes. Below 2 MB/s, the window now follows the heartbeats when slices are persistently later than they are. This was tested only in simulation, and does not help where heartbeats are late too.
 

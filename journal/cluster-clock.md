@@ -27,6 +27,6 @@ Only the last was built.
 
 ## After a pause
 
-A broker that resumed after 8 s took its peers' last heartbeats for their present clocks. Both votes were then 8 s early, and outvoted the correct local clock. A tester found it through
+A broker that resumed after 8 s took its peers' last heartbeats for their present clocks. Both votes were then 8 s early, and outvoted the correct local clock. A model tester found it through
 transactions that were aborted too soon. Adding each heartbeat's age would not do, because those that waited in the socket arrive after the pause. So a vote is now extrapolated from the last heartbeat
 whose round trip was under 2.5 s. The time for deleting data still uses the reported values, for which early is the safe side.

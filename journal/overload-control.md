@@ -278,7 +278,7 @@ brokers at 1.3 times the links' capacity, with writes to half of the partitions 
 | Unless most brokers have a long queue on a connection | 11 | 0.79 |
 | Unless most brokers or their peers are overloaded | 0 | 0.88 |
 
-The last rule was not kept. It also holds for an overload of CPU or disk, where it would keep an added broker empty for as long as the cluster needs it. It takes a signal for links alone.
+The last rule was not kept. It also holds for an overload of CPU or disk, where it would keep an added broker empty for as long as the cluster needs it. A [later fix](bugs/rebalancing-during-overload.md) avoids that.
 
 ## Goodput after a return
 

@@ -76,7 +76,7 @@ A longer lease, or a sign of life that needs less time than a renewal, only chan
 
 ## Overlapping pauses of two brokers
 
-A tester paused two brokers of a region for 7 s each, with an overlap of 0.3 s (`overlapping-pauses-duplicate-records`). Seven of seven runs duplicated or reordered records. The first broker resumed, read that the
+A model tester paused two brokers of a region for 7 s each, with an overlap of 0.3 s (`overlapping-pauses-duplicate-records`). Seven of seven runs duplicated or reordered records. The first broker resumed, read that the
 second had closed their session, and took that for its exit. It also discarded a witness's newer copy of the pins.
 
 **Invariant:** a broker draws no conclusion from a session that ended during its own absence. It marks those pins as stale, and any witness's copy replaces them. [Without a witness](bugs/overlapping-pauses-without-witness.md),

@@ -114,7 +114,7 @@ The first runs predated many fixes, were mostly scripted, and left out client TL
 | Failed and slow fsyncs | device-mapper and kernel fault injection were not in the kernel; a preloaded library needs a restart | `strace -e inject`, attached to one running process. It fails one call per thread, so a node that retried would survive and be caught. |
 | Three minutes of checking for 20 minutes of history | | Ten shards of partitions in parallel, filtered by `grep`: 40 to 52 s on four cores |
 
-A second reader, who had written neither the checker nor its relaxations, found three of the four
+A second reader, a model that had written neither the checker nor its relaxations, found three of the four
 relaxed rules above looser than the promises, and one slightly so. All four were replaced:
 
 | Old rule | Hole | New rule |

@@ -47,6 +47,6 @@ so that would bring back `kafkajs-stuck-after-failed-send` for applications that
 
 ## Not reached
 
-Aborted ranges at the tombstone horizon, which a tester has refuted by reading. The errors and stalls among the leads: a topic's
+Aborted ranges at the tombstone horizon, which a model tester has refuted by reading. The errors and stalls among the leads: a topic's
 re-creation during a transaction of protocol 1, aiokafka 0.7.2 at an abort marker, Streams at a region's return with ACLs, and the
 quadratic registration.

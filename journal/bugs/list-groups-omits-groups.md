@@ -28,7 +28,7 @@ Script: `librdkafka-lists-groups-twice`.
 
 ## A stale list of brokers
 
-A reviewer of that fix found by reading that it trusts the client to know the longest-serving broker. A kafka-python 2.0.2 admin client that had connected during the restart of broker 1 got 0 of 20 groups, without an error, after the restart of broker 2.
+A model reviewer of that fix found by reading that it trusts the client to know the longest-serving broker. A kafka-python 2.0.2 admin client that had connected during the restart of broker 1 got 0 of 20 groups, without an error, after the restart of broker 2.
 
 **Cause.** A broker answered with no groups without evidence that the client asks another.
 
@@ -87,7 +87,7 @@ Script: `restart-lists-groups-twice`, which now accepts a failure of the listing
 
 ## Two restarts in one listing
 
-Script: `two-restarts-list-groups-twice`. A tester got 8, 0 and 8 groups from three brokers, of which the first and the third crashed after the second had answered.
+Script: `two-restarts-list-groups-twice`. A model tester got 8, 0 and 8 groups from three brokers, of which the first and the third crashed after the second had answered.
 
 **Cause.** Only the lister recorded which processes it had notified, so the promise needed the lister or the asked broker to survive, not any one broker. Also, the lowest advertised broker never asked the others about a KafkaJS listing, although a lower one may have answered and stopped.
 

@@ -12,4 +12,4 @@ Seen by an independent model tester.
 
 **Cost.** A larger request closes its connection. One at the limit still takes a few hundred milliseconds.
 
-**Wrong guess.** The lead blamed the denials' audit events, but permitted names cost about as much.
+**Wrong guess.** The denials' audit events were suspected, but permitted names cost about as much.

@@ -30,7 +30,7 @@ Script: `assigned-consumer-resends-commit`. The claim above that such a resend h
 
 ## Deliberate commits that were refused
 
-A reviewer of the fix raised two cases by reading.
+A model reviewer of the fix raised two cases by reading.
 
 **An idle admin client** reconnects for its reset, which therefore fell into the 5 s. The stored origin of an offset now tells whether a member committed it. If members committed all partitions, a commit without a member id is not behind a newer one of its own, and may lower them at once (`CommitOrderTest.librdkafkaAdminClientResetsTheOffsetOfFormerMembersOnAReconnection`). A reset of offsets that were committed without a member id is still refused for 5 s: `rd_kafka_OffsetCommitRequest` builds both that reset and the resend of a consumer that uses `assign`.
 
