@@ -1,71 +1,12 @@
-"""Behind HAProxy without pinned ports, as with a configuration of 0.3.0, a planned restart
-must not reorder a Java producer without idempotence that sends one record every 10 ms.
-
-The producers have fetched their metadata before, and send their first records while the gateway is
-down. With --control they begin before the restart.
+"""Behind HAProxy without pinned ports, a planned restart must not reorder a Java producer without
+idempotence that sends one record every 10 ms.
 """
 
-import os
-import re
-import subprocess
-import time
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
+from lib.scenario import run_scenario
+from lib.unpinned_failback import find_reordering
 
-from confluent_kafka import Producer
+JVM_OPTIONS = ["-cp", ".build/clients/streams/*"]
 
-from lib.acceptance import Cluster, find_java, require, wait_until
-from lib.scenario import IS_CONTROL, run_scenario
-
-TOPIC = "events"
-PRODUCER_COUNT = 12
-CLIENT_SOURCE = Path(__file__).with_suffix(".d") / "SendAfterIdle.java"
-
-
-def find_violation(cluster: Cluster) -> str | None:
-    cluster.run_command("local", "down")
-    config = cluster.directory / "cluster" / "cluster.yaml"
-    config.write_text(re.sub(r"(?m)^ +pinned_client_port:.*\n", "", config.read_text()))
-    cluster.run_command("local", "up")
-    cluster.run_command("topic", "create", TOPIC, "--partitions", 1)
-    cluster.wait_until_in_sync(60)
-    region = cluster.get_region("a")
-    metadata = Producer({"bootstrap.servers": region["bootstrap"]}).list_topics(TOPIC, 30)
-    gateway_id = metadata.topics[TOPIC].partitions[0].leader
-    pid = next(broker["pid"] for broker in region["brokers"] if broker["id"] == gateway_id)
-    arguments = [region["bootstrap"], TOPIC, str(PRODUCER_COUNT)]
-    with (
-        subprocess.Popen(
-            [find_java(), "-cp", ".build/clients/streams/*", CLIENT_SOURCE, *arguments],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            stderr=subprocess.DEVNULL,
-            bufsize=0,
-        ) as producers,
-        ThreadPoolExecutor() as executor,
-    ):
-        assert producers.stdin and producers.stdout
-        require(producers.stdout.readline() == b"connected\n", "the producers exited")
-        if IS_CONTROL:
-            producers.stdin.write(b"\n")
-        restart = executor.submit(cluster.run_command, "broker", "restart", gateway_id)
-        wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 120, "the gateway exits")
-        producers.stdin.write(b"\n")
-        restart.result()
-        time.sleep(10)
-        record_count = int(producers.communicate(timeout=120)[0])
-    indexes_by_producer: dict[str, list[int]] = {}
-    for value in cluster.consume_lines("b", TOPIC):
-        producer, index = value.split(":")
-        indexes_by_producer.setdefault(producer, []).append(int(index))
-    require(len(indexes_by_producer) == PRODUCER_COUNT, "some producers stored no record")
-    wrong_count = 0
-    for producer, indexes in indexes_by_producer.items():
-        if indexes != list(range(record_count)):
-            wrong_count += 1
-            start = next((i for i, index in enumerate(indexes) if i != index), len(indexes))
-            print(f"producer {producer}: {len(indexes)} of {record_count},", indexes[start:][:10])
-    return f"{wrong_count} of {PRODUCER_COUNT} producers were reordered" if wrong_count else None
-
-
-run_scenario(find_violation, "--load-balancer")
+run_scenario(
+    lambda cluster: find_reordering(cluster, JVM_OPTIONS, has_marks=True), "--load-balancer"
+)

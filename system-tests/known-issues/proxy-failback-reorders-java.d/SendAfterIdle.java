@@ -14,7 +14,11 @@ import org.apache.kafka.common.serialization.StringSerializer;
 public class SendAfterIdle {
   public static void main(String[] arguments) throws Exception {
     String topic = arguments[1];
-    Map<String, Object> settings = Map.of("bootstrap.servers", arguments[0], "enable.idempotence", false);
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers", arguments[0],
+            "enable.idempotence", false,
+            "enable.metrics.push", System.getProperty("enable.metrics.push", "true"));
     List<KafkaProducer<String, String>> producers =
         IntStream.range(0, Integer.parseInt(arguments[2]))
             .mapToObj(_ -> new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer()))

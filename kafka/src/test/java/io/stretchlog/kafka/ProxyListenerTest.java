@@ -19,6 +19,10 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ProduceResponse;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +111,59 @@ class ProxyListenerTest {
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
           .as("time to read the response without the end of the stream")
           .isGreaterThanOrEqualTo(Duration.ofMillis(500));
+    }
+  }
+
+  /** HAProxy closes an unmarked connection at the failback, so the producer must leave before. */
+  @ParameterizedTest
+  @CsvSource({"true, -1, true", "false, 2, true", "false, 1, false", "false, -1, false"})
+  void javaProducerWithoutIdempotenceIsHandedOverIfItHasAddressedAnotherBroker(
+      boolean isMarked, int addressedNodeId, boolean isHandedOver) throws Exception {
+    broker.createTopic(new NewTopic("t", -1, -1, List.of(List.of(11, 2, 21)), Map.of()));
+    try (RawClient client = broker.connect()) {
+      if (isMarked) {
+        client.sendBytes(createFallbackHeader("0a010001"));
+      }
+      var handshake =
+          new ApiVersionsRequestData()
+              .setClientSoftwareName("apache-kafka-java")
+              .setClientSoftwareVersion("4.4.0")
+              .setClusterId(addressedNodeId < 0 ? null : requestClusterId())
+              .setNodeId(addressedNodeId);
+      assertThat(client.<ApiVersionsResponseData>exchange(handshake, 5).errorCode()).isZero();
+
+      client.sendBatch("t", 0, RawClient.createBatch(1));
+
+      ProduceResponseData response = client.receiveResponse();
+      assertThat(new ProduceResponse(response).errorCounts()).containsOnlyKeys(Errors.NONE);
+      assertThat(response.throttleTimeMs() > 0).isEqualTo(isHandedOver);
+      if (isHandedOver) {
+        assertThat(client.isClosedByBroker()).isTrue();
+      }
+    }
+  }
+
+  private String requestClusterId() throws Exception {
+    try (RawClient client = broker.connect()) {
+      return client.<MetadataResponseData>exchange(new MetadataRequestData(), 12).clusterId();
+    }
+  }
+
+  @Test
+  void failbackAnswersTheWholePipelineOfAJavaProducerWithoutIdempotence() throws Exception {
+    broker.createTopic(new NewTopic("t", -1, -1, List.of(List.of(11, 2, 21)), Map.of()));
+    try (RawClient fallback = broker.connect()) {
+      fallback.sendBytes(createFallbackHeader("0a010001"));
+      fallback.identifyAsJavaClient();
+      broker.runOnLoop(() -> broker.health.setServing(2));
+
+      ProduceRequestData produce = RawClient.createProduce("t", 0, RawClient.createBatch(1));
+      fallback.sendTogether(RawClient.PRODUCE_VERSION, produce, produce, produce);
+
+      for (int expectedOffset = 0; expectedOffset < 3; expectedOffset++) {
+        assertThat(fallback.receiveProduceResult().baseOffset()).isEqualTo(expectedOffset);
+      }
+      assertThat(fallback.isClosedByBroker()).isTrue();
     }
   }
 

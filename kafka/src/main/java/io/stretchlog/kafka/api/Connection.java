@@ -57,6 +57,12 @@ public interface Connection {
     return false;
   }
 
+  /**
+   * Calls {@link #closeWhenIdle} if {@link #isProxyFallback}, except for a Java producer without
+   * idempotence. It would resend its pipeline in reverse, so its Produce responses move it instead.
+   */
+  default void closeProxyFallback() {}
+
   /** Returns whether the client or its proxy has disconnected. It costs a system call. */
   default boolean isClosedByPeer() {
     return false;

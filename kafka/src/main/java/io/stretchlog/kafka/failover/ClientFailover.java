@@ -57,7 +57,8 @@ public final class ClientFailover {
     rebootstrap =
         new ProducerRebootstrap(
             loop, failedBrokers, bootstrapConnections, records, view.getSelf().id());
-    refreshTrigger = new MetadataRefreshTrigger(loop, failedBrokers, rebootstrap);
+    refreshTrigger =
+        new MetadataRefreshTrigger(loop, failedBrokers, rebootstrap, wrongNodeConnections);
   }
 
   /** Call it after ApiVersions and Fetch have been registered. */

@@ -47,9 +47,14 @@ public final class MetadataRefreshTrigger {
   private final EventLoop loop;
   private final FailedBrokers failedBrokers;
   private final ProducerRebootstrap rebootstrap;
+  private final WrongNodeConnections wrongNodeConnections;
 
   MetadataRefreshTrigger(
-      EventLoop loop, FailedBrokers failedBrokers, ProducerRebootstrap rebootstrap) {
+      EventLoop loop,
+      FailedBrokers failedBrokers,
+      ProducerRebootstrap rebootstrap,
+      WrongNodeConnections wrongNodeConnections) {
+    this.wrongNodeConnections = wrongNodeConnections;
     this.rebootstrap = rebootstrap;
     this.loop = loop;
     this.failedBrokers = failedBrokers;
@@ -80,6 +85,10 @@ public final class MetadataRefreshTrigger {
    * order. Returns whether the connection must be closed once its pipeline is empty.
    */
   public boolean shouldDisconnect(KafkaRequest request) {
+    if (wrongNodeConnections.isForOtherBroker(request)) {
+      // A proxy can close the connection with a full pipeline when that broker returns.
+      return true;
+    }
     State state = getState(request.getConnection());
     if (!state.hasReorderableBatch && rebootstrap.wasDisconnected(request)) {
       // The client has refreshed its metadata before it sent this connection's first batch.

@@ -53,6 +53,14 @@ final class WrongNodeConnections {
     }
   }
 
+  /** Returns whether the client has addressed another broker. Java names it from version 4.4. */
+  boolean isForOtherBroker(KafkaRequest request) {
+    int expectedNodeId = getState(request).expectedNodeId;
+    return request.getConnection().isProxyFallback()
+        || (expectedNodeId != view.getSelf().id()
+            && view.getImage().findNode(expectedNodeId) != null);
+  }
+
   private boolean isForOtherGateway(KafkaRequest request) {
     int expectedNodeId = getState(request).expectedNodeId;
     return expectedNodeId != view.getSelf().id()

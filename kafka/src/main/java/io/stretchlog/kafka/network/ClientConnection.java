@@ -441,6 +441,13 @@ final class ClientConnection implements Connection {
   }
 
   @Override
+  public void closeProxyFallback() {
+    if (isProxyFallback() && (hasSentWithoutAcks || !produceGate.isJavaWithoutIdempotence())) {
+      closeWhenIdle();
+    }
+  }
+
+  @Override
   public boolean isClosedByPeer() {
     return NettyChannels.isClosedByPeer(channel);
   }
@@ -488,13 +495,20 @@ final class ClientConnection implements Connection {
 
   /** Unlike a close, a half-close still stores a first batch with {@code acks=0} in transit. */
   void shutdownJavaProducerWhenIdle() {
-    if (isOpen
+    if (mayBeJavaProducer()) {
+      shutdownOutputWhenIdle();
+    }
+  }
+
+  /**
+   * Returns whether Produce requests of the Java client that expect a response may be in transit.
+   */
+  boolean mayBeJavaProducer() {
+    return isOpen
         && !hasSentWithoutAcks
         && lastHeader != null
         && PRODUCER_APIS.contains(lastHeader.apiKey())
-        && ClientSoftware.isJavaClient(this)) {
-      shutdownOutputWhenIdle();
-    }
+        && ClientSoftware.isJavaClient(this);
   }
 
   @Override

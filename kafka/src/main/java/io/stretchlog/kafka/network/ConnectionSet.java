@@ -109,11 +109,14 @@ public final class ConnectionSet {
 
   /**
    * Call it when the region has gained a gateway, for which a client may have opened a fallback
-   * connection. Unlike a close by the proxy, it lets the started writes be answered.
+   * connection. Unlike a close by the proxy, it lets the started writes be answered. A Java
+   * producer would resend those in transit in reverse, so only its next write ends its connection.
    */
   public void closeProxyFallbacks() {
     List<ClientConnection> fallbacks =
-        connections.stream().filter(ClientConnection::isProxyFallback).toList();
+        connections.stream()
+            .filter(connection -> connection.isProxyFallback() && !connection.mayBeJavaProducer())
+            .toList();
     if (!fallbacks.isEmpty()) {
       context.loop().execute(() -> fallbacks.forEach(ClientConnection::closeWhenIdle));
     }

@@ -103,6 +103,10 @@ final class ProduceGate {
     return hasProduced;
   }
 
+  boolean isJavaWithoutIdempotence() {
+    return writeOrderBarrier != null;
+  }
+
   SharedProduceWindow.Flow getFlow() {
     return flow;
   }

@@ -462,9 +462,9 @@ public final class ClusterView implements RoutingView {
             && !isPinnedSubstitute
             // The source of a move may know of its end first, and would redirect back.
             && !getImage().getPartition(route.getGroupId(partitionIndex)).hasMemberOn(self.id());
-    if (hasBetterGateway && request.getConnection().isProxyFallback()) {
-      // Its client takes this broker for that gateway, and never replaces an open connection.
-      request.getConnection().closeWhenIdle();
+    if (hasBetterGateway) {
+      // A fallback's client takes this broker for that gateway, and never replaces the connection.
+      request.getConnection().closeProxyFallback();
     }
     return hasBetterGateway || shouldRedirect(request)
         ? Errors.NOT_LEADER_OR_FOLLOWER
