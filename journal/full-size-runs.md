@@ -181,3 +181,5 @@ Three runs followed; [the table](where-the-time-goes.md) has them. They leave a 
 
 Those fixes have run only [at a tenth](comparison-at-a-tenth.md), where a region has two substitutes and the gate restarts one broker at a time. Do 90 brokers keep the 15 s through a region's return and
 a whole rolling restart, with five brokers down at once? No smaller cluster has that, so the cluster is the same, `full-outage` is unchanged, and the generators get `-Xms5g`.
+
+The other regions' writes did; the returned region's backlog and two generators' consumers did not. See [the table](where-the-time-goes.md#the-table-of-031).

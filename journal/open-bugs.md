@@ -8,7 +8,7 @@ One row for each [open issue](../docs/known-issues.md#open), in that order. "Rej
 | The webhook's token is in its configuration | `webhook-configuration-has-token` | A second webhook keeps it out of users' errors. Nothing for the configuration: a chart cannot give the API server another credential. | [Entry](bugs/webhook-token-in-url.md) |
 | No eviction with an old partition that lacks an offset, or with transactions that cannot be fenced | `StartOffsetsTest` | The coordinator commits the log start of partitions without older records. Four ways to cover the others and two other fences were rejected. | [Offsets](bugs/eviction-skips-uncommitted-partition.md), [transactions](bugs/evicted-member-commits-its-positions.md) |
 | No eviction before a member's first commit | `idle-group-is-not-evicted` | Earlier members' commits now count. A test for zero lag was rejected. | [Entry](bugs/idle-group-is-not-evicted.md) |
-| Writes wait at full size | `full-outage.properties` | Multiplied resends and four causes of false verdicts are fixed, but have run only at a tenth of the size. Separate loop threads did not prevent long waits, and a pre-touched heap delayed the return. | [Full size](where-the-time-goes.md#what-stands-in-the-way-of-031), [a tenth](comparison-at-a-tenth.md), [150,000 partitions](limit-runs.md) |
+| Writes wait at full size | `full-outage.properties` | Multiplied resends and four causes of false verdicts are fixed, which took the longest write of a rolling restart from 139 s to 8.5 s, on other machines. Separate loop threads did not prevent long waits, and a pre-touched heap delayed the return. | [Full size](where-the-time-goes.md#what-stands-in-the-way-of-031), [a tenth](comparison-at-a-tenth.md), [150,000 partitions](limit-runs.md) |
 | A hung controller cannot be restarted remotely | `hung-controller-remote-restart` | Fixed on the supervisor's machine. A liveness timer was rejected, and a new channel to the supervisor was not built. | [Entry](bugs/restart-hung-controller.md) |
 | Streams without `exactly_once_v2` is not evicted | `streams-stall-in-impaired-region` | A fence of the evicted producer was built, and left 1,670 of 40,000 counts too low. Four other ways were not built. | [Entry](bugs/streams-counts-regress.md) |
 | `helm template` and `helm rollback` remove routes | `helm-template-removes-routes` | Routes to every possible broker were built and reverted: 100 Services, and 200 DNS queries a second. Proxies that the operator owns were not tried. | [Entry](bugs/scale-down-behind-load-balancer.md) |

@@ -1,15 +1,57 @@
 # Where the time goes at full size
 
-Three runs of `full-outage` for 0.3.1: 400,000 JSON events/s on 90 brokers of 4 cores, with 36 client machines of 8 and default settings. The [run of 0.3.0](#the-run-of-030) follows them.
+`full-outage` is 400,000 JSON events/s on 90 brokers of 4 cores, with 36 client machines of 8 and default settings. The last run comes first, then three earlier ones of 0.3.1, then the [run of 0.3.0](#the-run-of-030).
+
+## The table of 0.3.1
+
+One run of `72049da4`, for the whole 840 s and with `-Xms5g` for the generators. **All 366 million messages were read back without a loss, duplicate or reordering, and no send failed. No write of a surviving region waited 15 s.**
+The verdict is `FAIL`, because the workload allows 5 s. The hosts took 8% of the median broker's cores without a fault, and 56% of the worst one's.
+
+| Phase | Limit | Half | 90% | Last | Long tail | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| A write without a fault, in `a`, `b`, `c` | 24, 24, 34 ms | 59, 66, 67 ms | p99: 307, 762, 516 ms | 4.7 s in `b` and `c` | | Not traced |
+| A write while `a` is down, in `b`, `c` | 44 ms | 80, 81 ms | p99: 1.4, 1.8 s | 13.5 s | | A slower machine: the longest sampled sends were all at broker 87, whose host took 47 to 60% of its cores as the moved producers arrived. |
+| Writes resume after the kill, by client machine | 0.58 s | 2.4 s | 6.7 s | 7.1 s | 0.4 s | In `c`, that broker's region; not traced further |
+| First deliveries resume, by client machine | 1.9 s | 5.9 s | 7.1 s | 77 s | 70 s | A slower client machine, which was behind before the kill |
+| A write of `b`, `c` while `a` returns | 44 ms | 87, 92 ms | p99: 836, 610 ms | 4.9 s | | Not traced |
+| The writes that `a` had queued, from its return | 2 s | | | 21 s | | Not traced; the sampled ones were at two of the three brokers that started last. |
+| A write of `a` once its producers are back | 24 ms | 73 ms | p99: 1.4 s | 6.3 s | | Not traced. One Java producer of `b` waited 12 s then. |
+| A returned broker is healthy | 2 s | 4.7 s | 6.1 s | 8.0 s | 1.9 s | Not traced |
+| Its backfill has ended, from the return | 5 s | 55 s | 68 s | 76 s | 8 s | It pauses while other writes wait. |
+| A broker has restarted, in the rolling restart | 36 s | 138 s | 268 s | 349 s | 81 s | The gate admits five at a time. |
+| A write in that restart, in `a`, `b`, `c` | 24, 24, 34 ms | 65, 69, 72 ms | p99: 537, 541, 557 ms | 8.5, 6.5, 5.7 s | | Not traced |
+
+| The median broker's machine, and the one at 90% | No fault | `a` is down | `a` has returned | Its producers have returned | Rolling restart |
+| --- | --- | --- | --- | --- | --- |
+| Computing, % of all cores | 53, 60 | 56, 63 | 62, 68 | 56, 67 | 55, 61 |
+| Of that, the broker | 28, 32 | 30, 34 | 36, 49 | 30, 38 | 30, 33 |
+| Taken by the host, % | 7.9, 26 | 7.4, 17 | 6.1, 23 | 6.1, 26 | 10, 18 |
+| Idle, % | 34, 46 | 33, 42 | 29, 36 | 34, 44 | 33, 39 |
+| Loops waiting for a core, % of all cores | 15, 24 | 19, 26 | 22, 27 | 19, 27 | 18, 24 |
+| Sending, MB/s | 25, 38 | 26, 39 | 29, 43 | 27, 41 | 25, 37 |
+| Disk busy, % | 61, 79 | 56, 64 | 52, 63 | 59, 72 | 59, 65 |
+| A Produce request's mean commit time, ms | 51, 70 | 66, 96 | 84, 533 | 60, 100 | 59, 77 |
+
+The servers used 108 cores. What still exceeds 15 s, or is unexplained:
+
+- **Deliveries on two client machines of `b` were up to 85 s late,** on one from before any fault. Their hosts took 40 to 65% of their cores while they fell behind, and they run the consumers of the busiest topic. The two machines with those
+  consumers in `c` lost at most 31%, and had no such delay; nor had the other 20 of `b` and `c`. That points at the generators, but no run without such hosts has confirmed it.
+- **The returned region's consumers** were more than 12 s behind until 59 to 115 s after its return. They had 45 s of records to read, while their brokers still backfilled.
+- **Its queued writes** took up to 21 s from the return: `k17-returning-region-backlog`.
+- Single Java producers waited 10 to 12 s, twice also in the warm-up, while none of their requests took over 3 s. That resembles the client's timeout for setting up a connection; it was not traced.
+- The controller recorded 5 to 20 verdicts `degraded` or `slow` in most minutes, also long after the last restart. They no longer spread.
+
+## Three earlier runs of 0.3.1
+
 **None lost, duplicated or reordered a message, and all are `FAIL` because of waits, the longest of which exceed those of 0.3.0.** Each is one run on other machines, whose hosts took
 far more of their cores than in that run, so they do not separate the code from the machines. 0.3.0 was not run again.
 
 Other differences: the windows had 600, 600 and 540 s instead of 840, light clients now spread their Metadata requests, and the heap is no longer allocated in advance. For the second run, the slowest seventh of
 the broker and client machines by a spin test was left out.
 
-## The table of 0.3.1
+### The table of `6eb3f70e`
 
-The run of `6eb3f70e`, which has the release's code. 246 million messages were read back.
+246 million messages were read back.
 
 | Phase | Limit | Half | 90% | Last | Long tail | Why the last were last |
 | --- | --- | --- | --- | --- | --- | --- |
