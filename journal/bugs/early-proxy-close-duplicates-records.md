@@ -26,4 +26,13 @@ Scripts: `early-proxy-close-duplicates-records`, `unmarked-failback-duplicates-r
 
 **What remains.** Until the brokers have restarted at level 3, Metadata names `client_port`, as in 0.3.0.
 
-With two brokers per region, an independent model tester measured reads of 15.4 s for KafkaJS and writes of 14.8 s for @platformatic/kafka, and 18.3 and 16.7 s on busy cores. That is **open**; `kafkajs-reads-late-behind-proxy` waited 11.7 s in its one run. By its source, KafkaJS sleeps for `maxWaitTimeInMs` (5 s) for each listed broker that leads none of its partitions, and here it has one gateway, so up to 5 s follow the close. Not tried: listing only that gateway. An earlier close would duplicate again.
+## The JavaScript clients' wait
+
+With two brokers per region, an independent model tester measured reads of 15.4 s for KafkaJS and writes of 14.8 s for @platformatic/kafka, and 18.3 and 16.7 s on busy cores. That is **open**. `kafkajs-reads-late-behind-proxy` first waited 11.7 s with one consumer. Of its 40 staggered consumers, 27 now waited 10.5 to 11.1 s, and 13 waited 13.9 to 15.5 s (one run, on busy cores).
+
+The close takes 9.6 to 9.9 s, and an earlier one would duplicate again. By the clients' sources, the rest is theirs:
+
+| Client | After the close | Rejected by reading |
+| --- | --- | --- |
+| KafkaJS | Its fetcher for each listed broker that leads none of its partitions sleeps for `maxWaitTimeInMs` (5 s), and it waits for all fetchers before it replaces any. | Listing only its gateway. It takes its coordinators from that list too, and `removeBroker` can leave it without a seed broker if the list has one entry. |
+| @platformatic/kafka | It sleeps for `retryDelay` (1 s), and sends its backlog at five requests per commit latency. | Naming the substitute during the silence, which shortens the backlog to at most 5 s of sends. Later sends would overtake earlier ones in a pause that it now waits for. |
