@@ -15,6 +15,7 @@ Verdicts on leads that independent model testers had found by reading, or seen o
 | Java 4.4 without idempotence reorders if a broker answers as it is abandoned | Refuted by reading | `FailedBrokers.isFailoverDeferred` starts no rebootstrap of a pinned producer before the lease has expired, where the promise ends. |
 | kafka-python skips records after a silence before its first commit | A client's defect | `young-consumer-skips-at-pause`, without a proxy and with the first commit postponed: 12 of 12 consumers here, and 3 of 12 on Apache Kafka, in one run each. The difference was not traced. With the default commit interval, one run skipped nothing. |
 | `librdkafka-first-batch-overtaken` passes without a stall | Fixed | It now requires one. 7 producers stalled, no report was false, and 6 stopped, which is the listed client defect. |
+| The backups of a pinned port refuse Java and librdkafka for ever if only HAProxy cannot reach a broker | [Open](bugs/unreachable-route-stalls-clients.md) | librdkafka wrote nothing for 15 s. |
 
 ## `PinnedProducerTest` under packet loss
 

@@ -421,6 +421,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [undetected-copy-deletes-objects](undetected-copy-deletes-objects.md): An exact copy of a stopped cluster deleted its original's objects
 - [unordered-commits-fail](unordered-commits-fail.md): Commits that were out of order overflowed the queue
 - [unpinned-failback-reorders-java](unpinned-failback-reorders-java.md): Without a pinned port, a restart reorders Java producers
+- [unreachable-route-stalls-clients](unreachable-route-stalls-clients.md): Clients wait while only HAProxy cannot reach a broker
 - [unreadable-object-is-never-repaired](unreadable-object-is-never-repaired.md): An object that its server could not read was never repaired
 - [unreadable-sector-prevents-start](unreadable-sector-prevents-start.md): One unreadable sector kept a broker from starting
 - [unreadable-segment-block-crash-loop](unreadable-segment-block-crash-loop.md): An unreadable block of an open segment stopped every start
