@@ -28,4 +28,4 @@ The wait remains, because no quorum has CPU time. The script's limit was first a
 
 **Not built.** Keeping leaders where they are if the only other candidate was recently impaired: a hung leader would then stall a rolling restart for 10 s. Choosing gateways by the group's leader: a region's other brokers do not know it.
 
-**Cost.** After a leaderless time of over 0.4 s, a substitute's writes wait one more commit and up to 50 ms. A broker whose drain overloads its peers is drained again after each verdict, and does not restart until they can carry the load. A verdict that begins after the grant still does not block a rolling restart.
+**Cost.** After a leaderless time of over 0.4 s, a substitute's writes wait one more commit and up to 50 ms. A broker whose drain overloads its peers is drained again after each verdict, and does not restart until they can carry the load. [A verdict that begins after the grant](grant-ignores-degraded-peer.md) was fixed later.

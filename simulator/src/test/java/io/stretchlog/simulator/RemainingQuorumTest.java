@@ -51,8 +51,8 @@ class RemainingQuorumTest extends GateFixture {
   }
 
   @Test
-  void grantDoesNotWaitForADegradedPeerWhoseRestartWaitsForIt() {
-    startCluster(1);
+  void grantDoesNotWaitForADegradedPeerWhoseRestartWaitsForItAtLevel1() {
+    startClusterAtLevel1();
     long permitId = admin.requestPermit(1);
     awaitState(permitId, State.GRANTED);
     cluster.maxIoNanos = nodeId -> nodeId == 3 ? 900_000_000 : 1_500_000;
@@ -71,6 +71,49 @@ class RemainingQuorumTest extends GateFixture {
     cluster.kill(1);
     cluster.start(1);
     awaitState(peerPermitId, State.GRANTED);
+  }
+
+  @Test
+  void grantYieldsToADegradedPeerThatAwaitsItsOwnRestart() {
+    startCluster(1);
+    long permitId = admin.requestPermit(1);
+    awaitState(permitId, State.GRANTED);
+    long peerPermitId = admin.requestPermit(3);
+    cluster.maxIoNanos = nodeId -> nodeId == 3 ? 900_000_000 : 1_500_000;
+    cluster.scheduler.runForMillis(5_000);
+
+    for (int count = 0; count < 60 && getState(permitId) == State.GRANTED; count++) {
+      admin.getPermit(peerPermitId);
+      admin.confirmPermit(permitId);
+      cluster.scheduler.runForMillis(500);
+    }
+
+    assertThat(getState(permitId)).isEqualTo(State.WAITING);
+    awaitState(peerPermitId, State.GRANTED);
+    cluster.maxIoNanos = _ -> 1_500_000;
+    restartUnderPermit(peerPermitId, 3);
+    awaitState(admin.requestPermit(1), State.GRANTED);
+  }
+
+  @Test
+  void confirmedPermitDoesNotWaitForADegradedPeerWhoseRestartWaitsForIt() {
+    startCluster(1);
+    long permitId = admin.requestPermit(1);
+    awaitState(permitId, State.GRANTED);
+    assertThat(admin.confirmPermit(permitId).error()).isEqualTo(ControllerError.NONE);
+    long peerPermitId = admin.requestPermit(3);
+    cluster.maxIoNanos = nodeId -> nodeId == 3 ? 900_000_000 : 1_500_000;
+    cluster.scheduler.runForMillis(5_000);
+
+    cluster.terminate(1, () -> {});
+
+    cluster.waitUntil(
+        "broker 1 stops",
+        () -> {
+          admin.send("GET", "/v1/permits/" + peerPermitId, null, _ -> {});
+          return !cluster.isRunning(1);
+        },
+        30_000);
   }
 
   @Test

@@ -222,20 +222,27 @@ public final class PermitCoordinator {
 
   /**
    * A scheduler can withdraw a grant that blocks the repair that it waits for, but a signalled
-   * process cannot. Nor may a broker stay drained while its region needs it.
+   * process cannot. Nor may a broker stay drained while its region needs it, or delay the restart
+   * of a degraded peer.
    */
   private void handleFailedLastCheck(Permit permit, boolean isSignalled) {
-    if (permit.state() == Permit.State.GRANTED && leases.isLateStopGated(permit)) {
-      BlockerList capacityBlockers = new BlockerList(writer.getPendingImage());
-      gate.checkCapacity(writer.getPendingImage(), permit, capacityBlockers);
-      if (isSignalled || !capacityBlockers.isEmpty()) {
+    MetadataImage image = writer.getPendingImage();
+    if (isRevocableGrant(permit)) {
+      BlockerList blockers = new BlockerList(image);
+      gate.checkCapacity(image, permit, blockers);
+      gate.checkDegradedPeers(
+          image, permit, false, pendingPlacements.getNodeGroups(image, permit.nodeId()), blockers);
+      if (isSignalled || !blockers.isEmpty()) {
         requeueIfBlockedTooLong(permit);
       }
-    } else if (permit.state() == Permit.State.WITHDRAWING
-        && StopControl.isEveryStopGated(writer.getPendingImage())) {
+    } else if (permit.state() == Permit.State.WITHDRAWING && StopControl.isEveryStopGated(image)) {
       // Only the process itself asks in this state. It will request another permit.
       changeState(permit, Permit.State.WITHDRAWN);
     }
+  }
+
+  private boolean isRevocableGrant(Permit permit) {
+    return permit.state() == Permit.State.GRANTED && leases.isLateStopGated(permit);
   }
 
   private static void requireGrant(Permit permit, boolean overridesWithdrawal) {
@@ -259,7 +266,10 @@ public final class PermitCoordinator {
       PlacementIndex.NodeGroups nodeGroups =
           pendingPlacements.getNodeGroups(image, permit.nodeId());
       gate.checkEvidence(image, permit, nodeGroups.groups(), evidence, blockers);
-      gate.checkDegradedPeers(image, permit, nodeGroups, blockers);
+      // A grant that is derived from a reservation has that permit's id, and is not recorded.
+      boolean isRevocable =
+          isRevocableGrant(permit) && permit.equals(image.findPermit(permit.permitId()));
+      gate.checkDegradedPeers(image, permit, !isRevocable, nodeGroups, blockers);
       if (!SignalledStops.isRegionStop(image, permit)) {
         gate.checkCapacity(image, permit, blockers);
       }
@@ -407,7 +417,7 @@ public final class PermitCoordinator {
     PlacementIndex.NodeGroups nodeGroups =
         committedPlacements.getNodeGroups(image, permit.nodeId());
     gate.checkReachability(image, permit, nodeGroups, blockers);
-    gate.checkDegradedPeers(image, permit, nodeGroups, blockers);
+    gate.checkDegradedPeers(image, permit, false, nodeGroups, blockers);
     if (!blockers.isEmpty()) {
       blockersByPermitId.put(permit.permitId(), blockers.toList());
     }
@@ -456,7 +466,11 @@ public final class PermitCoordinator {
         decideWaitingPermit(image, permit, blockers);
       } else {
         gate.checkDegradedPeers(
-            image, permit, pendingPlacements.getNodeGroups(image, permit.nodeId()), blockers);
+            image,
+            permit,
+            false,
+            pendingPlacements.getNodeGroups(image, permit.nodeId()),
+            blockers);
         decideDrainingPermit(permit, evidence, blockers);
       }
     }

@@ -179,21 +179,22 @@ final class StopGate {
         });
   }
 
-  /** Blocks while every write would have to wait for a degraded peer. */
+  /**
+   * Blocks while every write would have to wait for a degraded peer.
+   *
+   * @param isIrrevocable whether {@code permit} is active and cannot return to {@code WAITING}. The
+   *     peer's own permit then waits for it, so it must not wait for the peer's repair.
+   */
   void checkDegradedPeers(
       MetadataImage image,
       Permit permit,
+      boolean isIrrevocable,
       PlacementIndex.NodeGroups nodeGroups,
       BlockerList blockers) {
     nodeGroups
         .groupsByPeerId()
         .forEach((peerId, groups) -> {
-          // The peer's own permit waits for a grant, which then must not wait for its repair. A
-          // blocked drain returns to WAITING instead.
-          boolean blocksRepair =
-              permit.state().isActive()
-                  && permit.state() != Permit.State.DRAINING
-                  && image.findOpenPermit(peerId) != null;
+          boolean blocksRepair = isIrrevocable && image.findOpenPermit(peerId) != null;
           if (isMoreDegraded(peerId, permit) && !blocksRepair) {
             String reason = reports.getStatus(peerId).reason().getDescription();
             blockers.addNodeForAll(peerId, "is degraded (" + reason + ")", groups);
