@@ -4,9 +4,9 @@ import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.NodeConfig;
 import io.stretchlog.supervisor.AddedBrokers;
+import io.stretchlog.supervisor.CredentialCheck;
 import io.stretchlog.supervisor.DataDirectoryCheck;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -75,19 +75,14 @@ final class CheckConfigCommand implements Callable<Integer> {
 
   private void checkCredentials(ClusterConfig config) {
     CredentialCheck check = new CredentialCheck();
-    (nodeId == null ? config.getNodes() : List.of(config.getNode(nodeId)))
-        .forEach(node -> check.checkNode(config, node));
-    if (nodeId != null && config.getNode(nodeId) instanceof BrokerConfig broker) {
-      check.checkListener(config, broker);
+    if (nodeId == null) {
+      config.getNodes().forEach(node -> check.checkNode(config, node));
+      check.unreadableFiles.forEach(file ->
+          output.printNotice("not checked: " + file + " is missing or unreadable on this machine"));
+    } else {
+      check.checkLocalNode(config, config.getNode(nodeId));
     }
     check.warnings.forEach(warning -> output.printNotice("warning: " + warning));
-    for (Path file : check.unreadableFiles) {
-      if (nodeId == null) {
-        output.printNotice("not checked: " + file + " is missing or unreadable on this machine");
-      } else {
-        check.errors.add(file + " is missing or unreadable");
-      }
-    }
     if (!check.errors.isEmpty()) {
       throw new CommandException(String.join("\n", check.errors));
     }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** Requests a permit and follows it, withdrawing it if the command ends first. */
 final class PermitRequests {
   static final String WITHDRAWN_RESTART_HINT =
-      ". A supervisor withdraws restarts while its configuration file is invalid or its disk is"
-          + " full: see its log";
+      ". A supervisor withdraws restarts while its configuration file or the node's credentials"
+          + " are invalid, or its disk is full: see 'supervisor status' and its log";
 
   /** A condition that is checked before each confirmation; it throws if the node must not stop. */
   interface LastCheck {

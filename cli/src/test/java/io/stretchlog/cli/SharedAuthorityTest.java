@@ -7,6 +7,7 @@ import io.stretchlog.broker.BrokerServer;
 import io.stretchlog.local.Credentials;
 import io.stretchlog.metadata.config.ClusterConfig;
 import io.stretchlog.metadata.config.ConfigFile;
+import io.stretchlog.supervisor.CredentialCheck;
 import io.stretchlog.transport.tls.CertificateGenerator;
 import java.io.IOException;
 import java.nio.file.Files;

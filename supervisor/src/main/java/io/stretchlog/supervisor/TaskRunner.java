@@ -122,7 +122,7 @@ final class TaskRunner {
     }
     switch (task.phase()) {
       case DECOMMISSIONING -> advanceDecommission(task);
-      case AWAITING_PERMIT -> advancePermit(task);
+      case AWAITING_PERMIT -> advancePermit(task, node.get());
       case STOPPING -> applyChanges(task, node.get());
       case RECOVERING -> checkRecovery(task, node.get());
       case COMPLETED, CANCELLED -> throw new IllegalStateException("task " + task + " is final");
@@ -215,9 +215,17 @@ final class TaskRunner {
         : ReleaseCheck.findFormatError(Path.of(task.libDirectory()), store.getNodes());
   }
 
+  /** A running node ignores invalid credentials, but does not start with them. */
+  private Optional<String> findCredentialError(NodeConfig node) {
+    CredentialCheck check = new CredentialCheck();
+    check.checkLocalNode(store.getConfig(), node);
+    return check.errors.stream()
+        .findFirst()
+        .map(error -> "node " + node.id() + " could not start again: " + error);
+  }
+
   /** Returns whether it has cancelled the task. */
-  private boolean cancelIfStartWouldFail(Task task) throws IOException {
-    Optional<String> error = findStartError(task);
+  private boolean cancelIfStartWouldFail(Task task, Optional<String> error) throws IOException {
     if (error.isEmpty() || task.cancelRequested() || task.disruption().removesNode()) {
       return false;
     }
@@ -228,8 +236,8 @@ final class TaskRunner {
     return true;
   }
 
-  private void advancePermit(Task task) throws IOException {
-    if (cancelIfStartWouldFail(task)) {
+  private void advancePermit(Task task, NodeConfig node) throws IOException {
+    if (cancelIfStartWouldFail(task, findStartError(task))) {
       return;
     }
     if (task.permitId() == 0) {
@@ -255,6 +263,10 @@ final class TaskRunner {
       return;
     }
     PermitInfo permit = found.get();
+    if (permit.state() == Permit.State.GRANTED
+        && cancelIfStartWouldFail(task, findCredentialError(node))) {
+      return;
+    }
     switch (permit.state()) {
       case WAITING, DRAINING, GRANTED -> advanceOpenPermit(task, permit);
       case STOPPING -> confirmAndStop(task);

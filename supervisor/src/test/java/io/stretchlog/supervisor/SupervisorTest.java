@@ -17,6 +17,8 @@ import io.stretchlog.supervisor.process.FreePorts;
 import io.stretchlog.supervisor.process.ProcessTag;
 import io.stretchlog.supervisor.process.Processes;
 import io.stretchlog.supervisor.process.StateFiles;
+import io.stretchlog.transport.tls.CertificateGenerator;
+import io.stretchlog.transport.tls.CertifiedKey;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -221,6 +223,45 @@ class SupervisorTest {
     assertThat(firstProcess.isAlive()).isTrue();
 
     StateFiles.writeText(configFile, validText);
+    controller.stateOfNextRequest = Permit.State.GRANTED;
+    client.send(new Request.Disrupt(Disruption.ofRestart(BROKER_ID)));
+    awaitProcessOtherThan(firstProcess);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"expired", "is not the key of", "missing"})
+  void restartIsCancelledWhileTheCertificateIsInvalid(String expectedError) throws Exception {
+    Path certificateFile = directory.resolve("node.crt");
+    Path keyFile = directory.resolve("node.key");
+    CertifiedKey authority = CertificateGenerator.createAuthority(null, Duration.ofDays(99));
+    authority.write(directory.resolve("ca.crt"), directory.resolve("ca.key"));
+    Duration validity = expectedError.equals("expired") ? Duration.ZERO : Duration.ofDays(99);
+    CertificateGenerator.issueCertificate(authority, "node", "a", List.of(), validity)
+        .write(certificateFile, keyFile);
+    if (expectedError.equals("is not the key of")) {
+      authority.write(directory.resolve("unused.crt"), keyFile);
+    } else if (expectedError.equals("missing")) {
+      Files.delete(keyFile);
+    }
+    StateFiles.writeText(
+        configFile,
+        Files.readString(configFile)
+            + "peer_tls: {certificate_file: node.crt, private_key_file: node.key, ca_file:"
+            + " ca.crt}\n");
+    controller.state = Permit.State.GRANTED;
+    controller.request = new PermitRequest(BROKER_ID, false, true, "rolling restart");
+    waitUntil(() ->
+        client.readState().getTasks().stream()
+            .anyMatch(task -> task.phase() != Phase.AWAITING_PERMIT));
+
+    Task task = client.readState().getTasks().getFirst();
+    assertThat(task.phase()).isEqualTo(Phase.CANCELLED);
+    assertThat(task.detail()).contains("could not start again", expectedError);
+    assertThat(controller.state).isEqualTo(Permit.State.WITHDRAWN);
+    assertThat(firstProcess.isAlive()).isTrue();
+
+    CertificateGenerator.issueCertificate(authority, "node", "a", List.of(), Duration.ofDays(99))
+        .write(certificateFile, keyFile);
     controller.stateOfNextRequest = Permit.State.GRANTED;
     client.send(new Request.Disrupt(Disruption.ofRestart(BROKER_ID)));
     awaitProcessOtherThan(firstProcess);

@@ -1,4 +1,4 @@
-package io.stretchlog.cli;
+package io.stretchlog.supervisor;
 
 import io.stretchlog.metadata.config.BrokerConfig;
 import io.stretchlog.metadata.config.ClientSecurityConfig;
@@ -24,18 +24,27 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Loads the certificates, keys, tokens and passwords of nodes as the nodes would. */
-final class CredentialCheck {
+public final class CredentialCheck {
   private static final Duration WARNING_PERIOD = Duration.ofDays(14);
 
   private interface Loader {
     void load() throws IOException;
   }
 
-  final Set<String> errors = new TreeSet<>();
-  final Set<String> warnings = new TreeSet<>();
-  final Set<Path> unreadableFiles = new TreeSet<>();
+  public final Set<String> errors = new TreeSet<>();
+  public final Set<String> warnings = new TreeSet<>();
+  public final Set<Path> unreadableFiles = new TreeSet<>();
 
-  void checkNode(ClusterConfig config, NodeConfig node) {
+  /** Checks a node that is to start on this machine, so all of its files must be readable. */
+  public void checkLocalNode(ClusterConfig config, NodeConfig node) {
+    checkNode(config, node);
+    if (node instanceof BrokerConfig broker) {
+      checkListener(config, broker);
+    }
+    unreadableFiles.forEach(file -> errors.add(file + " is missing or unreadable"));
+  }
+
+  public void checkNode(ClusterConfig config, NodeConfig node) {
     String region = config.getRegionOf(node.id());
     config.findPeerTls(node.id()).ifPresent(tls -> checkPeerTls(tls, region));
     if (!(node instanceof BrokerConfig broker)) {
@@ -71,7 +80,7 @@ final class CredentialCheck {
   }
 
   /** Resolves the broker's host, so the result holds only on its own machine. */
-  void checkListener(ClusterConfig config, BrokerConfig broker) {
+  private void checkListener(ClusterConfig config, BrokerConfig broker) {
     checkFiles(() ->
         config
             .getClientSecurity()
