@@ -17,3 +17,5 @@ Reproducer: `restart-hung-controller`. Found by an independent model tester of g
 **Cost.** It needs that machine, and the token of another region. Elsewhere the command still waits until its timeout, but leaves no permit. The supervisor's own tasks wait until the controller is back.
 
 **Why the remote case stays open** (`hung-controller-remote-restart`). A supervisor's only inputs are local files and its own controller, because a controller accepts only its own region's tokens. While that controller hangs, these inputs are the same with and without a remote request. A supervisor that kills it in one case therefore also kills it without a permit in the other, where it may still vote and only its admin port is stuck. A fix needs a new channel: a listener in the supervisor, or tokens that other regions accept, which the admin API promises not to have.
+
+The region's brokers do learn of the permit from the other controllers, and could pass it to the supervisor in a file. That was not built either: the kill needs a fresh confirmation, so a broker would also have to confirm another node's permit, which is a new peer message and a new right.

@@ -23,3 +23,5 @@ The design had overlooked that the operator has two replicas, and that the two c
 | A ConfigMap that both replicas watch | Chosen: one write per admitted request, and one key per object |
 
 An anonymous caller can still learn whether a request that it guesses exactly was admitted in the last 5 s.
+
+[The token is still in the webhook's configuration.](webhook-configuration-has-token.md)
