@@ -154,6 +154,11 @@ final class ReplicaTier implements TieredReplica {
   }
 
   @Override
+  public long findOffsetOlderThan(long ageMillis, long nowMillis) {
+    return replica.getTimeline().findOffsetOlderThan(ageMillis, nowMillis);
+  }
+
+  @Override
   public boolean isTrusted() {
     return replica.isTrusted();
   }

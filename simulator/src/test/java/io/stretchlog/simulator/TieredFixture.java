@@ -54,6 +54,9 @@ abstract class TieredFixture {
   long auditIntervalMillis = 86_400_000;
   long groupId;
 
+  /** Added to the timestamps of the records that are appended from now on. */
+  long timestampOffsetMillis;
+
   /** Every acknowledged record, by offset. */
   final TreeMap<Long, DecodedRecord> records = new TreeMap<>();
 
@@ -142,7 +145,8 @@ abstract class TieredFixture {
   /** Appends batches of three records of 300 bytes. Every seventh timestamp is out of order. */
   void appendRecords(int brokerId, int recordCount) {
     for (int count = 0; count < recordCount; count += 3) {
-      long nowMillis = cluster.getProcess(brokerId).getLoop().currentTimeMillis();
+      long nowMillis =
+          cluster.getProcess(brokerId).getLoop().currentTimeMillis() + timestampOffsetMillis;
       List<DecodedRecord> batch =
           IntStream.range(count, count + 3)
               .mapToObj(i ->

@@ -134,6 +134,23 @@ class TieredLogTest extends TieredFixture {
   }
 
   @Test
+  void futureTimestampDoesNotDelayTheEviction() {
+    startCluster();
+    alterTopic("local.retention.ms", 60_000);
+    timestampOffsetMillis = 3_600_000;
+    appendRecords(1, 3);
+    timestampOffsetMillis = 0;
+    appendRecords(1, 300);
+    cluster.scheduler.runForMillis(50_000);
+    assertThat(BROKER_IDS).allMatch(id -> getLocalBytes(id) > 90_000);
+
+    cluster.scheduler.runForMillis(30_000);
+
+    assertThat(BROKER_IDS).allMatch(id -> getLocalBytes(id) == 0);
+    assertRecords(1, 2, 3);
+  }
+
+  @Test
   void recreatedTopicHasOnlyItsOwnObjects() {
     startWithEvictedHistory();
     List<String> oldKeys = getBucket(2).listDataKeys();

@@ -59,7 +59,7 @@ final class SegmentEvictor implements RemotePartition.PartitionJob {
         tier.isDiskLow()
             ? Long.MAX_VALUE
             : TieredRetention.findEvictableOffset(
-                local, partition.getReplica().getSettings(), tier.getTimeMillis());
+                local, partition.getReplica(), tier.getTimeMillis());
     return OffsetRange.intersectRanges(
         log.getCatalog().getCoveredRanges(),
         List.of(new OffsetRange(partition.getSealedRange().fromOffset(), limitOffset)));

@@ -12,6 +12,9 @@ public interface TieredReplica {
 
   RemoteSettings getSettings();
 
+  /** Returns an offset below which every record was appended {@code ageMillis} ago or earlier. */
+  long findOffsetOlderThan(long ageMillis, long nowMillis);
+
   /** Returns whether the replica is a member whose records may be served. */
   boolean isTrusted();
 

@@ -59,12 +59,19 @@ final class TieredRetention {
     return Math.max(local.getStartOffset(), byteCount < maxBytes ? 0 : offset);
   }
 
-  /** Returns the offset below which {@code local.retention.*} keeps no record on the disk. */
-  static long findEvictableOffset(LocalLog local, RemoteSettings settings, long nowMillis) {
+  /**
+   * Returns the offset below which {@code local.retention.*} keeps no record on the disk. A record
+   * ages by its timestamp or by the time since its append, because a timestamp can be in the
+   * future.
+   */
+  static long findEvictableOffset(LocalLog local, TieredReplica replica, long nowMillis) {
+    RemoteSettings settings = replica.getSettings();
     long offset = local.findRetentionOffset(-1, settings.localRetentionBytes());
-    if (settings.localRetentionMillis() >= 0) {
+    long retentionMillis = settings.localRetentionMillis();
+    if (retentionMillis >= 0) {
+      offset = Math.max(offset, replica.findOffsetOlderThan(retentionMillis, nowMillis));
       for (BatchRange block : local.listBlocks()) {
-        if (nowMillis - block.maxTimestamp() < settings.localRetentionMillis()) {
+        if (block.toOffset() > offset && nowMillis - block.maxTimestamp() < retentionMillis) {
           break;
         }
         offset = Math.max(offset, block.toOffset());
