@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -199,10 +200,17 @@ final class CoordinatorHost implements OffsetsStateMachine.Listener {
     ShardRequest request = call.getRequest();
     var finder =
         new StalledMemberFinder(runtime.getShard(), metadata.getImage(), request.getSilentNodeId());
+    BooleanSupplier isReachable =
+        () -> groups.getHealth().getStatus(finder.silentNodeId()).isReachable();
+    // A broker can be silent for its own region only.
+    boolean wasReachable = isReachable.getAsBoolean();
     runtime
         .getMemberRegions()
         .evictStalledMembers(
-            call.getGatewayRegion(), finder, finder.isOnSilentBroker(request.getRaftGroupId()));
+            call.getGatewayRegion(),
+            finder,
+            finder.isOnSilentBroker(request.getRaftGroupId()),
+            () -> !wasReachable && isReachable.getAsBoolean());
     runtime.extendSessions(call.getGatewayRegion());
     call.respondWithStatus(ShardStatus.SHARD_STATUS_OK);
   }

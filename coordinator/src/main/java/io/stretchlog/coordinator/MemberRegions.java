@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -255,23 +256,43 @@ final class MemberRegions {
     findMembers(member -> isPresent(member) && getRank(member) == Rank.UNREACHABLE)
         .forEach((groupId, memberIds) ->
             evictIfReplaceable(
-                groupId, memberIds, Rank.UNREACHABLE, "their region is unreachable", () -> {}));
+                groupId,
+                () -> listMembersWithRank(groupId, memberIds, Rank.UNREACHABLE),
+                Rank.UNREACHABLE,
+                "their region is unreachable",
+                () -> {}));
     findMembers(member -> isPresent(member) && getRank(member) == Rank.DEGRADED)
         .forEach((groupId, memberIds) -> {
           // A member that has only received its id has no subscription yet, and its join is
           // checked.
           memberIds.retainAll(listMemberIds(groupId));
           evictIfReplaceable(
-              groupId, memberIds, Rank.DEGRADED, "their region is degraded", () -> {});
+              groupId,
+              () -> listMembersWithRank(groupId, memberIds, Rank.DEGRADED),
+              Rank.DEGRADED,
+              "their region is degraded",
+              () -> {});
         });
+  }
+
+  /** Returns those of {@code memberIds} that are present and have {@code rank} or a worse one. */
+  private List<String> listMembersWithRank(String groupId, List<String> memberIds, Rank rank) {
+    return memberIds.stream()
+        .filter(id -> {
+          MemberRecord member = findPresentMember(new MemberKey(groupId, id));
+          return member != null && getRank(member).compareTo(rank) >= 0;
+        })
+        .toList();
   }
 
   /**
    * Evicts the members that a silent broker of {@code region} stalls.
    *
    * @param wasGateway whether that broker was the region's gateway for this shard
+   * @param hasReturned whether that broker has answered again since this call
    */
-  void evictStalledMembers(String region, StalledMemberFinder finder, boolean wasGateway) {
+  void evictStalledMembers(
+      String region, StalledMemberFinder finder, boolean wasGateway, BooleanSupplier hasReturned) {
     for (var group :
         findMembers(member -> isPresent(member) && member.getRegion().equals(region)).entrySet()) {
       String groupId = group.getKey();
@@ -283,7 +304,7 @@ final class MemberRegions {
       if (!stalledIds.isEmpty()) {
         evictIfReplaceable(
             groupId,
-            stalledIds,
+            () -> hasReturned.getAsBoolean() ? List.of() : List.copyOf(stalledIds),
             Rank.DEGRADED,
             "broker " + finder.silentNodeId() + " is silent",
             () -> {
@@ -303,14 +324,15 @@ final class MemberRegions {
 
   /** Keeps a classic rebalance from waiting for members that cannot learn of it. */
   void evictDisconnectedMembers(String groupId) {
-    List<String> memberIds =
-        disconnectedMembers.stream()
-            .filter(key -> key.groupId().equals(groupId))
-            .map(MemberKey::memberId)
-            .toList();
-    if (!memberIds.isEmpty() && isEvictionSafe(groupId)) {
-      evictFromGroup(groupId, memberIds, "their gateway is silent", () -> {});
-    }
+    evictFromGroup(
+        groupId, () -> listDisconnectedMembers(groupId), "their gateway is silent", () -> {});
+  }
+
+  private List<String> listDisconnectedMembers(String groupId) {
+    return disconnectedMembers.stream()
+        .filter(key -> key.groupId().equals(groupId))
+        .map(MemberKey::memberId)
+        .toList();
   }
 
   /** Returns the number of evictions since the previous call. */
@@ -364,12 +386,19 @@ final class MemberRegions {
     return member != null && isPresent(member) ? member : null;
   }
 
+  /** Calls {@code selector} again after the offsets' lookups, during which a fault can end. */
   private void evictFromGroup(
-      String groupId, List<String> memberIds, String reason, Runnable onStart) {
+      String groupId, Supplier<List<String>> selector, String reason, Runnable onStart) {
+    if (selector.get().isEmpty() || !isEvictionSafe(groupId)) {
+      return;
+    }
     startOffsets.runWithValidOffsets(
         groupId,
         () -> {
-          if (isEvictionSafe(groupId) && fenceMembers(groupId, memberIds, reason)) {
+          List<String> memberIds = selector.get();
+          if (!memberIds.isEmpty()
+              && isEvictionSafe(groupId)
+              && fenceMembers(groupId, memberIds, reason)) {
             onStart.run();
           }
         });
@@ -424,19 +453,24 @@ final class MemberRegions {
   }
 
   /**
-   * Evicts those of {@code memberIds} from which others can take over, and runs {@code onStart} if
+   * Evicts those of {@code candidates} from which others can take over, and runs {@code onStart} if
    * there are any.
    */
   private void evictIfReplaceable(
-      String groupId, Collection<String> memberIds, Rank rank, String reason, Runnable onStart) {
+      String groupId,
+      Supplier<List<String>> candidates,
+      Rank rank,
+      String reason,
+      Runnable onStart) {
+    evictFromGroup(
+        groupId, () -> listReplaceableMembers(groupId, candidates.get(), rank), reason, onStart);
+  }
+
+  private List<String> listReplaceableMembers(String groupId, List<String> memberIds, Rank rank) {
     var takeoverTest = createTakeoverTest(groupId, rank, new HashSet<>(memberIds));
-    List<String> evictedIds =
-        memberIds.stream()
-            .filter(id -> takeoverTest.test(() -> getSubscription(new MemberKey(groupId, id))))
-            .toList();
-    if (!evictedIds.isEmpty()) {
-      evictFromGroup(groupId, evictedIds, reason, onStart);
-    }
+    return memberIds.stream()
+        .filter(id -> takeoverTest.test(() -> getSubscription(new MemberKey(groupId, id))))
+        .toList();
   }
 
   /**

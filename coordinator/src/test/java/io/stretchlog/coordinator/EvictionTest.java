@@ -81,13 +81,32 @@ class EvictionTest {
     assertThat(cluster.getStats(0).evictedMemberCount()).isEqualTo(expectedCount);
   }
 
-  private void startMembersWithAFastSession() {
+  @ParameterizedTest
+  @CsvSource({"4000, 0", "9000, 1"})
+  void brokerThatResumesDuringTheLookupsKeepsItsMembers(int pauseMillis, int expectedCount) {
+    List<TestMember> members = startMembersWithAFastSession();
+    cluster.scheduler.runForMillis(1_000);
+    TestConnection connection = cluster.connect(0);
+    connection.await(connection.sendCommit(members.getFirst(), 1));
+    cluster.offsetLookupMillis = 4_000;
+    SimulatedNode broker = cluster.getBroker(2).node();
+    cluster.silentIndexes.add(2);
+
+    broker.pause();
+    cluster.scheduler.runForMillis(pauseMillis);
+    broker.resume();
+    cluster.scheduler.runForMillis(8_000);
+
+    assertThat(cluster.getStats(0).evictedMemberCount()).isEqualTo(expectedCount);
+  }
+
+  private List<TestMember> startMembersWithAFastSession() {
     watchBrokersFromRegionC();
     SimulatedNode neighbor = cluster.getBroker(5).node();
     neighbor
         .getLoop()
         .execute(() -> neighbor.getTransport().setInterest(Service.METADATA, 3, PeerInterest.FAST));
-    cluster.startMembers(Protocol.CLASSIC, GROUP_ID, 0, 5);
+    return cluster.startMembers(Protocol.CLASSIC, GROUP_ID, 0, 5);
   }
 
   @Test

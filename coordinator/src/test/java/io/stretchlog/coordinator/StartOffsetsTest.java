@@ -219,6 +219,25 @@ class StartOffsetsTest {
     cluster.awaitBalance(members.subList(0, 1), 1_000);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"CLASSIC", "CONSUMER"})
+  void regionThatRecoversDuringTheLookupsKeepsItsMembers(Protocol protocol) {
+    commitAllPartitions(COMMITTED_OFFSET);
+    List<TestMember> members = startMembers(protocol);
+    int epoch = members.getFirst().epoch;
+    cluster.offsetLookupMillis = 7_000;
+    cluster.network.isolateRegion("c");
+    cluster.scheduler.runForMillis(3_000);
+    var response = cluster.connect(1).sendFetch(GROUP_ID, 9);
+    cluster.scheduler.runUntil(response::isDone, 200);
+    cluster.network.heal();
+
+    cluster.scheduler.runForMillis(20_000);
+
+    assertThat(cluster.getStats(0).evictedMemberCount()).isZero();
+    assertThat(members).allMatch(member -> member.epoch == epoch);
+  }
+
   @Test
   void offsetFetchDoesNotWaitForAPartitionsQuorum() {
     commitAllPartitions(COMMITTED_OFFSET);
