@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /** A byte count that all connections share, with a soft limit. Thread-safe. */
 public final class MemoryBudget implements AdjustableLimit {
@@ -12,6 +13,7 @@ public final class MemoryBudget implements AdjustableLimit {
 
   private final long maxBytes;
   private volatile long limitBytes;
+  private volatile LongSupplier heldBytesSupplier = () -> 0;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong virtualClockBytes = new AtomicLong();
   private final AtomicLong nextSequence = new AtomicLong();
@@ -29,9 +31,16 @@ public final class MemoryBudget implements AdjustableLimit {
     return maxBytes;
   }
 
+  /** Sets the source of the used bytes that can stay charged until their requests time out. */
+  public void setHeldBytesSupplier(LongSupplier supplier) {
+    heldBytesSupplier = supplier;
+  }
+
+  /** Half of {@code newLimitBytes} stays available beside the held bytes. Call it periodically. */
   @Override
   public void setLimitBytes(long newLimitBytes) {
-    limitBytes = newLimitBytes;
+    limitBytes =
+        Math.clamp(heldBytesSupplier.getAsLong() + newLimitBytes / 2, newLimitBytes, maxBytes);
     serveWaiters();
   }
 

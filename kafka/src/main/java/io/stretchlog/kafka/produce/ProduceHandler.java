@@ -58,6 +58,8 @@ public final class ProduceHandler {
     public SharedLimits(MemoryBudget requestBudget) {
       this.requestBudget = requestBudget;
       conversionBudget = new MemoryBudget(requestBudget.getMaxBytes());
+      requestBudget.setHeldBytesSupplier(heldBytes::get);
+      conversionBudget.setHeldBytesSupplier(heldBytes::get);
     }
 
     public MemoryBudget getConversionBudget() {
