@@ -20,7 +20,7 @@ A preloaded library limited each process to 20 MB/s of writes, which carries abo
 | 100 s of overload, with `a` cut off from second 70 to 90 | About 400/s outside the cut, and no node was judged. All 104,867 acknowledged messages were verified; 30,492 sends failed in a backlog of up to 260 s. At most 348 MiB of heap after a major collection, 1.0 GiB resident, and 197 descriptors at the end. |
 | 75 s, with the cut at second 45 | One broker judged its disk slow for 5 s before the cut, although all three had the same limit. |
 
-**In both runs the survivors acknowledged little for about 14 s after the cut.** In the second, 183 of a survivor's groups had no leader for 10 s, while its WAL completed 3 to 26 writes a second at a storage pressure of 1. By reading, `FlushScheduler.reportDurableWrites` withholds every durability report under backpressure, also those of terms and votes. Reporting these at once was not tried; commits would still wait for the same backlog. In the simulator, three such schedules recover within 2 s, so the library, which queues all of a process's writes in one FIFO, may contribute.
+**In both runs the survivors acknowledged little for about 14 s after the cut.** In the second, 183 of a survivor's groups had no leader for 10 s, while its WAL completed 3 to 26 writes a second at a storage pressure of 1. By reading, `FlushScheduler.reportDurableWrites` withholds every durability report under backpressure, also those of terms and votes. The simulator has since shown that, and they are [now reported at once](bugs/backpressure-repeats-elections.md); commits still wait for the same backlog. The library, which queues all of a process's writes in one FIFO, may contribute.
 
 ## Not run
 

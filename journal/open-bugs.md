@@ -20,7 +20,7 @@ One row for each [open issue](../docs/known-issues.md#open), in that order. "Rej
 | Clients wait while only HAProxy cannot reach a broker | `unreachable-route-stalls-clients` | Nothing was built. A backup that served them would have unpinned producers. | [Entry](bugs/unreachable-route-stalls-clients.md) |
 | A returning region's producers wait for their backlog | `k17-returning-region-backlog` | The backlog's size over the link's capacity is a lower bound. New pacing cut one case from 18 to 23 s to 7 to 9 s. | [Entry](bugs/k17-returning-region-backlog.md), [pacing](backlog-scheduling.md#measurements) |
 | Idempotent librdkafka starves partitions | `k18-latency-starves-partitions` | Traced to the client's scheduling, and measured with other client settings. Nothing in the broker, which cannot see the backlog. | [Entry](bugs/k18-backlog-after-outage.md) |
-| An overload costs goodput, or slows a failover | `overload.py` | Links: admission, socket rate limits and a higher gain were kept, and three other parameters were measured. Disks: nothing; the simulator does not show it. | [Links](overload-control.md#goodput-after-a-return), [disks](heap-and-disk-limits.md#overload-of-the-disks) |
+| An overload costs goodput, or slows a failover | `overload.py` | Links: admission, socket rate limits and a higher gain were kept, and three other parameters were measured. Disks: [votes no longer wait](bugs/backpressure-repeats-elections.md), which has run only in simulation. | [Links](overload-control.md#goodput-after-a-return), [disks](heap-and-disk-limits.md#overload-of-the-disks) |
 | A rolling restart on busy links delays writes | `full-outage.properties` | A young socket yields at 1% loss, and three causes at full size are fixed. The wait of 16 s is not traced. | [Busy links](overload-control.md#a-restart-at-peak), [full size](rolling-restart.md#waits-of-5-to-21-s-at-full-size) |
 | Writes wait after a second region's return | `second-outage.properties` | An earlier wait of 2.7 s and a regression to 28 s are fixed. Nothing for these 5 s. | [Runs](overload-control.md#latest-runs), [the regression](backlog-scheduling.md#measurements) |
 | Survivors on a busy link wait | `outage-at-peak.properties` | Five causes at the return are fixed, and the remaining waits there are not traced. Nothing for the 0.6 s at the failure. | [Causes](overload-control.md#the-return-at-peak), [latest runs](backlog-scheduling.md#what-stands-in-the-way) |

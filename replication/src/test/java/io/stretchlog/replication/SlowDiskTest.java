@@ -2,6 +2,7 @@ package io.stretchlog.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stretchlog.replication.api.ReplicationOptions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -60,6 +61,26 @@ class SlowDiskTest {
     cluster.setBackgroundIoDelay(1, 0);
     list.scheduler.runForMillis(20_000);
     list.assertConsistent(1, 2, 3);
+  }
+
+  /** Each survivor reports durable entries only every 2 s, which exceeds the election timeout. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void electionDoesNotWaitForTheCheckpointsOfTheSurvivors(long seed) {
+    ListCluster overloaded = new ListCluster(seed, 3, ReplicationOptions.createForHeap(64 << 20));
+    overloaded.scheduler.runForMillis(15_000);
+    List.of(1, 2, 3).forEach(nodeId -> overloaded.cluster.setBackgroundIoDelay(nodeId, 2000));
+    overloaded.runLoad(6000, 1, 2, 3);
+    assertThat(overloaded.getHost(2).getLeaderNodeId(1)).isEqualTo(1);
+
+    overloaded.cluster.powerOff(1);
+    overloaded.runLoad(1000, 2, 3);
+
+    assertThat(List.of(2, 3)).anyMatch(id -> overloaded.getHost(id).getLeaderNodeId(1) == id);
+    overloaded.runLoad(7000, 2, 3);
+    assertThat(List.of(2, 3))
+        .as("whether the leader has committed an entry of its term")
+        .anyMatch(id -> overloaded.getHost(id).getStatus(1).isLeader());
   }
 
   @Test

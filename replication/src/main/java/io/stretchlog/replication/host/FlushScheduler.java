@@ -19,6 +19,7 @@ public final class FlushScheduler {
   private final Runnable flushTask = this::flush;
   private final ArrayDeque<Replica> dirtyReplicas = new ArrayDeque<>();
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
+  private final ArrayDeque<PendingWrite> pendingHardStates = new ArrayDeque<>();
   private final DroppedEntries droppedEntries = new DroppedEntries();
   private final SharedLimit.Share unreportedLimit;
   private boolean isScheduled;
@@ -67,16 +68,31 @@ public final class FlushScheduler {
     requestFlush();
   }
 
+  /** Like {@link #awaitDurable}, but backpressure does not delay the report. */
+  void awaitDurableHardState(long position, Replica replica) {
+    pendingHardStates.add(new PendingWrite(position, replica, 0));
+    awaitDurable(position, replica, 0);
+  }
+
   /**
    * Reports the durable writes to their groups. While storage lags the reports wait, which stops
-   * this node's leaders and acknowledgements, and so pushes back on every producer upstream.
+   * this node's leaders and acknowledgements, and so pushes back on every producer upstream. Those
+   * of terms and votes do not, because their elections would time out and repeat.
    */
   public void reportDurableWrites() {
-    if (wal.isBackpressured()) {
+    boolean isBackpressured = wal.isBackpressured();
+    long durablePosition = wal.getDurablePosition();
+    while (!pendingHardStates.isEmpty()
+        && pendingHardStates.getFirst().position() <= durablePosition) {
+      PendingWrite write = pendingHardStates.remove();
+      if (isBackpressured) {
+        write.replica().onDurable(write.position());
+      }
+    }
+    if (isBackpressured) {
       pollBackpressure();
       return;
     }
-    long durablePosition = wal.getDurablePosition();
     while (!pendingWrites.isEmpty() && pendingWrites.getFirst().position() <= durablePosition) {
       PendingWrite write = pendingWrites.remove();
       unreportedLimit.addBytes(-write.sizeBytes());

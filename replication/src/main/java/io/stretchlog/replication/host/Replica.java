@@ -450,7 +450,9 @@ public final class Replica implements RaftHost {
 
   @Override
   public long persistHardState(HardState hardState) {
-    return trackWrite(context.wal().saveHardState(groupId, hardState.term(), hardState.votedFor()));
+    long position = context.wal().saveHardState(groupId, hardState.term(), hardState.votedFor());
+    context.scheduler().awaitDurableHardState(position, this);
+    return position;
   }
 
   @Override
