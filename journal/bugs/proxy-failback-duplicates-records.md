@@ -22,4 +22,4 @@ Routes without a `proxy_listener` kept the close until [a later fix](early-proxy
 
 **kafka-python still duplicated**, two records in one of five runs of `GatewayChangeTest`. Its `_recv` discards all that it has read if the same call reaches the end of the stream, and the backup ended its output right behind the last response. It now waits 500 ms on a fallback connection that has produced, which delays those writes at a failback by as much. A client that does not run for that long can still duplicate. `ProxyListenerTest` checks the delay.
 
-The delay first applied to every library. Where Java still writes to `client_port`, it filled its pipeline meanwhile, and 7 of 12 producers were reordered (`failback-delay-reorders-java`, found by an independent model tester). Java and librdkafka now get the end of the stream at once. Only that script tests it, because a unit test would need an upper bound on a time.
+The delay first applied to every library. Where Java still writes to `client_port`, it filled its pipeline meanwhile, and 7 of 12 producers were reordered (`failback-delay-reorders-java`, found by an independent model tester). Java and librdkafka now get the end of the stream at once. `ProxyListenerTest.fallbackConnectionOfAJavaProducerIsClosedWithoutADelay` tests it in CI.

@@ -2,6 +2,7 @@ package io.stretchlog.kafka;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.stretchlog.metadata.NewTopic;
 import io.stretchlog.metadata.config.Cidr;
@@ -164,6 +165,29 @@ class ProxyListenerTest {
         assertThat(fallback.receiveProduceResult().baseOffset()).isEqualTo(expectedOffset);
       }
       assertThat(fallback.isClosedByBroker()).isTrue();
+    }
+  }
+
+  /** With the delay, no attempt can take under 500 ms. A busy machine only needs more attempts. */
+  @Test
+  void fallbackConnectionOfAJavaProducerIsClosedWithoutADelay() {
+    broker.createTopic(new NewTopic("t", -1, -1, List.of(List.of(11, 2, 21)), Map.of()));
+    broker.runOnLoop(() -> broker.health.setServing(2));
+
+    await()
+        .atMost(TestBroker.TIMEOUT)
+        .until(this::measureJavaFailback, duration -> duration.toMillis() < 500);
+  }
+
+  private Duration measureJavaFailback() throws Exception {
+    try (RawClient fallback = broker.connect()) {
+      fallback.sendBytes(createFallbackHeader("0a010001"));
+      fallback.identifyAsJavaClient();
+      long startNanos = System.nanoTime();
+
+      assertThat(fallback.produceBatch("t", 0, RawClient.createBatch(1)).errorCode()).isZero();
+      assertThat(fallback.isClosedByBroker()).isTrue();
+      return Duration.ofNanos(System.nanoTime() - startNanos);
     }
   }
 
