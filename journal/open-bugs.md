@@ -16,6 +16,7 @@ One row for each [open issue](../docs/known-issues.md#open), in that order. "Rej
 | A lost Connect worker's tasks wait | `connect-task-waits-five-minutes` | Nothing was built. Connect's leader computes the delay, and rewriting its assignment was rejected. | [Entry](bugs/connect-task-waits-five-minutes.md) |
 | A copied directory waits for both other regions | `copied-directory-waits-for-region` | A single-copy recovery now ends the wait. Nothing else: a complete copy has the same bytes as a stale backup. | [Entry](bugs/moved-directory-blocks-partitions.md) |
 | A restore that misses a node leaves no leaders | `restore-misses-node` | Nothing was built. It needs the operator's intent, and inferring that from copied directories was rejected. | [Entry](bugs/restore-misses-node.md) |
+| A full bucket stays full after a start of the whole cluster | `FullBucketTest` | Restarts and elections are fixed. Deleting without the write, and a reserve object, were rejected. A release in the metadata was not built. | [Entry](bugs/full-bucket-is-never-freed.md) |
 | JavaScript clients wait up to 18 s behind HAProxy | `kafkajs-reads-late-behind-proxy` | The close moved from 10.2 s to 9.6 s; an earlier one duplicates records. The rest is the clients' own sleep and backlog. Two changes of Metadata were rejected by reading. | [Entry](bugs/early-proxy-close-duplicates-records.md#the-javascript-clients-wait) |
 | Clients wait while only HAProxy cannot reach a broker | `unreachable-route-stalls-clients` | Nothing was built. A backup that served them would have unpinned producers. | [Entry](bugs/unreachable-route-stalls-clients.md) |
 | A returning region's producers wait for their backlog | `k17-returning-region-backlog` | The backlog's size over the link's capacity is a lower bound. New pacing cut one case from 18 to 23 s to 7 to 9 s. | [Entry](bugs/k17-returning-region-backlog.md), [pacing](backlog-scheduling.md#measurements) |

@@ -9,4 +9,4 @@ Script `full-bucket-is-never-freed`, found by an independent model tester of obj
 - **Tests:** `FullBucketTest`, and `FullStorageScheduleTest`. The latter failed in 6 of 12 seeds with the first version of the fix: after a second restart, deletions and evictions still waited for a record with the partition, which only uploads need.
 - **Cost:** none measured; it adds no request.
 - **Rejected, a reserve object,** which the tester suggested: it frees nothing if the quota was lowered or is enforced late, and the script's bucket would still refuse.
-- **Remains:** after a start of the whole cluster, or below level 3, the bucket must accept one write. Such a start equals a copy's, and its release is stored in the bucket.
+- **Remains:** after a start of the whole cluster, or below level 3, the bucket must accept one write. Such a start equals a copy's, and its release is stored in the bucket. `FullBucketTest.knownIssueStartOfTheWholeClusterNeedsAWriteBeforeItsRelease` shows that. Deleting without the write would let a copy delete its original's objects. A release in the metadata would work, but needs a new record and admin request, and was not built.

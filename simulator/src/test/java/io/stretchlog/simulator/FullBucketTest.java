@@ -73,6 +73,23 @@ class FullBucketTest extends TieredFixture {
     assertThat(getBucket(1).listDataKeys()).isEqualTo(keys);
   }
 
+  /** An expected failure: the hold, which an operator could release, needs a write. */
+  @Test
+  void knownIssueStartOfTheWholeClusterNeedsAWriteBeforeItsRelease() {
+    startWithFullBucket();
+    NODE_IDS.forEach(cluster::kill);
+    NODE_IDS.forEach(cluster::start);
+    cluster.awaitInSync();
+    deleteRecords(2, 300);
+    cluster.scheduler.runForMillis(DELETION_MILLIS);
+
+    assertThat(getBucket(1).listDataKeys()).isNotEmpty();
+    assertThat(BROKER_IDS)
+        .map(id -> BucketOwner.parse(getBucket(id).objects.get(BucketOwner.KEY)).holdsDeletions())
+        .as("whether release-deletions accepts the region")
+        .containsExactly(false, true, true);
+  }
+
   /** A copy of a cluster at level 2 records no start, and can then raise its level. */
   @Test
   void recordFromBelowFeatureLevel3PermitsNoDeletion() {
