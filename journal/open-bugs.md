@@ -38,4 +38,4 @@ One row for each [open issue](../docs/known-issues.md#open), in that order. "Rej
 | Thousands of similar names close a connection | `similar-groups-close-connection` | Temporary names fix seven APIs, but not these five. A higher limit and patching Kafka's class were rejected. | [Entry](bugs/duplicate-names-stall-broker.md#ordinary-names-that-are-refused) |
 | librdkafka reports certificate errors | `failed-broker-fails-certificate-check` | Advertising port 0 was built and dropped: writes waited 9.4 s at the broker's return. | [Entry](bugs/failed-broker-fails-certificate-check.md) |
 | A supervisor with a full disk refuses restarts | `full-supervisor-refuses-restart` | It now starts its nodes, and refuses at once. A reserve file was not tried. | [Entry](bugs/supervisor-on-full-disk.md) |
-| A restart fails a transaction of @platformatic/kafka | `platformatic-transaction-fails-at-restart` | Nothing. The cause is inferred, and the script has not shown the failure. | [Entry](bugs/platformatic-transaction-fails-at-restart.md) |
+| A short pause times out a transaction of @platformatic/kafka | `platformatic-transaction-fails-at-restart` | Traced to its transaction timeout of 5 s, and measured with 60 s. Nothing in the broker: each retry that it causes prevents a wrong answer. | [Entry](bugs/platformatic-transaction-fails-at-restart.md) |

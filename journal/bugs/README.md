@@ -14,6 +14,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [admin-api-ignores-unknown-input](admin-api-ignores-unknown-input.md): The admin API executed requests with unknown fields
 - [aws-config-file-prevents-start](aws-config-file-prevents-start.md): An unrelated AWS configuration file kept a broker from starting
 - [backlog-stalls-gap-readers](backlog-stalls-gap-readers.md): A returned region's backlog stalled its consumers
+- [backpressure-repeats-elections](backpressure-repeats-elections.md): Elections repeated during an overload of the disks
 - [backup-after-stop-cluster-fails](backup-after-stop-cluster-fails.md): `stop-cluster` exited with 0 while the nodes still wrote
 - [backup-lacks-deleted-tiered-topic](backup-lacks-deleted-tiered-topic.md): The runbook's backup lacked the buckets
 - [batch-consume-skips-at-eviction](batch-consume-skips-at-eviction.md): librdkafka 2.0.2's consume() skips records in a rebalance
@@ -86,6 +87,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [evicted-member-dies-group-not-found](evicted-member-dies-group-not-found.md): An evicted member died with GroupIdNotFoundException
 - [evicted-member-rejoins-and-commits](evicted-member-rejoins-and-commits.md): An evicted member rejoined in the background, and committed its stale records
 - [evicted-streams-punctuator-commits](evicted-streams-punctuator-commits.md): An evicted Streams thread committed its punctuator's output
+- [eviction-after-recovery](eviction-after-recovery.md): Members were evicted after their region had recovered
 - [eviction-at-free-space-limit-crashes-broker](eviction-at-free-space-limit-crashes-broker.md): A broker exited if its free space rose as an eviction started
 - [eviction-leaves-topic-unread](eviction-leaves-topic-unread.md): An eviction left a topic without a reader
 - [eviction-replays-future-timestamps](eviction-replays-future-timestamps.md): An eviction replayed history, and three more ways for it to skip records
@@ -118,11 +120,13 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [full-request-buffer-starves-light-producer](full-request-buffer-starves-light-producer.md): A full request buffer starved light producers
 - [full-survivor-drops-writes](full-survivor-drops-writes.md): A log started after its state's end
 - [full-tmpdir-disables-snappy](full-tmpdir-disables-snappy.md): A full `java.io.tmpdir` disabled the codecs
+- [future-timestamp-delays-eviction](future-timestamp-delays-eviction.md): A future timestamp kept tiered records on the disk
 - [future-timestamp-suspends-maximum-lag](future-timestamp-suspends-maximum-lag.md): A future timestamp suspended `max.compaction.lag.ms`
 - [gap-keeps-compacted-disk-full](gap-keeps-compacted-disk-full.md): A full broker never compacted the records behind a gap
 - [gap-reader-waits-for-other-readers](gap-reader-waits-for-other-readers.md): A reader in a gap waits for the readers of other partitions
 - [gap-reader-waits-for-slow-source](gap-reader-waits-for-slow-source.md): A reader in a gap waited for a slow source beside a healthy one
 - [gate-checker-judges-withdrawn-permit](gate-checker-judges-withdrawn-permit.md): The simulator judged a stop by a withdrawn permit
+- [grant-ignores-degraded-peer](grant-ignores-degraded-peer.md): In a rolling restart, the last check ignored a peer that became degraded after the grant
 - [haproxy-restart-crashes-consumers](haproxy-restart-crashes-consumers.md): Behind HAProxy, a broker's restart made Java consumers' poll throw
 - [held-batch-follows-its-refusal](held-batch-follows-its-refusal.md): A held batch was stored after the refusal of its retry, and its successor twice
 - [idempotent-librdkafka-duplicates](idempotent-librdkafka-duplicates.md): A silent broker made idempotent librdkafka producers store records twice
@@ -207,6 +211,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [log-append-time-pinned](log-append-time-pinned.md): One fast clock pinned LogAppendTime
 - [long-client-id-unloads-shard](long-client-id-unloads-shard.md): A long client id unloaded an offsets shard
 - [long-group-names-crash-controllers](long-group-names-crash-controllers.md): Long group names made a scrape crash the controller leader
+- [lowered-limit-blocks-available-partitions](lowered-limit-blocks-available-partitions.md): A lowered request limit blocked the available partitions
 - [many-names-stall-broker](many-names-stall-broker.md): One request with 990,000 names stalled a broker for seconds
 - [many-producers-break-flink-listing](many-producers-break-flink-listing.md): Flink could not start on a topic that had had 8,200 producers
 - [max-timestamp-rescans-log](max-timestamp-rescans-log.md): A lookup read the whole log many times
@@ -275,7 +280,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [platformatic-close-race](platformatic-close-race.md): The @platformatic/kafka test driver could exit with 1 while it closed
 - [platformatic-commits-fail-after-rebalance](platformatic-commits-fail-after-rebalance.md): Commits of @platformatic/kafka failed after a plain rebalance
 - [platformatic-resend-lowers-offset](platformatic-resend-lowers-offset.md): Resent commits of @platformatic/kafka lowered offsets
-- [platformatic-transaction-fails-at-restart](platformatic-transaction-fails-at-restart.md): A restart fails a transaction of @platformatic/kafka
+- [platformatic-transaction-fails-at-restart](platformatic-transaction-fails-at-restart.md): A pause or restart fails a transaction of @platformatic/kafka
 - [producer-pool-outlives-eviction](producer-pool-outlives-eviction.md): An eviction missed the open transaction of a producer pool
 - [promise-check-false-reports](promise-check-false-reports.md): The long promise check reported four things that were allowed
 - [proxy-failback-duplicates-records](proxy-failback-duplicates-records.md): A broker's return behind HAProxy duplicated records
@@ -340,6 +345,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [restart-removed-broker](restart-removed-broker.md): A removed broker was reported as restarted
 - [restart-skips-starting-node](restart-skips-starting-node.md): `broker restart` counted a process that was already starting
 - [restart-while-recovering](restart-while-recovering.md): A broker that hung while it caught up could not be restarted
+- [restart-with-invalid-certificate](restart-with-invalid-certificate.md): The supervisor stopped a node that could not start with its certificate
 - [restart-with-invalid-configuration](restart-with-invalid-configuration.md): After an invalid edit, restarts used the old configuration
 - [restore-added-broker](restore-added-broker.md): One leftover directory made every restored node give up its disk id
 - [restore-drill-joins-original](restore-drill-joins-original.md): A restored copy joined the original cluster
@@ -437,6 +443,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [viewer-token-renews-permit](viewer-token-renews-permit.md): A viewer's read made an abandoned permit permanent
 - [wal-replay-restores-deleted-keys](wal-replay-restores-deleted-keys.md): WAL replay restored compacted values
 - [weakened-degradation-checks](weakened-degradation-checks.md): Three checks of degraded brokers had been weakened
+- [webhook-configuration-has-token](webhook-configuration-has-token.md): The webhook's configuration contains its token
 - [webhook-token-in-url](webhook-token-in-url.md): The webhook's token was in a printed URL
 - [wide-groups-stall-takeover](wide-groups-stall-takeover.md): The offset lookups of wide groups delayed takeovers and writes
 - [wipe-deletes-bucket-credentials](wipe-deletes-bucket-credentials.md): A disk replacement could delete the bucket's credentials

@@ -1,9 +1,11 @@
-"""Producers of @platformatic/kafka must alternately abort and commit through planned restarts.
+"""Producers of @platformatic/kafka must alternately abort and commit through planned restarts,
+and a pause of 3 s of each broker of their region.
 
-With --control nothing restarts.
+With --control nothing restarts or pauses.
 """
 
 import os
+import signal
 import subprocess
 import time
 
@@ -11,6 +13,7 @@ from lib.acceptance import Cluster
 from lib.scenario import IS_CONTROL, run_scenario
 
 PRODUCER_COUNT = 12
+PAUSE_S = 3
 DRIVER = [".build/clients/tools/bin/node", "system-tests/clients/platformatic_client.js"]
 
 
@@ -33,6 +36,11 @@ def find_violation(cluster: Cluster) -> str | None:
         time.sleep(10)
         for node_id in [] if IS_CONTROL else [1, 2]:
             cluster.run_command("broker", "restart", node_id)
+        for broker in [] if IS_CONTROL else cluster.get_region("a")["brokers"]:
+            os.kill(broker["pid"], signal.SIGSTOP)
+            time.sleep(PAUSE_S)
+            os.kill(broker["pid"], signal.SIGCONT)
+            time.sleep(10)
         time.sleep(10)
         count = sum(producer.poll() is not None for producer in producers)
     finally:
