@@ -6,8 +6,18 @@ Reproducer: `supervisor-on-full-disk-starts-no-node`. Found by an independent mo
 
 **Cause.** A new supervisor rewrote `nodes.yaml` although it was unchanged, and a restart's task could not be stored.
 
-**Fix.** An unchanged file is not written, a failed write deletes its temporary file, and a controller starts even if its URL cannot be recorded. A restart that cannot be stored is withdrawn, so the command fails at once.
+**Fix.** An unchanged file is not written, a failed write deletes its temporary file, and a controller starts even if its URL cannot be recorded.
 
-**Tests.** `SupervisorTest#successorStartsANodeWithoutRewritingItsConfiguration` and `#requestedRestartThatCannotBeRecordedIsWithdrawn` fail without the fix. The reproducer passed 1 of 1.
+**Tests.** `SupervisorTest#successorStartsANodeWithoutRewritingItsConfiguration` fails without the fix. The reproducer passed 1 of 1.
 
-**Open** (`full-supervisor-refuses-restart`). The restart is refused, not executed. A start with an edited configuration or another release also needs space. A reserve file was not tried: the writer that filled the disk can take the released space first.
+## The restart was then refused
+
+Script: `full-supervisor-refuses-restart`. The first fix withdrew a restart that it could not store.
+
+**Fix.** A restart that was requested at the controller needs no task, because its permit records it. The supervisor confirms the permit, signals the process, and starts the node as after a crash. It remembers the permit in memory, so that it spares the successor.
+
+**Tests.** `SupervisorTest#requestedRestartThatCannotBeRecordedIsExecutedOnce` fails without the fix.
+
+**Still refused,** before the stop: a restart whose start must write, for an edited configuration or an unfinished task of that node (`#unrecordedRestartIsWithdrawnIfTheNodesConfigurationCannotBeWritten`). A supervisor's own commands, such as an upgrade, are files, and need space too. A reserve file was not tried: the writer that filled the disk can take the released space first.
+
+**Cost.** `supervisor status` does not list such a restart. A supervisor that itself restarts while the node starts can stop the node once more, after another last check.

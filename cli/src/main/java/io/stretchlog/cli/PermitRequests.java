@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class PermitRequests {
   static final String WITHDRAWN_RESTART_HINT =
       ". A supervisor withdraws restarts while its configuration file or the node's credentials"
-          + " are invalid, or its disk is full: see 'supervisor status' and its log";
+          + " are unusable: see 'supervisor status' and its log";
 
   /** A condition that is checked before each confirmation; it throws if the node must not stop. */
   interface LastCheck {

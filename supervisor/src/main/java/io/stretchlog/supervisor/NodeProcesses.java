@@ -165,6 +165,11 @@ final class NodeProcesses {
         && System.nanoTime() - process.confirmationExpiryNs < 0;
   }
 
+  /** Returns whether no process of the task's node has started since its last confirmation. */
+  synchronized boolean isConfirmed(Task task) {
+    return getProcess(task.disruption().nodeId()).confirmedTaskId == task.taskId();
+  }
+
   synchronized void reconcile() {
     // The state is read first: a task leaves STOPPING in the update that changes its node's entry.
     SupervisorState state = store.getState();
@@ -251,8 +256,7 @@ final class NodeProcesses {
     process.backoffNs = Math.clamp(process.backoffNs * 2, INITIAL_BACKOFF_NS, MAX_BACKOFF_NS);
     ClusterConfig config = store.getConfig();
     try {
-      StateFiles.updateText(
-          files.getNodeConfigFile(), ConfigFile.format(config, files.getNodeConfigFile()));
+      writeNodeConfig(config);
       if (node instanceof ControllerConfig) {
         followController(config);
       }
@@ -278,6 +282,12 @@ final class NodeProcesses {
     } catch (IOException e) {
       LOG.error("Cannot start node {}: {}", node.id(), e.toString());
     }
+  }
+
+  /** Writes the file that nodes start with. Needs no free space if it is unchanged. */
+  synchronized void writeNodeConfig(ClusterConfig config) throws IOException {
+    StateFiles.updateText(
+        files.getNodeConfigFile(), ConfigFile.format(config, files.getNodeConfigFile()));
   }
 
   /** The running process decides the URL, because the configuration may have changed since. */

@@ -1,5 +1,6 @@
 package io.stretchlog.supervisor;
 
+import io.stretchlog.admin.PermitInfo;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,20 @@ public record Task(
     public boolean isFinal() {
       return this == COMPLETED || this == CANCELLED;
     }
+  }
+
+  /** Its id is negative, so that it differs from those of all recorded tasks. */
+  static Task createUnrecordedRestart(String requestId, PermitInfo permit) {
+    return new Task(
+        -permit.permitId(),
+        requestId,
+        Disruption.ofRestart(permit.nodeId()),
+        Phase.AWAITING_PERMIT,
+        permit.permitId(),
+        false,
+        "",
+        null,
+        null);
   }
 
   Task withPhase(Phase newPhase) {

@@ -16,9 +16,11 @@ import io.stretchlog.supervisor.process.FreePorts;
 import io.stretchlog.supervisor.process.StateFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,9 @@ final class TaskRunner {
   private final StateStore store;
   private final NodeProcesses processes;
   private final AdminClient controller;
+
+  /** The open permits under which a node was signalled without a recorded task. */
+  private final Set<Long> unrecordedPermitIds = new HashSet<>();
 
   private long idleSinceNs = System.nanoTime();
   private boolean isTokenRefused;
@@ -336,15 +341,21 @@ final class TaskRunner {
   }
 
   private void confirmAndStop(Task task) throws IOException {
-    int nodeId = task.disruption().nodeId();
-    // The permit of a dead process is granted without the gate, so it must not stop the successor.
-    if (task.disruption().equals(Disruption.ofRestart(nodeId))
-        && isRestarting(task)
-        && !controller.getNodeLiveness(nodeId).isUp()) {
-      setDetail(task, "node " + nodeId + " is already restarting");
+    if (isAlreadyRestarting(task)) {
+      setDetail(task, "node " + task.disruption().nodeId() + " is already restarting");
       return;
     }
     processes.stopProcess(task, controller.confirmPermit(task.permitId()).isExempt());
+  }
+
+  /**
+   * The permit of a dead process is granted without the gate, so it must not stop the successor.
+   */
+  private boolean isAlreadyRestarting(Task task) throws IOException {
+    int nodeId = task.disruption().nodeId();
+    return task.disruption().equals(Disruption.ofRestart(nodeId))
+        && isRestarting(task)
+        && !controller.getNodeLiveness(nodeId).isUp();
   }
 
   /**
@@ -470,6 +481,7 @@ final class TaskRunner {
       LOG.debug("Cannot list permits: {}", e.getMessage());
       return;
     }
+    unrecordedPermitIds.retainAll(permits.stream().map(PermitInfo::permitId).toList());
     for (PermitInfo permit : permits) {
       boolean isDue =
           permit.state() == Permit.State.GRANTED || permit.state() == Permit.State.STOPPING;
@@ -485,15 +497,67 @@ final class TaskRunner {
     }
   }
 
-  /** A grant that cannot be recorded, as on a full disk, must not block the other regions. */
-  private void acceptRestart(PermitInfo permit) throws IOException {
+  private void acceptRestart(PermitInfo permit) {
+    if (!unrecordedPermitIds.contains(permit.permitId()) && recordRestart(permit)) {
+      return;
+    }
+    try {
+      advanceUnrecordedRestart(permit);
+    } catch (IOException e) {
+      LOG.warn("The restart of node {} waits: {}", permit.nodeId(), e.getMessage());
+    }
+  }
+
+  /** Returns whether the restart has become a task. */
+  private boolean recordRestart(PermitInfo permit) {
     try {
       store.update(state ->
           state.addTask(
               CONTROLLER_REQUEST, Disruption.ofRestart(permit.nodeId()), permit.permitId(), null));
+      return true;
     } catch (IOException e) {
-      LOG.error("Refusing the restart of node {}: {}", permit.nodeId(), e.toString());
+      LOG.warn("Cannot record the restart of node {}: {}", permit.nodeId(), e.toString());
+      return false;
+    }
+  }
+
+  /**
+   * Executes a restart whose only record is its permit, as on a full disk. The node starts again as
+   * after a crash.
+   */
+  private void advanceUnrecordedRestart(PermitInfo permit) throws IOException {
+    Task task = Task.createUnrecordedRestart(CONTROLLER_REQUEST, permit);
+    boolean isSignalled = unrecordedPermitIds.contains(permit.permitId());
+    if (isSignalled && (!processes.isConfirmed(task) || processes.isStopPending(task))) {
+      return;
+    }
+    Optional<String> error = isSignalled ? Optional.empty() : findUnrecordedStartError(task);
+    if (error.isPresent()) {
+      // An unused grant would block the other regions.
+      LOG.error("Refusing the restart of node {}: {}", permit.nodeId(), error.get());
       controller.withdrawPermit(permit.permitId());
+    } else if (!isAlreadyRestarting(task)) {
+      processes.stopProcess(task, controller.confirmPermit(permit.permitId()).isExempt());
+      unrecordedPermitIds.add(permit.permitId());
+    }
+  }
+
+  /** Also returns an error if the node's next start would have to write a file. */
+  private Optional<String> findUnrecordedStartError(Task task) {
+    int nodeId = task.disruption().nodeId();
+    SupervisorState state = store.getState();
+    SupervisorState.Upgrade upgrade = state.upgradesByNodeId.get(nodeId);
+    if (state.findOpenTask(nodeId).isPresent()
+        || (upgrade != null && upgrade.unpermittedStart() != null)) {
+      return Optional.of("the progress of its earlier task cannot be recorded");
+    }
+    try {
+      Optional<String> error =
+          findStartError(task).or(() -> store.findNode(nodeId).flatMap(this::findCredentialError));
+      processes.writeNodeConfig(store.getConfig());
+      return error;
+    } catch (IOException e) {
+      return Optional.of("its configuration cannot be written: " + e);
     }
   }
 

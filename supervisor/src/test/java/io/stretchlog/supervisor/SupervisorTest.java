@@ -543,10 +543,34 @@ class SupervisorTest {
   }
 
   @Test
-  void requestedRestartThatCannotBeRecordedIsWithdrawn() throws Exception {
-    Path stateFile = directory.resolve("supervisor/state.json");
-    Files.deleteIfExists(stateFile);
-    Files.createDirectory(stateFile);
+  void requestedRestartThatCannotBeRecordedIsExecutedOnce() throws Exception {
+    Path stateFile = makeUnwritable("state.json");
+    controller.confirmError = "BLOCKED";
+    controller.state = Permit.State.GRANTED;
+    controller.request = new PermitRequest(BROKER_ID, false, true, "operator");
+    awaitPolls();
+    assertThat(firstProcess.isAlive()).isTrue();
+
+    controller.confirmError = null;
+    ProcessHandle secondProcess = awaitProcessOtherThan(firstProcess);
+    awaitPolls();
+    Files.delete(stateFile);
+    awaitPolls();
+
+    assertThat(controller.state).isEqualTo(Permit.State.STOPPING);
+    assertThat(findProcess()).contains(secondProcess);
+  }
+
+  private Path makeUnwritable(String fileName) throws IOException {
+    Path file = directory.resolve("supervisor").resolve(fileName);
+    Files.deleteIfExists(file);
+    return Files.createDirectory(file);
+  }
+
+  @Test
+  void unrecordedRestartIsWithdrawnIfTheNodesConfigurationCannotBeWritten() throws Exception {
+    makeUnwritable("state.json");
+    makeUnwritable("nodes.yaml");
     controller.state = Permit.State.GRANTED;
     controller.request = new PermitRequest(BROKER_ID, false, true, "operator");
     waitUntil(() -> controller.state == Permit.State.WITHDRAWN);
