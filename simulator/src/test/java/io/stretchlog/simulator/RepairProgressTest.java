@@ -10,6 +10,7 @@ import io.stretchlog.metadata.Permit.State;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No repair waits for something that waits for it. */
@@ -43,16 +44,57 @@ class RepairProgressTest extends GateFixture {
     startCluster(2);
     Partition partition = cluster.getPartition("orders", 0);
     int slowId = partition.findReplicaInRegion("a").nodeId();
-    throttleProcess(cluster.getProcess(slowId));
+    // It keeps its sessions, but never runs for long enough to complete a write.
+    throttleProcess(cluster.getProcess(slowId), 700, 100_000);
     cluster.scheduler.runForMillis(10_000);
     admin.startMove("orders", 0, partition.hasMemberOn(2) ? 5 : 2);
 
-    admin.call("POST", "/v1/brokers/" + slowId + "/decommission", null);
+    startDecommission(slowId);
+
+    awaitDecommission(slowId);
+  }
+
+  @Test
+  void rebuildOfALostDiskPreemptsTheDecommissionOfADegradedBroker() {
+    startCluster(2);
+    Partition partition = cluster.getPartition("orders", 0);
+    int slowId = partition.findReplicaInRegion("a").nodeId();
+    int wipedId = partition.findReplicaInRegion("b").nodeId();
+    throttleProcess(cluster.getProcess(slowId), 400, 100_000_000);
+    cluster.scheduler.runForMillis(15_000);
+    assertThat(admin.getStatus().collectImpairments().keySet())
+        .anyMatch(node -> node.id() == slowId);
+    cluster.kill(wipedId);
+    cluster.wipeDisk(wipedId);
+    startDecommission(slowId);
+    cluster.waitUntil(
+        "the decommission has a move",
+        () -> cluster.getPartition("orders", 0).move() != null,
+        30_000);
+
+    cluster.start(wipedId);
+
+    awaitDecommission(slowId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, c", "c, a"})
+  void decommissionWithoutATargetDoesNotBlockAnotherRegions(String waitingRegion, String region) {
+    startCluster(2);
+    Partition partition = cluster.getPartition("orders", 0);
+    int waitingId = partition.findReplicaInRegion(waitingRegion).nodeId();
+    int sourceId = partition.findReplicaInRegion(region).nodeId();
+    cluster.kill(waitingId > 3 ? waitingId - 3 : waitingId + 3);
+    cluster.scheduler.runForMillis(10_000);
+
+    startDecommission(waitingId);
+    startDecommission(sourceId);
 
     cluster.waitUntil(
-        "the broker is decommissioned",
-        () -> cluster.getImage().getNode(slowId).state() == Node.State.DECOMMISSIONED,
+        "the replica has moved",
+        () -> !cluster.getPartition("orders", 0).hasMemberOn(sourceId),
         60_000);
+    assertThat(cluster.getPartition("orders", 0).hasMemberOn(waitingId)).isTrue();
   }
 
   @ParameterizedTest
@@ -77,14 +119,26 @@ class RepairProgressTest extends GateFixture {
     load.awaitWritesToAllPartitions(15_000);
   }
 
-  /** The process keeps its sessions, but never runs for long enough to complete a write. */
-  private void throttleProcess(SimulatedProcess process) {
+  private void startDecommission(int brokerId) {
+    admin.call("POST", "/v1/brokers/" + brokerId + "/decommission", null);
+  }
+
+  private void awaitDecommission(int brokerId) {
+    cluster.waitUntil(
+        "the broker is decommissioned",
+        () -> cluster.getImage().getNode(brokerId).state() == Node.State.DECOMMISSIONED,
+        60_000);
+  }
+
+  private void throttleProcess(SimulatedProcess process, long pauseMillis, long runNanos) {
     process.node().pause();
     cluster.scheduler.scheduleMillis(
-        700,
+        pauseMillis,
         () -> {
           process.node().resume();
-          process.getLoop().scheduleNanos(100_000, () -> throttleProcess(process));
+          process
+              .getLoop()
+              .scheduleNanos(runNanos, () -> throttleProcess(process, pauseMillis, runNanos));
         });
   }
 

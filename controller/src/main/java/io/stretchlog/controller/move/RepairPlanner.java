@@ -8,6 +8,7 @@ import io.stretchlog.metadata.Move;
 import io.stretchlog.metadata.Node;
 import io.stretchlog.metadata.Partition;
 import io.stretchlog.raft.ReplicaId;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,15 @@ import org.slf4j.LoggerFactory;
  */
 final class RepairPlanner {
   private static final Logger LOGGER = LoggerFactory.getLogger(RepairPlanner.class);
+
+  /** How urgently a replica needs a move, in ascending order. */
+  private enum Priority {
+    NORMAL,
+    /** Its broker is being decommissioned, and may never be in sync again. */
+    DEGRADED,
+    /** Its disk is lost, or its broker is dead and being decommissioned. */
+    FAILED
+  }
 
   private final MetadataImage image;
   private final MetadataDelta.Builder delta;
@@ -72,22 +82,14 @@ final class RepairPlanner {
   }
 
   private void planGroup(Partition partition) {
-    ReplicaId failed = null;
-    ReplicaId unusable = null;
-    for (ReplicaId replica : partition.replicas()) {
-      if (isUnusable(image, replica)) {
-        unusable = replica;
-        failed = hasFailed(replica) ? replica : failed;
-      }
-    }
     Move move = partition.move();
     if (move != null) {
-      // A group has one move at a time, and no swap is admitted while another replica has failed.
-      boolean isPreempted = failed != null && !hasFailed(move.source());
       if (move.phase() == Move.Phase.CANCELLING) {
         return;
       }
-      if (isPreempted || isUnusable(image, move.target()) || needsOtherTarget(partition, move)) {
+      if (isPreempted(partition, move)
+          || isUnusable(image, move.target())
+          || needsOtherTarget(partition, move)) {
         cancelMove(partition, move);
       } else if (hasFilledTarget(partition, move)) {
         LOGGER.warn(
@@ -97,11 +99,36 @@ final class RepairPlanner {
         failedTargets.recordFailure(partition.groupId(), move.target().nodeId());
         cancelMove(partition, move);
       }
-    } else if (failed != null
-        || (unusable != null && !MoveChanges.isAwaitingRecoveredVoters(partition, reports))) {
-      ReplicaId source = Objects.requireNonNull(failed != null ? failed : unusable);
-      replaceReplica(partition, image.getNode(source.nodeId()));
+      return;
     }
+    for (ReplicaId source : listRepairSources(partition)) {
+      if (canReplace(partition, source)) {
+        replaceReplica(partition, image.getNode(source.nodeId()));
+        return;
+      }
+      if (budget != null) {
+        waitingBrokerIds.add(source.nodeId());
+      }
+    }
+  }
+
+  /** Returns the replicas that need a move, the most urgent first. */
+  private List<ReplicaId> listRepairSources(Partition partition) {
+    return partition.replicas().reversed().stream()
+        .filter(replica -> isUnusable(image, replica))
+        .filter(replica ->
+            getPriority(replica) != Priority.NORMAL
+                || !MoveChanges.isAwaitingRecoveredVoters(partition, reports))
+        .sorted(Comparator.comparing(this::getPriority).reversed())
+        .toList();
+  }
+
+  /** A group has one move at a time, and no swap is admitted while another replica has failed. */
+  private boolean isPreempted(Partition partition, Move move) {
+    Priority movePriority = getPriority(move.source());
+    return partition.replicas().stream()
+        .anyMatch(replica ->
+            getPriority(replica).compareTo(movePriority) > 0 && canReplace(partition, replica));
   }
 
   private void cancelMove(Partition partition, Move move) {
@@ -125,12 +152,20 @@ final class RepairPlanner {
         && !MoveChanges.isFirstAfterRecovery(partition, move);
   }
 
-  /** Returns whether only a move can bring the replica's region back in sync. */
-  private boolean hasFailed(ReplicaId replica) {
-    Node node = image.getNode(replica.nodeId());
-    return image.isLost(replica)
-        || (node.state() != Node.State.ACTIVE
-            && (reports.isDead(node) || reports.getStatus(node.nodeId()).isDegraded()));
+  private Priority getPriority(ReplicaId replica) {
+    if (!isUnusable(image, replica)) {
+      return Priority.NORMAL;
+    }
+    if (image.isLost(replica) || reports.isDead(image.getNode(replica.nodeId()))) {
+      return Priority.FAILED;
+    }
+    return reports.getStatus(replica.nodeId()).isDegraded() ? Priority.DEGRADED : Priority.NORMAL;
+  }
+
+  /** An active node rebuilds its lost replica itself. */
+  private boolean canReplace(Partition partition, ReplicaId replica) {
+    return image.getNode(replica.nodeId()).state() == Node.State.ACTIVE
+        || (budget != null && !listTargets(partition, replica.region()).isEmpty());
   }
 
   private void replaceReplica(Partition partition, Node node) {
@@ -138,16 +173,11 @@ final class RepairPlanner {
       delta.putPartition(MoveChanges.addMove(partition, node));
       return;
     }
-    List<Node> targets = listTargets(partition, node.region());
-    if (budget != null && !targets.isEmpty()) {
-      Partition moving =
-          MoveChanges.addMove(partition, getLoads().chooseTarget(partition, targets));
-      getLoads().recordMove(moving);
-      budget.recordMove(moving);
-      delta.putPartition(moving);
-    } else if (budget != null) {
-      waitingBrokerIds.add(node.nodeId());
-    }
+    Node target = getLoads().chooseTarget(partition, listTargets(partition, node.region()));
+    Partition moving = MoveChanges.addMove(partition, target);
+    getLoads().recordMove(moving);
+    Objects.requireNonNull(budget).recordMove(moving);
+    delta.putPartition(moving);
   }
 
   /** Returns the brokers that can take the partition's replica in {@code region}. */
