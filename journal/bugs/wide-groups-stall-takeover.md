@@ -11,3 +11,5 @@ Found by an independent model tester of [the lookups before evictions](eviction-
   missing commit by up to 1 ms per partition.
 - **The script** failed three times after the fix, on an overloaded machine. Thread dumps showed 75 of its consumers registering per-partition metrics in JMX.
   With `metric.reporters` empty and the same bounds, one local run took over after 2.1 to 4.2 s, and the longest write took 0.6 s.
+- **It failed three more times** after [the check of the logs' ends](eviction-skips-after-commit-above-end.md), on cores that other jobs saturated: 24 to 45 groups were late. That check looks up none of its offsets, which are 0.
+  In the last run all groups were evicted 1.6 to 2.8 s after the cut. In 14 s the consumers' process got 8.6 s of CPU time, and its threads waited 213 s for a core. It was not repeated on idle cores.
