@@ -1,43 +1,44 @@
 package io.stretchlog.coordinator;
 
+import io.stretchlog.coordinator.proto.MemberRecord;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * An index of the evicted members of a shard that may not know of their eviction: no member has
- * joined from their region in their place, and their record has not been forgotten.
+ * An index of the evicted members of a shard that may still hold records of before their eviction:
+ * they have not rejoined under their own id, and their record has not been forgotten. A join under
+ * another id removes none, because it can be that of a new instance.
  */
 final class EvictedMembers {
-  private final Map<String, Map<MemberKey, String>> regionsByGroupId = new HashMap<>();
+  private final Map<String, Map<String, MemberRecord>> membersByGroupId = new HashMap<>();
 
   boolean isEmpty() {
-    return regionsByGroupId.isEmpty();
+    return membersByGroupId.isEmpty();
   }
 
-  /** An empty {@code clientRegion} removes the member. */
-  void putMember(MemberKey key, String clientRegion) {
-    if (clientRegion.isEmpty()) {
-      regionsByGroupId.computeIfPresent(
-          key.groupId(),
-          (_, regions) -> regions.remove(key) != null && regions.isEmpty() ? null : regions);
+  /** A record without an evicted region removes the member. */
+  void putMember(MemberRecord record) {
+    if (record.getEvictedRegion().isEmpty()) {
+      membersByGroupId.computeIfPresent(
+          record.getGroupId(),
+          (_, members) ->
+              members.remove(record.getMemberId()) != null && members.isEmpty() ? null : members);
     } else {
-      regionsByGroupId
-          .computeIfAbsent(key.groupId(), _ -> new LinkedHashMap<>())
-          .put(key, clientRegion);
+      membersByGroupId
+          .computeIfAbsent(record.getGroupId(), _ -> new LinkedHashMap<>())
+          .put(record.getMemberId(), record);
     }
   }
 
-  /** Returns {@code key} if it is evicted, otherwise any such member of its group and region. */
-  @Nullable MemberKey findMember(MemberKey key, String clientRegion) {
-    Map<MemberKey, String> regions = regionsByGroupId.getOrDefault(key.groupId(), Map.of());
-    return regions.containsKey(key)
-        ? key
-        : regions.entrySet().stream()
-            .filter(entry -> entry.getValue().equals(clientRegion))
-            .map(Map.Entry::getKey)
-            .findFirst()
-            .orElse(null);
+  boolean containsMember(MemberKey key) {
+    return membersByGroupId.getOrDefault(key.groupId(), Map.of()).containsKey(key.memberId());
+  }
+
+  List<MemberRecord> listMembers(String groupId, String clientRegion) {
+    return membersByGroupId.getOrDefault(groupId, Map.of()).values().stream()
+        .filter(member -> member.getEvictedRegion().equals(clientRegion))
+        .toList();
   }
 }

@@ -120,11 +120,11 @@ final class MemberRegions {
     String region = call.getGatewayRegion();
     String clientRegion = call.getRequest().getClientRegion();
     MemberRecord known = findPresentMember(key);
-    MemberKey replaced = known == null ? evictedMembers.findMember(key, clientRegion) : null;
     MemberRecord.Builder builder =
         known == null ? createRecord(key, MemberState.MEMBER_STATE_PRESENT) : known.toBuilder();
-    if (replaced != null) {
-      recordDeparture(groupId, replaced.memberId());
+    if (known == null
+        && (evictedMembers.containsMember(key)
+            || !evictedMembers.listMembers(groupId, clientRegion).isEmpty())) {
       RejoinFence.markMember(builder, call.getRequest().getBackgroundJoin(), clock.getTimeMillis());
     }
     if (call.getRequest().getBackgroundJoin() != BackgroundJoin.BACKGROUND_JOIN_NEVER
@@ -162,9 +162,20 @@ final class MemberRegions {
         putMember(member.toBuilder().setHasAnonymousProducer(true).build());
       }
     }
-    if (evictedMembers.findMember(new MemberKey(groupId, ""), clientRegion) != null) {
+    if (!evictedMembers.listMembers(groupId, clientRegion).stream()
+        .allMatch(MemberRecord::getIsReplaced)) {
       throw Errors.UNKNOWN_MEMBER_ID.exception(
           "an evicted member of region " + clientRegion + " has not rejoined");
+    }
+  }
+
+  /**
+   * Records a request that names a member; an evicted one learns of its eviction from the error.
+   */
+  void recordReturn(String groupId, String memberId) {
+    MemberRecord known = members.get(new MemberKey(groupId, memberId));
+    if (known != null && !known.getEvictedRegion().isEmpty() && !known.getHasReturned()) {
+      putMember(known.toBuilder().setHasReturned(true).build());
     }
   }
 
@@ -204,13 +215,19 @@ final class MemberRegions {
             : List.of(memberId);
     for (String id : memberIds) {
       recordRegion(groupId, id, call);
-      joinedSubscriptions.put(new MemberKey(groupId, id), subscription);
+      if (joinedSubscriptions.put(new MemberKey(groupId, id), subscription) == null) {
+        evictedMembers.listMembers(groupId, call.getRequest().getClientRegion()).stream()
+            .filter(evicted -> evicted.getHasReturned() && !evicted.getIsReplaced())
+            .findFirst()
+            .ifPresent(evicted -> putMember(evicted.toBuilder().setIsReplaced(true).build()));
+      }
     }
   }
 
   void recordDeparture(String groupId, String memberId) {
     MemberKey key = new MemberKey(groupId, memberId);
-    if (members.containsKey(key) || storedMembers.findClassicMember(key) != null) {
+    if (!evictedMembers.containsMember(key)
+        && (members.containsKey(key) || storedMembers.findClassicMember(key) != null)) {
       putMember(createRecord(key, MemberState.MEMBER_STATE_DEPARTED).build());
     }
   }
@@ -446,8 +463,7 @@ final class MemberRegions {
                     .build())
             .toList();
     // Before the removal, which would otherwise convert a mixed group to the classic protocol.
-    departures.forEach(
-        record -> evictedMembers.putMember(MemberKey.of(record), record.getEvictedRegion()));
+    departures.forEach(evictedMembers::putMember);
     evictedCount += removeFromGroup(groupId, memberIds, reason);
     departures.forEach(this::putMember);
   }
@@ -566,7 +582,7 @@ final class MemberRegions {
       members.put(key, record);
     }
     disconnectedMembers.remove(key);
-    evictedMembers.putMember(key, record.getEvictedRegion());
+    evictedMembers.putMember(record);
     if (isPresent(record)) {
       regions.addRegion(record.getRegion());
     } else {

@@ -49,6 +49,7 @@ final class MembershipOperations {
     JoinGroupRequestData request = call.decodeBody(new JoinGroupRequestData());
     checkIdSize("client id", call.getRequest().getClientId());
     checkIdSize("group instance id", request.groupInstanceId());
+    runtime.getMemberRegions().recordReturn(request.groupId(), request.memberId());
     Supplier<TopicSubscription> subscription = TopicSubscription.createParser(request);
     runtime
         .getMemberRegions()
@@ -133,6 +134,7 @@ final class MembershipOperations {
 
   static void syncGroup(ShardRuntime runtime, ShardCall call) {
     SyncGroupRequestData request = call.decodeBody(new SyncGroupRequestData());
+    runtime.getMemberRegions().recordReturn(request.groupId(), request.memberId());
     if (!request.assignments().isEmpty()) {
       runtime.checkMemberGrowth(call.getRequest().getSerializedSize());
     }
@@ -150,6 +152,7 @@ final class MembershipOperations {
             request.groupId(),
             call,
             () -> {
+              runtime.getMemberRegions().recordReturn(request.groupId(), request.memberId());
               var result = runtime.getShard().classicGroupHeartbeat(call.getContext(), request);
               runtime.write(result);
               if (result.response().errorCode() != Errors.UNKNOWN_MEMBER_ID.code()

@@ -38,6 +38,7 @@ final class OffsetOperations {
    */
   static void commitOffsets(ShardRuntime runtime, ShardCall call, TopicCatalog catalog) {
     OffsetCommitRequestData request = call.decodeBody(new OffsetCommitRequestData());
+    runtime.getMemberRegions().recordReturn(request.groupId(), request.memberId());
     Iterator<String> topicIds = call.getRequest().getTopicIdsList().iterator();
     request
         .topics()

@@ -34,7 +34,7 @@ final class RejoinFence {
         : BackgroundJoin.BACKGROUND_JOIN_NEVER;
   }
 
-  /** Marks {@code member}, which has joined in the place of an evicted one. */
+  /** Marks {@code member}, which may be an evicted one that has rejoined. */
   static void markMember(MemberRecord.Builder member, BackgroundJoin join, long nowMillis) {
     if (join != BackgroundJoin.BACKGROUND_JOIN_NEVER) {
       member

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stretchlog.coordinator.TestMember.Protocol;
 import io.stretchlog.coordinator.TestProducer.Version;
 import java.util.List;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,7 +70,51 @@ class RejoinFenceTest {
     producer.sendOffset(member, offset);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "CONSUMER, apache-kafka-java, UNKNOWN_MEMBER_ID",
+    "CLASSIC, librdkafka, POLICY_VIOLATION",
+    "CLASSIC_STATIC, librdkafka, POLICY_VIOLATION"
+  })
+  void memberIsFencedAlthoughANewMemberOfItsRegionHasJoinedFirst(
+      Protocol protocol, String softwareName, Errors expectedError) {
+    List<TestMember> members = evictPausedMember(protocol, softwareName);
+    TestMember added = TestMember.start(cluster, protocol, 2, GROUP_ID);
+    cluster.awaitBalance(List.of(members.getFirst(), added), 30_000);
+
+    members.getLast().resume();
+    cluster.scheduler.runForMillis(15_000);
+
+    assertThat(commitOffset(members.getLast(), 40)).isEqualTo(expectedError);
+    assertThat(commitOffset(members.getLast(), 60)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void memberIsFencedAlthoughItHasLostTheResponseWithItsNewId() {
+    List<TestMember> members = evictPausedMember(Protocol.CLASSIC, "librdkafka");
+    cluster.scheduler.runForMillis(10_000);
+    TestConnection connection = cluster.connect(2).identifyAs("librdkafka", "4.4.0");
+    JoinGroupResponseData response =
+        connection.await(
+            connection.send(ClassicTestMember.createJoinRequest(GROUP_ID, "", null), 9));
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.MEMBER_ID_REQUIRED);
+
+    members.getLast().resume();
+    cluster.scheduler.runForMillis(15_000);
+
+    assertThat(commitOffset(members.getLast(), 40)).isEqualTo(Errors.POLICY_VIOLATION);
+  }
+
   private TestMember evictAndRejoin(Protocol protocol, String softwareName) {
+    List<TestMember> members = evictPausedMember(protocol, softwareName);
+    members.getLast().resume();
+    cluster.awaitBalance(members, 30_000);
+    cluster.scheduler.runForMillis(10_000);
+    return members.getLast();
+  }
+
+  /** Returns the successor and the evicted member, whose region is reachable again. */
+  private List<TestMember> evictPausedMember(Protocol protocol, String softwareName) {
     TestMember successor = TestMember.start(cluster, protocol, 0, GROUP_ID);
     TestMember member = TestMember.start(cluster, protocol, 2, GROUP_ID);
     member.reconnectAs(softwareName, "4.4.0");
@@ -77,10 +122,9 @@ class RejoinFenceTest {
     cluster.network.isolateRegion("c");
     cluster.awaitBalance(List.of(successor), 10_000);
     assertThat(commitOffset(successor, 50)).isEqualTo(Errors.NONE);
+    member.pause();
     cluster.network.heal();
-    cluster.awaitBalance(List.of(successor, member), 30_000);
-    cluster.scheduler.runForMillis(10_000);
-    return member;
+    return List.of(successor, member);
   }
 
   /** On the member's own connection, the commit would fail its waiting heartbeat. */

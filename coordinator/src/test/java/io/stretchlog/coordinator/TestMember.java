@@ -1,5 +1,6 @@
 package io.stretchlog.coordinator;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -29,6 +30,8 @@ abstract class TestMember {
   List<String> topics = List.of(GroupCluster.TOPIC);
   List<Integer> partitions = List.of();
   private final int brokerIndex;
+  private final List<Runnable> deferredTasks = new ArrayList<>();
+  private boolean isPaused;
   private boolean isStopped;
   private boolean hasCommitted;
 
@@ -93,11 +96,24 @@ abstract class TestMember {
     connection.close();
   }
 
+  /** Defers the member's timers and responses until {@link #resume}. */
+  void pause() {
+    isPaused = true;
+  }
+
+  void resume() {
+    isPaused = false;
+    deferredTasks.forEach(task -> schedule(0, task));
+    deferredTasks.clear();
+  }
+
   void schedule(long delayMillis, Runnable task) {
     cluster.scheduler.scheduleMillis(
         delayMillis,
         () -> {
-          if (!isStopped) {
+          if (isPaused) {
+            deferredTasks.add(task);
+          } else if (!isStopped) {
             task.run();
           }
         });

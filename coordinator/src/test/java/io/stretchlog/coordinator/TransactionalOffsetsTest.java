@@ -487,7 +487,7 @@ class TransactionalOffsetsTest {
     List<TestMember> members = startMembers("range");
     TestProducer producer = TestProducer.start(cluster, Version.V1, 2, ID);
     assertThat(measureTakeoverMillis(members)).isLessThan(4_000);
-    members.getLast().stop();
+    members.getLast().pause();
     cluster.network.heal();
     cluster.scheduler.runForMillis(10_000);
     reloadShard();
@@ -495,8 +495,13 @@ class TransactionalOffsetsTest {
     assertThat(producer.addGroup(GROUP_ID)).isEqualTo(Errors.NONE);
     assertThat(producer.commitOffset(GROUP_ID, 10)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
 
-    TestMember rejoined = TestMember.start(cluster, Protocol.CLASSIC, 2, GROUP_ID);
-    cluster.awaitBalance(List.of(members.getFirst(), rejoined), 30_000);
+    TestMember added = TestMember.start(cluster, Protocol.CLASSIC, 2, GROUP_ID);
+    cluster.awaitBalance(List.of(members.getFirst(), added), 30_000);
+    assertThat(producer.commitOffset(GROUP_ID, 10)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+
+    members.getLast().resume();
+    cluster.scheduler.runForMillis(10_000);
+    reloadShard();
     assertThat(producer.commitOffset(GROUP_ID, 10)).isEqualTo(Errors.NONE);
   }
 
