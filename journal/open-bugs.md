@@ -5,6 +5,7 @@ One row for each [open issue](../docs/known-issues.md#open), in that order. "Rej
 | Bug | Script | What was tried | Details |
 | --- | --- | --- | --- |
 | Without a pinned port or a fallback mark, a restart reorders Java producers before 4.4 | `unmarked-failback-reorders-java3` | Fixed wherever a backup can recognize the connection. These clients name no broker, and a handover of all that write to a substitute would never end. | [Entry](bugs/unpinned-failback-reorders-java.md) |
+| An evicted member's first transaction duplicates output | `first-transaction-after-eviction` | Offsets that repeat the successor's are refused. Revoking before fencing was built: it passed the script, but broke applications with a rebalance listener. Five other ways were rejected. | [Entry](bugs/first-transaction-after-eviction.md) |
 | The webhook's token is in its configuration | `webhook-configuration-has-token` | A second webhook keeps it out of users' errors. Nothing for the configuration: a chart cannot give the API server another credential. | [Entry](bugs/webhook-token-in-url.md) |
 | No eviction with an old partition that lacks an offset, or with transactions that cannot be fenced | `StartOffsetsTest` | The coordinator commits the log start of partitions without older records. Four ways to cover the others and two other fences were rejected. | [Offsets](bugs/eviction-skips-uncommitted-partition.md), [transactions](bugs/evicted-member-commits-its-positions.md) |
 | No eviction before a member's first commit | `idle-group-is-not-evicted` | Earlier members' commits now count. A test for zero lag was rejected. | [Entry](bugs/idle-group-is-not-evicted.md) |
