@@ -31,11 +31,13 @@ def find_violation(cluster: Cluster) -> str | None:
     instances_by_region = {}
     run_command, start_instance = cluster.run_command, slow_batch.start_instance
 
-    def start_and_record_instance(cluster, region, create_command):
+    def start_and_record_instance(
+        cluster: Cluster, region: str, create_command: slow_batch.CommandFactory
+    ) -> subprocess.Popen[bytes]:
         instances_by_region[region] = start_instance(cluster, region, create_command)
         return instances_by_region[region]
 
-    def run_command_and_add_instance(*arguments, **options):
+    def run_command_and_add_instance(*arguments: object, **options: object) -> object:
         is_heal = arguments[:2] == ("local", "heal")
         if is_heal and PAUSE_S:
             instances_by_region["c"].send_signal(signal.SIGSTOP)
