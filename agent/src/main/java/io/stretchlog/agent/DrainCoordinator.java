@@ -107,6 +107,11 @@ final class DrainCoordinator {
         && groups.getLedGroupCount() == 0;
   }
 
+  /** Returns whether the process will exit after its drain, without another check. */
+  boolean isStopping() {
+    return isStopRequested && mayStop();
+  }
+
   /** Acts on the current image. Idempotent. */
   void update() {
     Permit permit = findOwnPermit();

@@ -333,6 +333,7 @@ public final class NodeAgent {
         .setIncarnation(self.incarnation())
         .setDiskId(self.diskId())
         .setIsDrained(drain.isDrained())
+        .setIsStopping(drain.isStopping())
         .setIsServing(
             owner.isServing() && health.getStatus(self.nodeId()).withheldShareCount() == 0);
   }

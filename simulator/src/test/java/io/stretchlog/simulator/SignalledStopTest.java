@@ -162,6 +162,35 @@ class SignalledStopTest extends GateFixture {
     assertThat(cluster.getImage().getPermits()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void brokerThatPassedItsLastCheckCountsAsDownAfterTheReservation(boolean isRevoked) {
+    startCluster(1);
+    long permitId =
+        admin.requestPermit(
+            new PermitRequest(1002, false, false, Permit.formatRegionStopReason("b")));
+    awaitState(permitId, State.GRANTED);
+    admin.confirmPermit(permitId);
+    cluster.getProcess(2).broker().getAgent().setClientDrainCondition(() -> false);
+    cluster.terminate(2, () -> {});
+    cluster.scheduler.runForMillis(1_000);
+    if (isRevoked) {
+      admin.revokePermit(permitId);
+    } else {
+      cluster.kill(1002);
+      cluster.start(1002);
+    }
+    awaitState(permitId, isRevoked ? State.WITHDRAWN : State.RELEASED);
+    assertThat(cluster.isRunning(2)).isTrue();
+
+    cluster.terminate(3, () -> {});
+
+    awaitExit(2, 30_000);
+    assertKeepsServing(3);
+    cluster.start(2);
+    awaitExit(3, 60_000);
+  }
+
   @Test
   void onlyTheOperatorStopsTheClusterAndNeedsNoLeader() {
     startCluster(1);

@@ -172,7 +172,10 @@ public final class PermitCoordinator {
         });
   }
 
-  /** The reservation already excludes the other regions, so no further permit is recorded. */
+  /**
+   * Records no further permit. The reservation excludes the other regions, and once it has ended,
+   * the process's own probe responses do.
+   */
   private void runLastCheckUnderReservation(NodeInfo process, Consumer<ControllerResult> callback) {
     probeNode(
         writer.getCommittedImage(),

@@ -256,6 +256,11 @@ final class StopGate {
       if (!reports.isReachable(voter.nodeId())) {
         blockers.addNode(voter.nodeId(), "is unreachable", partition);
       }
+      // No permit need name it: the reservation under which it passed may have ended.
+      Wire.AgentResponse voterResponse = evidence.findResponse(voter.nodeId());
+      if (voterResponse != null && voterResponse.getIsStopping()) {
+        blockers.addNode(voter.nodeId(), "is stopping", partition);
+      }
       // A full node adds nothing to a quorum, and two of them must not block each other's repair.
       if (reports.isDiskFull(voter.nodeId()) && !reports.isDiskFull(permit.nodeId())) {
         blockers.addNode(voter.nodeId(), "cannot append, because its disk is full", partition);
