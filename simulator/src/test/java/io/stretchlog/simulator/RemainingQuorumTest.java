@@ -117,6 +117,24 @@ class RemainingQuorumTest extends GateFixture {
   }
 
   @Test
+  void confirmedPermitDoesNotWaitForADegradedNeighborWhoseRestartWaitsForIt() {
+    startCluster(2);
+    long permitId = admin.requestPermit(1);
+    awaitState(permitId, State.GRANTED);
+    assertThat(admin.confirmPermit(permitId).error()).isEqualTo(ControllerError.NONE);
+    cluster.maxIoNanos = nodeId -> nodeId == 4 ? 900_000_000 : 1_500_000;
+    cluster.scheduler.runForMillis(5_000);
+    assertThat(admin.confirmPermit(permitId).result().message()).contains("no other broker");
+
+    long neighborPermitId = admin.requestPermit(4);
+
+    assertThat(admin.confirmPermit(permitId).error()).isEqualTo(ControllerError.NONE);
+    cluster.kill(1);
+    cluster.start(1);
+    awaitState(neighborPermitId, State.GRANTED);
+  }
+
+  @Test
   void drainEndsWithoutAGrantIfAPeerThatAwaitsItsOwnRestartBecomesDegraded() {
     SimulatedCluster newCluster = new SimulatedCluster(2, 1);
     newCluster.tuning = newCluster.tuning.with(Settings.CONTROLLER_CLIENT_DRAIN_MS, 3_000);

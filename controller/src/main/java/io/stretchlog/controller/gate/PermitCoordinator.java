@@ -232,7 +232,7 @@ public final class PermitCoordinator {
     MetadataImage image = writer.getPendingImage();
     if (isRevocableGrant(permit)) {
       BlockerList blockers = new BlockerList(image);
-      gate.checkCapacity(image, permit, blockers);
+      gate.checkCapacity(image, permit, false, blockers);
       gate.checkDegradedPeers(
           image, permit, false, pendingPlacements.getNodeGroups(image, permit.nodeId()), blockers);
       if (isSignalled || !blockers.isEmpty()) {
@@ -274,7 +274,7 @@ public final class PermitCoordinator {
           isRevocableGrant(permit) && permit.equals(image.findPermit(permit.permitId()));
       gate.checkDegradedPeers(image, permit, !isRevocable, nodeGroups, blockers);
       if (!SignalledStops.isRegionStop(image, permit)) {
-        gate.checkCapacity(image, permit, blockers);
+        gate.checkCapacity(image, permit, !isRevocable, blockers);
       }
     }
     blockersByPermitId.put(permit.permitId(), blockers.toList());

@@ -65,7 +65,7 @@ final class StopGate {
               blockers.addNode(
                   other.nodeId(), "asked first, with permit " + other.permitId(), null));
     }
-    checkCapacity(image, permit, blockers);
+    checkCapacity(image, permit, false, blockers);
   }
 
   /** Returns the region's other nodes whose active permits go before {@code permit}. */
@@ -80,8 +80,13 @@ final class StopGate {
         .toList();
   }
 
-  /** Checks that the region keeps enough brokers for its clients. */
-  void checkCapacity(MetadataImage image, Permit permit, BlockerList blockers) {
+  /**
+   * Checks that the region keeps enough brokers for its clients.
+   *
+   * @param isIrrevocable see {@link #checkDegradedPeers}
+   */
+  void checkCapacity(
+      MetadataImage image, Permit permit, boolean isIrrevocable, BlockerList blockers) {
     Node node = image.getNode(permit.nodeId());
     if (!node.isBroker() || node.state() == Node.State.DECOMMISSIONED || reports.isDead(node)) {
       return;
@@ -111,7 +116,7 @@ final class StopGate {
         && others.stream()
             .noneMatch(other ->
                 reports.isUp(other.nodeId())
-                    && !isMoreDegraded(other.nodeId(), permit)
+                    && !mustAwaitRepair(image, other.nodeId(), permit, isIrrevocable)
                     && !stoppedNodes.contains(other))) {
       blockers.add(
           "no other broker could serve the clients of region " + permit.region(),
@@ -194,8 +199,7 @@ final class StopGate {
     nodeGroups
         .groupsByPeerId()
         .forEach((peerId, groups) -> {
-          boolean blocksRepair = isIrrevocable && image.findOpenPermit(peerId) != null;
-          if (isMoreDegraded(peerId, permit) && !blocksRepair) {
+          if (mustAwaitRepair(image, peerId, permit, isIrrevocable)) {
             String reason = reports.getStatus(peerId).reason().getDescription();
             blockers.addNodeForAll(peerId, "is degraded (" + reason + ")", groups);
           }
@@ -203,8 +207,11 @@ final class StopGate {
   }
 
   /** A degraded node may always restart, so that two of them cannot block each other's repair. */
-  private boolean isMoreDegraded(int nodeId, Permit permit) {
+  private boolean mustAwaitRepair(
+      MetadataImage image, int nodeId, Permit permit, boolean isIrrevocable) {
+    boolean blocksRepair = isIrrevocable && image.findOpenPermit(nodeId) != null;
     return reports.getStatus(nodeId).isDegraded()
+        && !blocksRepair
         && !reports.getStatus(permit.nodeId()).state().isWorseThan(NodeStatus.State.SLOW);
   }
 
