@@ -6,7 +6,7 @@ One row for each [open issue](../docs/known-issues.md#open), in that order. "Rej
 | --- | --- | --- | --- |
 | Without a pinned port or a fallback mark, a restart reorders Java producers before 4.4 | `unmarked-failback-reorders-java3` | Fixed wherever a backup can recognize the connection. These clients name no broker, and a handover of all that write to a substitute would never end. | [Entry](bugs/unpinned-failback-reorders-java.md) |
 | An evicted member's first transaction duplicates output | `first-transaction-after-eviction` | Offsets that repeat the successor's are refused. Revoking before fencing was built: it passed the script, but broke applications with a rebalance listener. Five other ways were rejected. | [Entry](bugs/first-transaction-after-eviction.md) |
-| The webhook's token is in its configuration | `webhook-configuration-has-token` | A second webhook keeps it out of users' errors. Nothing for the configuration: a chart cannot give the API server another credential. | [Entry](bugs/webhook-token-in-url.md) |
+| The webhook's token is in its configuration | `webhook-configuration-has-token` | A second webhook keeps it out of users' errors. An aggregated API was built with a mock operator: it needs no token, but blocks the deletion of every namespace while the operator is down. Three other ways were rejected. | [Entry](bugs/webhook-configuration-has-token.md), [errors](bugs/webhook-token-in-url.md) |
 | No eviction with an old partition that lacks an offset, or with transactions that cannot be fenced | `StartOffsetsTest` | The coordinator commits the log start of partitions without older records. Four ways to cover the others and two other fences were rejected. | [Offsets](bugs/eviction-skips-uncommitted-partition.md), [transactions](bugs/evicted-member-commits-its-positions.md) |
 | No eviction before a member's first commit | `idle-group-is-not-evicted` | Earlier members' commits now count. A test for zero lag was rejected. | [Entry](bugs/idle-group-is-not-evicted.md) |
 | Writes wait at full size | `full-outage.properties` | Multiplied resends and four causes of false verdicts are fixed, which took the longest write of a rolling restart from 139 s to 8.5 s, on other machines. Separate loop threads did not prevent long waits, and a pre-touched heap delayed the return. | [Full size](where-the-time-goes.md#what-stands-in-the-way-of-031), [a tenth](comparison-at-a-tenth.md), [150,000 partitions](limit-runs.md) |
@@ -38,5 +38,4 @@ One row for each [open issue](../docs/known-issues.md#open), in that order. "Rej
 | An evicted member's commit fails | `k23-evicted-member-commit-fails` | Nothing was built. Accepting every such commit, or only those that lower nothing, was rejected. | [Entry](bugs/k23-evicted-member-commit-fails.md) |
 | Thousands of similar names close a connection | `similar-groups-close-connection` | Temporary names fix seven APIs, but not these five. A higher limit and patching Kafka's class were rejected. | [Entry](bugs/duplicate-names-stall-broker.md#ordinary-names-that-are-refused) |
 | librdkafka reports certificate errors | `failed-broker-fails-certificate-check` | Advertising port 0 was built and dropped: writes waited 9.4 s at the broker's return. | [Entry](bugs/failed-broker-fails-certificate-check.md) |
-| A supervisor with a full disk refuses restarts | `full-supervisor-refuses-restart` | It now starts its nodes, and refuses at once. A reserve file was not tried. | [Entry](bugs/supervisor-on-full-disk.md) |
 | A short pause times out a transaction of @platformatic/kafka | `platformatic-transaction-fails-at-restart` | Traced to its transaction timeout of 5 s, and measured with 60 s. Nothing in the broker: each retry that it causes prevents a wrong answer. | [Entry](bugs/platformatic-transaction-fails-at-restart.md) |
