@@ -5,6 +5,7 @@ One row for each [open issue](../docs/known-issues.md#open), in that order. "Rej
 | Bug | Script | What was tried | Details |
 | --- | --- | --- | --- |
 | Without a pinned port or a fallback mark, a restart reorders Java producers before 4.4 | `unmarked-failback-reorders-java3` | Fixed wherever a backup can recognize the connection. These clients name no broker, and a handover of all that write to a substitute would never end. | [Entry](bugs/unpinned-failback-reorders-java.md) |
+| A delayed commit of kafka-python ends its next transaction | `TransactionsTest` | It did not show on real processes. Telling it from KafkaJS by the first correlation id was built, and would fail KafkaJS's commits. | [Entry](bugs/kafkajs-commit-refused-after-restart.md) |
 | An evicted member's first transaction duplicates output | `first-transaction-after-eviction` | Offsets that repeat the successor's are refused. Revoking before fencing was built: it passed the script, but broke applications with a rebalance listener. Five other ways were rejected. | [Entry](bugs/first-transaction-after-eviction.md) |
 | The webhook's token is in its configuration | `webhook-configuration-has-token` | A second webhook keeps it out of users' errors. An aggregated API was built with a mock operator: it needs no token, but blocks the deletion of every namespace while the operator is down. Three other ways were rejected. | [Entry](bugs/webhook-configuration-has-token.md), [errors](bugs/webhook-token-in-url.md) |
 | No eviction with an old partition that lacks an offset, or with transactions that cannot be fenced | `StartOffsetsTest` | The coordinator commits the log start of partitions without older records. Four ways to cover the others and two other fences were rejected. | [Offsets](bugs/eviction-skips-uncommitted-partition.md), [transactions](bugs/evicted-member-commits-its-positions.md) |

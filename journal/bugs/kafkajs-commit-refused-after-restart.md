@@ -12,3 +12,4 @@ Found by an independent model tester.
 - **That gap did not show on real processes.** A model tester delayed such a copy. aiokafka 0.10 was not affected. kafka-python 2.3 resends only to another coordinator, and
   [hangs otherwise](kafka-python-transaction-hangs-at-restart.md); a broker that was silent closes the old connection instead of executing the copy. A gateway change without a silence was not tried.
 - **Built and dropped:** refusing connections whose first correlation id is 1, as kafka-python's is. It closed the gap in simulation, but KafkaJS also reconnects with that id, and its commit would fail.
+- **The gap is open,** and this fix made it: `TransactionsTest.knownIssueDelayedCommitOfKafkaPythonWithAnotherClientIdEndsTheNextTransaction`. Undoing the fix would fail KafkaJS's commits at every planned restart.

@@ -216,6 +216,23 @@ class TransactionsTest {
     assertThat(delayed.endTransaction(true)).isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
   }
 
+  /** An expected failure: the second transaction must stay open. */
+  @Test
+  void knownIssueDelayedCommitOfKafkaPythonWithAnotherClientIdEndsTheNextTransaction() {
+    TestProducer delayed = TestProducer.start(cluster, Version.V1, 1, ID);
+    delayed.apiVersion = 1;
+    delayed.connection.clientId = "billing";
+    delayed.beginWithPartitions(0);
+    TestProducer producer = delayed.copyTo(2);
+    producer.commit();
+    producer.beginWithPartitions(0);
+
+    delayed.endTransaction(true);
+
+    cluster.scheduler.runForMillis(300);
+    assertThat(first.listMarkers()).containsExactly("commit 1 0>0", "commit 2 0>0");
+  }
+
   @Test
   void version1WaitsForThePreviousMarkersAndVersion2DoesNot() {
     first.refusesMarkers = true;
