@@ -28,6 +28,7 @@ One row for each [open issue](../docs/known-issues.md#open), in that order. "Rej
 | Writes wait after a second region's return | `second-outage.properties` | An earlier wait of 2.7 s and a regression to 28 s are fixed. Nothing for these 5 s. | [Runs](overload-control.md#latest-runs), [the regression](backlog-scheduling.md#measurements) |
 | Survivors on a busy link wait | `outage-at-peak.properties` | Five causes at the return are fixed, and the remaining waits there are not traced. Nothing for the 0.6 s at the failure. | [Causes](overload-control.md#the-return-at-peak), [latest runs](backlog-scheduling.md#what-stands-in-the-way) |
 | Load is judged as degradation | `k21-load-judged-as-degradation` | A surge is now excused. Nothing for a load that grows slowly. | [Entry](bugs/k21-load-judged-as-degradation.md) |
+| Pinned producers wait for a broker that paused and exited | `exit-after-pause-keeps-pin` | Nothing. | [Entry](bugs/exit-after-pause-keeps-pin.md) |
 | Degraded brokers exceed the simulator's bounds | `DegradationTest` | The consumer's wait is traced, but keeping it at the substitutes was not tried. One wait behind slow tasks is fixed. Nothing for packet loss. | [Consumer](bugs/consumer-waits-for-returned-broker.md), [slow tasks](bugs/java-producer-waits-for-slow-broker.md), [all misses](bugs/weakened-degradation-checks.md) |
 | An election after a rollback takes 4.85 s | `RollbackOnReplicaLoopTest` | Nothing. The bound had been raised, and is an expected failure since. | No entry; commit `b706beec` |
 | 6,000 simultaneous joins take a minute | `group-join-burst` | Nothing. One run took 41 s, and one on a saturated machine 66 s, which is not traced. | [First run](overload-control.md#surges-and-joins), [second](overload-control.md#latest-runs) |
