@@ -49,7 +49,9 @@ def find_violation(cluster: Cluster) -> str | None:
     require(producer.flush(30) == 0, "records are unanswered 30 s after the last send")
     killer.join()
     print(f"longest wait: {max(waits_s):.1f} s")
-    return f"a write waited {max(waits_s):.1f} s after the kill" if max(waits_s) > MAX_WAIT_S else None
+    if max(waits_s) > MAX_WAIT_S:
+        return f"a write waited {max(waits_s):.1f} s after the kill"
+    return None
 
 
 run_scenario(find_violation, *(["--load-balancer"] if "--load-balancer" in sys.argv else []))
