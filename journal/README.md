@@ -70,6 +70,7 @@ Each entry has the problem, the options with their numbers, and what failed. [Bu
 - [monitoring](monitoring.md): Monitoring and the status page
 - [object-storage](object-storage.md): Object storage
 - [one-round-trip](one-round-trip.md): One round trip and two WAN copies
+- [open-bugs](open-bugs.md): The open bugs of 0.3.1, and what was tried
 - [overload-control](overload-control.md): Overload is no failure
 - [paused-broker-duplicates-records](paused-broker-duplicates-records.md): A paused broker's clients duplicated records, which Apache Kafka's do not
 - [placement](placement.md): Placement

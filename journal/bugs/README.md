@@ -45,6 +45,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [compaction-drops-batch-timestamp](compaction-drops-batch-timestamp.md): Compaction made a record without a timestamp expire early
 - [compressed-batches-pause-broker](compressed-batches-pause-broker.md): One client's highly compressed batches stalled a broker's other clients
 - [confirm-with-degraded-peer](confirm-with-degraded-peer.md): The last check passed beside a full disk
+- [confirmed-stop-waits-for-neighbor](confirmed-stop-waits-for-neighbor.md): A confirmed stop and its degraded neighbor's restart waited for each other
 - [connect-task-waits-five-minutes](connect-task-waits-five-minutes.md): A lost Connect worker's tasks wait for five minutes
 - [consumer-protocol-offsets-expire](consumer-protocol-offsets-expire.md): Offsets of idle partitions expired during a short stop
 - [consumer-waits-for-returned-broker](consumer-waits-for-returned-broker.md): A Java consumer waits for a broker that returns after a power loss
@@ -95,6 +96,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [eviction-skips-after-expired-offset](eviction-skips-after-expired-offset.md): An eviction skipped records after an expired offset
 - [eviction-skips-uncommitted-partition](eviction-skips-uncommitted-partition.md): An eviction made a default group skip records
 - [exception-forges-log-line](exception-forges-log-line.md): An exception's message could forge a log line
+- [exit-after-pause-keeps-pin](exit-after-pause-keeps-pin.md): A broker that paused before its exit keeps its pins
 - [expired-intermediate-loaded](expired-intermediate-loaded.md): A chain with an expired intermediate was loaded
 - [expired-token-leaks-produce-window](expired-token-leaks-produce-window.md): Writes after an OAuth token's expiry leaked the Produce window
 - [failed-broker-fails-certificate-check](failed-broker-fails-certificate-check.md): librdkafka reports a certificate error when a broker fails
@@ -251,6 +253,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [new-address-without-controllers](new-address-without-controllers.md): Without controllers, a broker's new address was not advertised
 - [new-disk-id-discards-compacted-log](new-disk-id-discards-compacted-log.md): A replica with a new disk id discarded its compacted log at once
 - [new-epoch-overtakes-java-batch](new-epoch-overtakes-java-batch.md): A Java producer's send failed with `INVALID_PRODUCER_EPOCH`
+- [new-member-takes-rejoin-fence](new-member-takes-rejoin-fence.md): A new member took an evicted member's fence, and the committed offset went back
 - [no-inode-blocks-topic-deletion](no-inode-blocks-topic-deletion.md): Without a free inode, a deleted topic was never freed
 - [no-space-blocks-topic-deletion](no-space-blocks-topic-deletion.md): A broker without a free byte never learned that a topic was deleted
 - [offline-partition-stalls-group](offline-partition-stalls-group.md): After an eviction, a partition without a quorum stalled its member's other partitions
@@ -324,6 +327,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [renamed-librdkafka-first-batch-lost](renamed-librdkafka-first-batch-lost.md): librdkafka under another name lost its first batch
 - [renamed-librdkafka-lowers-offset](renamed-librdkafka-lowers-offset.md): A renamed librdkafka's resent commit lowered an offset
 - [renamed-librdkafka-never-reads](renamed-librdkafka-never-reads.md): A renamed librdkafka consumer never read after an isolation
+- [repair-planner-sees-one-replica](repair-planner-sees-one-replica.md): A decommission blocked the repair of another region
 - [repeated-crash-pins-blocked-upgrade](repeated-crash-pins-blocked-upgrade.md): A blocked upgrade kept a node down after several failed starts
 - [repeated-group-exhausts-heap](repeated-group-exhausts-heap.md): A small OffsetFetch exhausted the heap
 - [repeated-init](repeated-init.md): K8: brokers applied the history of a second init to their metadata
@@ -339,6 +343,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [reschedule-behind-load-balancer](reschedule-behind-load-balancer.md): A rescheduled broker was unreachable behind its load balancer
 - [resent-commit-at-planned-restart](resent-commit-at-planned-restart.md): A resent commit lowered an offset at a planned restart
 - [resent-commit-lowers-offset](resent-commit-lowers-offset.md): librdkafka's resent commits lowered offsets after a kill
+- [reservation-ends-before-brokers-stop](reservation-ends-before-brokers-stop.md): Brokers of two regions stopped at once after a reservation had ended
 - [reserved-region-stops-last-relay](reserved-region-stops-last-relay.md): SIGTERM in a reserved region stopped the last relay
 - [restart-full-disk](restart-full-disk.md): A broker without a free byte never got its permit
 - [restart-hung-controller](restart-hung-controller.md): A hung controller could not be restarted
