@@ -10,4 +10,6 @@ Script: `confirmed-stop-waits-for-neighbor`. Found by an independent model teste
 
 **Test.** `RemainingQuorumTest#confirmedPermitDoesNotWaitForADegradedNeighborWhoseRestartWaitsForIt` fails without the fix.
 
+**A second path** (`confirmed-stop-blocks-decommission`, by the same tester). The moves off a degraded peer of another region also wait for the permit, so its decommission now counts like its own permit. The peer must still be in sync. Test: `#confirmedPermitDoesNotWaitForADegradedPeerWhoseDecommissionWaitsForIt`.
+
 **Cost.** During that restart, the region's clients have only the degraded broker. They had moved to it at the drain. Until its restart is requested or it recovers, the confirmed stop still waits.

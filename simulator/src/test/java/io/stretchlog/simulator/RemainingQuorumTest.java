@@ -135,6 +135,22 @@ class RemainingQuorumTest extends GateFixture {
   }
 
   @Test
+  void confirmedPermitDoesNotWaitForADegradedPeerWhoseDecommissionWaitsForIt() {
+    startCluster(2);
+    long permitId = admin.requestPermit(1);
+    awaitState(permitId, State.GRANTED);
+    assertThat(admin.confirmPermit(permitId).error()).isEqualTo(ControllerError.NONE);
+    cluster.maxIoNanos = nodeId -> nodeId == 3 ? 900_000_000 : 1_500_000;
+    cluster.scheduler.runForMillis(5_000);
+    assertThat(admin.confirmPermit(permitId).result().message()).contains("is degraded");
+
+    admin.call("POST", "/v1/brokers/3/decommission", null);
+
+    // The slow peer is in sync only at times, which can still block the check.
+    assertThat(admin.confirmPermit(permitId).result().message()).doesNotContain("is degraded");
+  }
+
+  @Test
   void drainEndsWithoutAGrantIfAPeerThatAwaitsItsOwnRestartBecomesDegraded() {
     SimulatedCluster newCluster = new SimulatedCluster(2, 1);
     newCluster.tuning = newCluster.tuning.with(Settings.CONTROLLER_CLIENT_DRAIN_MS, 3_000);

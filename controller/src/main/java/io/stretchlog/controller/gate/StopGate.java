@@ -188,7 +188,7 @@ final class StopGate {
    * Blocks while every write would have to wait for a degraded peer.
    *
    * @param isIrrevocable whether {@code permit} is active and cannot return to {@code WAITING}. The
-   *     peer's own permit then waits for it, so it must not wait for the peer's repair.
+   *     peer's restart or decommission then waits for it, so it must not wait for those.
    */
   void checkDegradedPeers(
       MetadataImage image,
@@ -209,7 +209,10 @@ final class StopGate {
   /** A degraded node may always restart, so that two of them cannot block each other's repair. */
   private boolean mustAwaitRepair(
       MetadataImage image, int nodeId, Permit permit, boolean isIrrevocable) {
-    boolean blocksRepair = isIrrevocable && image.findOpenPermit(nodeId) != null;
+    boolean blocksRepair =
+        isIrrevocable
+            && (image.findOpenPermit(nodeId) != null
+                || image.getNode(nodeId).state() != Node.State.ACTIVE);
     return reports.getStatus(nodeId).isDegraded()
         && !blocksRepair
         && !reports.getStatus(permit.nodeId()).state().isWorseThan(NodeStatus.State.SLOW);
