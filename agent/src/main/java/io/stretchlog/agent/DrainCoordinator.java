@@ -55,6 +55,10 @@ final class DrainCoordinator {
   private boolean isStopRequested;
   private long stopRequestNanos;
   private boolean isStopConfirmed;
+
+  /** Holds only while the process need not pass the gate. */
+  private boolean isCheckSkipped;
+
   private String lastRefusal = "";
   private boolean isAcknowledging;
   private boolean isReadingVersion;
@@ -169,7 +173,7 @@ final class DrainCoordinator {
             || (permit != null && permit.state().isActive())
             || mayServeUnderUnknownPermit();
     if (!isRequired && unansweredCount >= OPTIONAL_ATTEMPT_COUNT) {
-      isStopConfirmed = true;
+      isCheckSkipped = true;
       return;
     }
     long startNanos = loop.nanoTime();
@@ -204,7 +208,7 @@ final class DrainCoordinator {
   }
 
   private boolean mayStop() {
-    return isStopConfirmed || stopControl.isGateBypassed();
+    return isStopConfirmed || isCheckSkipped || stopControl.isGateBypassed();
   }
 
   /** A process without a session with another region is part of no quorum. */
@@ -222,10 +226,16 @@ final class DrainCoordinator {
   }
 
   private void awaitDrain(Runnable onReady) {
+    if (isCheckSkipped && mustPassGate()) {
+      isCheckSkipped = false;
+      confirmStop(0);
+    }
     updateDraining(findOwnPermit());
     long nowNanos = loop.nanoTime();
     long elapsedNanos = Math.min(nowNanos - stopRequestNanos, nowNanos - drainStartNanos);
-    if (mayStop() && (isDrained() || elapsedNanos >= shutdownTimeoutNanos)) {
+    // A broker would await its clients after onReady too, when a reconnection no longer counts.
+    boolean awaitsClients = isCheckSkipped && !areClientsDrained.getAsBoolean();
+    if (mayStop() && !awaitsClients && (isDrained() || elapsedNanos >= shutdownTimeoutNanos)) {
       onReady.run();
     } else {
       loop.scheduleMillis(POLL_INTERVAL_MILLIS, () -> awaitDrain(onReady));

@@ -13,6 +13,7 @@ import io.stretchlog.transport.PeerFlags;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +130,26 @@ class SignalledStopTest extends GateFixture {
       cluster.terminate(nodeId, () -> {});
       awaitExit(nodeId, 4_000);
     }
+  }
+
+  @Test
+  void brokerThatReconnectsDuringItsDrainNeedsTheLastCheck() {
+    startCluster(1);
+    AtomicBoolean areClientsDrained = new AtomicBoolean();
+    cluster.getProcess(1).broker().getAgent().setClientDrainCondition(areClientsDrained::get);
+    cluster.kill(3);
+    cluster.network.isolateRegion("a");
+    cluster.scheduler.runForMillis(3_000);
+    cluster.terminate(1, () -> {});
+    cluster.scheduler.runForMillis(5_000);
+
+    cluster.network.heal();
+    cluster.scheduler.runForMillis(5_000);
+    areClientsDrained.set(true);
+
+    assertKeepsServing(1);
+    cluster.start(3);
+    awaitExit(1, 60_000);
   }
 
   @Test
