@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import javax.net.SocketFactory;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -23,6 +24,8 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -147,6 +150,30 @@ class ProxyListenerTest {
   private String requestClusterId() throws Exception {
     try (RawClient client = broker.connect()) {
       return client.<MetadataResponseData>exchange(new MetadataRequestData(), 12).clusterId();
+    }
+  }
+
+  /** An open connection would lead to this broker even after it has lost its clients. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failbackClosesTheConnectionOfAnIdempotentJavaProducer(boolean writesFirst) throws Exception {
+    broker.createTopic(new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21)), Map.of()));
+    MemoryRecords batch =
+        MemoryRecords.withIdempotentRecords(
+            Compression.NONE, 7, (short) 0, 0, new SimpleRecord(new byte[1]));
+    try (RawClient fallback = broker.connect()) {
+      fallback.sendBytes(createFallbackHeader("0a010001"));
+      fallback.identifyAsJavaClient();
+      if (writesFirst) {
+        assertThat(fallback.produceBatch("t", 0, batch).baseOffset()).isZero();
+      }
+
+      broker.runOnLoop(() -> broker.health.setServing(2));
+
+      if (!writesFirst) {
+        assertThat(fallback.produceBatch("t", 0, batch).baseOffset()).isZero();
+      }
+      assertThat(fallback.isClosedByBroker()).isTrue();
     }
   }
 

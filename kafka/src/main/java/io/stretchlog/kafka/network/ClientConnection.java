@@ -79,6 +79,7 @@ final class ClientConnection implements Connection {
 
   private final Map<Class<?>, Attachment> attachments = new LinkedHashMap<>(4);
   private @Nullable RequestHeader lastHeader;
+  private boolean isFailbackPending;
   private boolean hasSentWithoutAcks;
   private @Nullable Consumer<ApiKeys> nextRequestListener;
   private volatile boolean isOpen = true;
@@ -327,6 +328,9 @@ final class ClientConnection implements Connection {
     if (request.getOrdering() != Ordering.DEFERRED) {
       startRequest(request);
     }
+    if (isFailbackPending) {
+      closeAtFailback();
+    }
   }
 
   private void startRequest(ClientRequest request) {
@@ -447,6 +451,19 @@ final class ClientConnection implements Connection {
     }
   }
 
+  /**
+   * A Java producer without idempotence would resend its requests in transit in reverse, so a
+   * connection that may be such a producer's stays open until a request shows otherwise.
+   */
+  void closeAtFailback() {
+    isFailbackPending =
+        mayBeJavaProducer()
+            && (!produceGate.hasProduced() || produceGate.isJavaWithoutIdempotence());
+    if (!isFailbackPending) {
+      closeWhenIdle();
+    }
+  }
+
   @Override
   public boolean isClosedByPeer() {
     return NettyChannels.isClosedByPeer(channel);
@@ -503,7 +520,7 @@ final class ClientConnection implements Connection {
   /**
    * Returns whether Produce requests of the Java client that expect a response may be in transit.
    */
-  boolean mayBeJavaProducer() {
+  private boolean mayBeJavaProducer() {
     return isOpen
         && !hasSentWithoutAcks
         && lastHeader != null

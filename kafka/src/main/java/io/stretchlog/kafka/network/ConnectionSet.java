@@ -109,16 +109,13 @@ public final class ConnectionSet {
 
   /**
    * Call it when the region has gained a gateway, for which a client may have opened a fallback
-   * connection. Unlike a close by the proxy, it lets the started writes be answered. A Java
-   * producer would resend those in transit in reverse, so only its next write ends its connection.
+   * connection. Unlike a close by the proxy, it lets the started writes be answered.
    */
   public void closeProxyFallbacks() {
     List<ClientConnection> fallbacks =
-        connections.stream()
-            .filter(connection -> connection.isProxyFallback() && !connection.mayBeJavaProducer())
-            .toList();
+        connections.stream().filter(ClientConnection::isProxyFallback).toList();
     if (!fallbacks.isEmpty()) {
-      context.loop().execute(() -> fallbacks.forEach(ClientConnection::closeWhenIdle));
+      context.loop().execute(() -> fallbacks.forEach(ClientConnection::closeAtFailback));
     }
   }
 
