@@ -75,6 +75,24 @@ class LeaseBarrierTest {
     }
   }
 
+  /** Java would take the Metadata response for the write's, and never complete its batch. */
+  @Test
+  void javaClientGetsNoResponseBehindADiscardedWrite() throws Exception {
+    connectTo(new TestBroker());
+    client.identifyAsJavaClient();
+    setHoldsLease(false);
+    sendWriteWithLongTimeout();
+    client.sendRequest(new MetadataRequestData(), 12);
+    try (RawClient other = broker.connect()) {
+      other.produceBatch("t", 0, createBatch(1));
+    }
+
+    broker.runOnLoop(() -> broker.health.lastAbsenceNanos = System.nanoTime());
+    setHoldsLease(true);
+
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
   @Test
   void releasedWriteDoesNotOvertakeOneThatWaitsForMetadata() throws Exception {
     connectTo(new TestBroker());

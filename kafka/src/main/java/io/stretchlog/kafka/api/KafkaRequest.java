@@ -63,7 +63,7 @@ public interface KafkaRequest {
   /** Sends {@code response}, the {@code ...ResponseData} of this request's API. */
   void respond(ApiMessage response);
 
-  /** Ends a request to which the protocol defines no response: Produce with {@code acks=0}. */
+  /** Ends a Produce request with {@code acks=0}, or a request whose connection is closing. */
   void completeWithoutResponse();
 
   /** Runs {@code task} when the response is sent, which is after all earlier responses. */

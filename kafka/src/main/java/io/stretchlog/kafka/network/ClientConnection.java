@@ -80,6 +80,7 @@ final class ClientConnection implements Connection {
   private final Map<Class<?>, Attachment> attachments = new LinkedHashMap<>(4);
   private @Nullable RequestHeader lastHeader;
   private boolean isFailbackPending;
+  private boolean omitsResponses;
   private boolean hasSentWithoutAcks;
   private @Nullable Consumer<ApiKeys> nextRequestListener;
   private volatile boolean isOpen = true;
@@ -229,6 +230,12 @@ final class ClientConnection implements Connection {
     Reply reply = oldest.getReply();
     if (reply != null) {
       activeRequests.remove();
+      if (reply instanceof Reply.Empty
+          && oldest.getFrame().expectsResponse()
+          && ClientSoftware.isJavaClient(this)) {
+        // It would take the next response for the omitted one, and never complete that request.
+        omitsResponses = true;
+      }
       send(reply);
       oldest.onSent();
       return true;
@@ -380,7 +387,7 @@ final class ClientConnection implements Connection {
 
   private void send(Reply reply) {
     timeouts.recordProgress();
-    Reply sent = isOutputShutDown ? new Reply.Empty(reply.chargedBytes()) : reply;
+    Reply sent = isOutputShutDown || omitsResponses ? new Reply.Empty(reply.chargedBytes()) : reply;
     if (sent instanceof Reply.Response response && response.recordBytes() > 0) {
       unsentBytes.acquire(response.recordBytes());
     }
