@@ -569,6 +569,9 @@ class SupervisorTest {
 
   @Test
   void unrecordedRestartIsWithdrawnIfTheNodesConfigurationCannotBeWritten() throws Exception {
+    // The node reads nodes.yaml before it listens.
+    int peerPort = ConfigFile.read(configFile).getNode(BROKER_ID).peerPort();
+    waitUntil(() -> FreePorts.isListening("127.0.0.1", peerPort));
     makeUnwritable("state.json");
     makeUnwritable("nodes.yaml");
     controller.state = Permit.State.GRANTED;
