@@ -21,3 +21,5 @@ Script: `full-supervisor-refuses-restart`. The first fix withdrew a restart that
 **Still refused,** before the stop: a restart whose start must write, for an edited configuration or an unfinished task of that node (`#unrecordedRestartIsWithdrawnIfTheNodesConfigurationCannotBeWritten`). A supervisor's own commands, such as an upgrade, are files, and need space too. A reserve file was not tried: the writer that filled the disk can take the released space first.
 
 **Cost.** `supervisor status` does not list such a restart. A supervisor that itself restarts while the node starts can stop the node once more, after another last check.
+
+**A second path,** `full-supervisor-ignores-restart`, was found by an independent model tester of that fix. If the disk filled during a task, the attempt to record that task's error threw as well, and ended every poll before the requested restarts. `TaskRunner.recordError` now logs it. `SupervisorTest#taskThatCannotBeRecordedDoesNotStopThePollForRequestedRestarts` fails without that.

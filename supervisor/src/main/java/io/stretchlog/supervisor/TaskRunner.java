@@ -68,12 +68,21 @@ final class TaskRunner {
         try {
           advance(task);
         } catch (IOException e) {
-          setDetail(task, String.valueOf(e.getMessage()));
+          recordError(task, e);
         }
       }
     }
     addChurnTask();
     addRequestedRestarts();
+  }
+
+  /** A full disk must not keep the other tasks and the requested restarts from running. */
+  private void recordError(Task task, IOException error) {
+    try {
+      setDetail(task, String.valueOf(error.getMessage()));
+    } catch (IOException e) {
+      LOG.warn("Task {} waits, and cannot record why: {}", task.taskId(), error.toString());
+    }
   }
 
   /**

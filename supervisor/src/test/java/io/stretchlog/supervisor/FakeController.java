@@ -43,6 +43,7 @@ final class FakeController implements AutoCloseable {
   volatile String token;
 
   final AtomicInteger requestCount = new AtomicInteger();
+  final AtomicInteger listCount = new AtomicInteger();
 
   FakeController() throws IOException {
     server.createContext("/v1/permits", this::handle);
@@ -87,6 +88,7 @@ final class FakeController implements AutoCloseable {
     }
     switch (exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath()) {
       case "GET /v1/permits" -> {
+        listCount.incrementAndGet();
         respond(
             exchange, 200, request == null || state.isFinal() ? List.of() : List.of(getPermit()));
         return;

@@ -561,6 +561,21 @@ class SupervisorTest {
     assertThat(findProcess()).contains(secondProcess);
   }
 
+  @Test
+  void taskThatCannotBeRecordedDoesNotStopThePollForRequestedRestarts() throws Exception {
+    controller.confirmError = "BLOCKED";
+    client.send(new Request.Disrupt(Disruption.ofRestart(BROKER_ID)));
+    awaitPolls();
+    makeUnwritable("state.json");
+    controller.state = Permit.State.WITHDRAWN;
+    awaitPolls();
+    int listCount = controller.listCount.get();
+
+    awaitPolls();
+
+    assertThat(controller.listCount).hasValueGreaterThan(listCount);
+  }
+
   private Path makeUnwritable(String fileName) throws IOException {
     Path file = directory.resolve("supervisor").resolve(fileName);
     Files.deleteIfExists(file);
