@@ -13,3 +13,5 @@ Found by a model's review of the code.
 **Cost.** The node has been drained by then; checking every waiting task would load its keys ten times a second. A restart that coincides with a renewal, between its two files, is cancelled. So is one whose node would start but be unusable, such as a controller whose certificate lacks its host.
 
 **Not covered.** The Kubernetes operator may not read Secrets, so it cannot check. There the first such pod stops the rollout.
+
+**A regression,** `expired-client-ca-cancels-restart`, was found by an independent model tester of that fix. An expired CA cancelled every restart, although Java ignores a trust anchor's dates, and the node starts. Only `check-config` reports it now. `SupervisorTest#expiredAuthorityDoesNotPreventARestart` fails without that.

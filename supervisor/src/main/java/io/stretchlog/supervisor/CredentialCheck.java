@@ -35,6 +35,9 @@ public final class CredentialCheck {
   public final Set<String> warnings = new TreeSet<>();
   public final Set<Path> unreadableFiles = new TreeSet<>();
 
+  /** The {@link #errors} with which a node starts, because Java ignores a trust anchor's dates. */
+  final Set<String> authorityExpiryErrors = new TreeSet<>();
+
   /** Checks a node that is to start on this machine, so all of its files must be readable. */
   public void checkLocalNode(ClusterConfig config, NodeConfig node) {
     checkNode(config, node);
@@ -141,7 +144,15 @@ public final class CredentialCheck {
   }
 
   private void checkAuthorities(Path file) {
-    checkFiles(() -> checkExpiry(file, PemFiles.readBundleExpiry(file)), file);
+    checkFiles(
+        () -> {
+          Instant expiry = PemFiles.readBundleExpiry(file);
+          checkExpiry(file, expiry);
+          if (errors.contains(formatExpiryError(file, expiry))) {
+            authorityExpiryErrors.add(formatExpiryError(file, expiry));
+          }
+        },
+        file);
   }
 
   private void checkToken(Path file) {
@@ -150,10 +161,14 @@ public final class CredentialCheck {
 
   private void checkExpiry(Path file, Instant expiry) {
     if (expiry.isBefore(Instant.now())) {
-      errors.add(file + " expired at " + expiry);
+      errors.add(formatExpiryError(file, expiry));
     } else if (expiry.isBefore(Instant.now().plus(WARNING_PERIOD))) {
       warnings.add(file + " expires at " + expiry);
     }
+  }
+
+  private static String formatExpiryError(Path file, Instant expiry) {
+    return file + " expired at " + expiry;
   }
 
   private void checkFiles(Loader loader, Path... files) {

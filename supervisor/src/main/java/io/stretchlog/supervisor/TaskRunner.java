@@ -234,6 +234,7 @@ final class TaskRunner {
     CredentialCheck check = new CredentialCheck();
     check.checkLocalNode(store.getConfig(), node);
     return check.errors.stream()
+        .filter(error -> !check.authorityExpiryErrors.contains(error))
         .findFirst()
         .map(error -> "node " + node.id() + " could not start again: " + error);
   }

@@ -576,6 +576,27 @@ class SupervisorTest {
     assertThat(controller.listCount).hasValueGreaterThan(listCount);
   }
 
+  @Test
+  void expiredAuthorityDoesNotPreventARestart() throws Exception {
+    CertifiedKey authority = CertificateGenerator.createAuthority(null, Duration.ofDays(99));
+    CertificateGenerator.issueCertificate(authority, "node", "a", List.of("127.0.0.1"), Duration.ofDays(99))
+        .write(directory.resolve("node.crt"), directory.resolve("node.key"));
+    CertificateGenerator.createAuthority(null, Duration.ZERO)
+        .write(directory.resolve("ca.crt"), directory.resolve("ca.key"));
+    StateFiles.writeText(
+        configFile,
+        Files.readString(configFile)
+            + "client_security: {tls: {certificate_file: node.crt, private_key_file: node.key,"
+            + " client_ca_file: ca.crt}}\n");
+    controller.state = Permit.State.GRANTED;
+    controller.request = new PermitRequest(BROKER_ID, false, true, "rolling restart");
+
+    waitUntil(() -> controller.state != Permit.State.GRANTED);
+
+    assertThat(controller.state).isEqualTo(Permit.State.STOPPING);
+    awaitProcessOtherThan(firstProcess);
+  }
+
   private Path makeUnwritable(String fileName) throws IOException {
     Path file = directory.resolve("supervisor").resolve(fileName);
     Files.deleteIfExists(file);
