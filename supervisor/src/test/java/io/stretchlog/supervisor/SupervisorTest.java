@@ -579,7 +579,8 @@ class SupervisorTest {
   @Test
   void expiredAuthorityDoesNotPreventARestart() throws Exception {
     CertifiedKey authority = CertificateGenerator.createAuthority(null, Duration.ofDays(99));
-    CertificateGenerator.issueCertificate(authority, "node", "a", List.of("127.0.0.1"), Duration.ofDays(99))
+    CertificateGenerator.issueCertificate(
+            authority, "node", "a", List.of("127.0.0.1"), Duration.ofDays(99))
         .write(directory.resolve("node.crt"), directory.resolve("node.key"));
     CertificateGenerator.createAuthority(null, Duration.ZERO)
         .write(directory.resolve("ca.crt"), directory.resolve("ca.key"));
