@@ -21,7 +21,9 @@ def find_violation(cluster: Cluster) -> str | None:
         f"req -new {KEY_OPTIONS} -subj /CN=client-ca -keyout ca.key -out ca.csr",
         f"x509 -req -in ca.csr -key ca.key -days {90 if IS_CONTROL else 0} -out client-ca.pem",
     ):
-        subprocess.run(["openssl", *arguments.split()], cwd=directory, check=True, capture_output=True)
+        subprocess.run(
+            ["openssl", *arguments.split()], cwd=directory, check=True, capture_output=True
+        )
     (directory / "password").write_text("secret")
     with open(directory / "cluster.yaml", "a") as config:
         config.write(

@@ -35,7 +35,13 @@ def find_violation(cluster: Cluster) -> str | None:
             return [each["state"] for each in admin.send_request("c", "GET", "/permits")]
 
         def start_restart(node_id: int) -> subprocess.Popen:
-            arguments = ["broker", "restart", str(node_id), "--timeout", "100s" if node_id == 1 else "50s"]
+            arguments = [
+                "broker",
+                "restart",
+                str(node_id),
+                "--timeout",
+                "100s" if node_id == 1 else "50s",
+            ]
             return subprocess.Popen(["bin/stretchlog", *arguments, "--dir", directory.parents[1]])
 
         first_restart = start_restart(1)
