@@ -34,3 +34,5 @@ HAProxy closes the backups' connections itself in every configuration of 0.3.0, 
 | Mark the backups of every `client_port` | Brokers of 0.3.0 refuse the header, and the chart restarts its proxies first. |
 
 Java 3.9 first passed twice without a mark. For its metrics it connects to a second bootstrap address, so it noticed the gateway's exit. The script disables them.
+
+An independent model tester of the fix, with 0.3.0's configuration, also saw duplicates: of Java 3.9 in both planned restarts, and of one Java 4.4 producer that started at a failback.
