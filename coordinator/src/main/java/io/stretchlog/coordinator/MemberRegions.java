@@ -67,6 +67,9 @@ final class MemberRegions {
   /** The members that had departed at the last {@link #sweep} and have not returned since. */
   private final Set<MemberKey> expiringMembers = new LinkedHashSet<>();
 
+  /** The evicted members whose region was still impaired at the last {@link #sweep}. */
+  private final Set<MemberKey> excludedMembers = new HashSet<>();
+
   /** The members whose gateway is silent, and that have sent no heartbeat through another. */
   private final Set<MemberKey> disconnectedMembers = new LinkedHashSet<>();
 
@@ -540,13 +543,14 @@ final class MemberRegions {
 
   /**
    * Marks the members that the library has dropped as departed. The next sweep forgets them, unless
-   * the stored group still has them.
+   * the stored group still has them, or their region has kept them from rejoining.
    */
   void sweep() {
     expiringMembers.stream()
         .filter(key -> storedMembers.findClassicMember(key) == null)
-        .forEach(key -> putMember(createRecord(key, MemberState.MEMBER_STATE_FORGOTTEN).build()));
+        .forEach(this::expireMember);
     expiringMembers.clear();
+    excludedMembers.clear();
     findMembers(MemberRegions::isPresent)
         .forEach((groupId, memberIds) -> {
           memberIds.removeAll(listMemberIds(groupId));
@@ -556,6 +560,21 @@ final class MemberRegions {
         .filter(member -> !isPresent(member))
         .map(MemberKey::of)
         .forEach(expiringMembers::add);
+    members.values().stream()
+        .filter(member -> !member.getEvictedRegion().isEmpty())
+        .filter(member -> regions.isExcluded(member.getEvictedRegion()))
+        .map(MemberKey::of)
+        .forEach(excludedMembers::add);
+  }
+
+  private void expireMember(MemberKey key) {
+    MemberRecord member = members.get(key);
+    if (member == null || !excludedMembers.contains(key)) {
+      putMember(createRecord(key, MemberState.MEMBER_STATE_FORGOTTEN).build());
+    } else if (!member.getIsReplaced()) {
+      // The record stays for RejoinFence, but no longer refuses offsets without a member id.
+      putMember(member.toBuilder().setIsReplaced(true).build());
+    }
   }
 
   private static boolean isPresent(MemberRecord member) {

@@ -105,6 +105,22 @@ class RejoinFenceTest {
     assertThat(commitOffset(members.getLast(), 40)).isEqualTo(Errors.POLICY_VIOLATION);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {60_000, 100_000, 130_000, 250_000})
+  void memberIsFencedAfterALongOutage(int outageMillis) {
+    List<TestMember> members = evictPausedMember(Protocol.CLASSIC, "librdkafka");
+    cluster.network.isolateRegion("c");
+    cluster.scheduler.runForMillis(outageMillis);
+    cluster.network.heal();
+    cluster.scheduler.runForMillis(30_000);
+
+    members.getLast().resume();
+    cluster.scheduler.runForMillis(15_000);
+
+    assertThat(commitOffset(members.getLast(), 40)).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(commitOffset(members.getLast(), 60)).isEqualTo(Errors.NONE);
+  }
+
   private TestMember evictAndRejoin(Protocol protocol, String softwareName) {
     List<TestMember> members = evictPausedMember(protocol, softwareName);
     members.getLast().resume();
