@@ -7,6 +7,7 @@ One row for each [open issue](../docs/known-issues.md#open), in that order. "Rej
 | Without a pinned port or a fallback mark, a restart reorders Java producers before 4.4 | `unmarked-failback-reorders-java3` | Fixed wherever a backup can recognize the connection. These clients name no broker, and a handover of all that write to a substitute would never end. | [Entry](bugs/unpinned-failback-reorders-java.md) |
 | A delayed commit of kafka-python ends its next transaction | `TransactionsTest` | It did not show on real processes. Telling it from KafkaJS by the first correlation id was built, and would fail KafkaJS's commits. | [Entry](bugs/kafkajs-commit-refused-after-restart.md) |
 | An evicted member's first transaction duplicates output | `first-transaction-after-eviction` | Offsets that repeat the successor's are refused. Revoking before fencing was built: it passed the script, but broke applications with a rebalance listener. Five other ways were rejected. | [Entry](bugs/first-transaction-after-eviction.md) |
+| So does that of a KafkaJS handler that ignores failed heartbeats | `kafkajs-heartbeat-lifts-eviction-fence` | Nothing was built. Refusing each producer once was rejected, and matching the join's connection needs a new forwarded field. | [Entry](bugs/kafkajs-heartbeat-lifts-eviction-fence.md) |
 | The webhook's token is in its configuration | `webhook-configuration-has-token` | A second webhook keeps it out of users' errors. An aggregated API was built with a mock operator: it needs no token, but blocks the deletion of every namespace while the operator is down. Three other ways were rejected. | [Entry](bugs/webhook-configuration-has-token.md), [errors](bugs/webhook-token-in-url.md) |
 | No eviction with an old partition that lacks an offset, or with transactions that cannot be fenced | `StartOffsetsTest` | The coordinator commits the log start of partitions without older records. Four ways to cover the others and two other fences were rejected. | [Offsets](bugs/eviction-skips-uncommitted-partition.md), [transactions](bugs/evicted-member-commits-its-positions.md) |
 | No eviction before a member's first commit | `idle-group-is-not-evicted` | Earlier members' commits now count. A test for zero lag was rejected. | [Entry](bugs/idle-group-is-not-evicted.md) |
@@ -38,6 +39,7 @@ One row for each [open issue](../docs/known-issues.md#open), in that order. "Rej
 | DeleteRecords needs a controller leader | `delete-records-needs-controller` | Nothing. | No entry; commit `a1184493`. [Why retention waits too](bugs/stale-retention-setting.md) |
 | A Helm upgrade restarts each pod twice | `KubernetesUpgradeIT` | Nothing. The outgoing operator can start the rollout, and the test allows two restarts. | No entry; commit `61c5840a` |
 | An evicted member's commit fails | `k23-evicted-member-commit-fails` | Nothing was built. Accepting every such commit, or only those that lower nothing, was rejected. | [Entry](bugs/k23-evicted-member-commit-fails.md) |
+| A rejoined KafkaJS member's first transaction fails | `rejoined-kafkajs-member-is-refused` | A refusal and a join now admit that producer, so one transaction fails instead of all for two minutes. Two ways to avoid that one were rejected. | [Entry](bugs/rejoined-kafkajs-member-is-refused.md) |
 | Thousands of similar names close a connection | `similar-groups-close-connection` | Temporary names fix seven APIs, but not these five. A higher limit and patching Kafka's class were rejected. | [Entry](bugs/duplicate-names-stall-broker.md#ordinary-names-that-are-refused) |
 | librdkafka reports certificate errors | `failed-broker-fails-certificate-check` | Advertising port 0 was built and dropped: writes waited 9.4 s at the broker's return. | [Entry](bugs/failed-broker-fails-certificate-check.md) |
 | A short pause times out a transaction of @platformatic/kafka | `platformatic-transaction-fails-at-restart` | Traced to its transaction timeout of 5 s, and measured with 60 s. Nothing in the broker: each retry that it causes prevents a wrong answer. | [Entry](bugs/platformatic-transaction-fails-at-restart.md) |

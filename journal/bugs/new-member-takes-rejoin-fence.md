@@ -19,4 +19,5 @@ Found by an independent model tester. It reopened [an earlier fix](evicted-membe
   KafkaJS instance is killed before its first transaction, its replacement's offsets fail until the record expires. An evicted classic member delays
   its shard's conversions to the classic protocol for that long, and costs two more records.
 - **Limit:** a classic join does not name its former id. If an application continues its first transaction after a request has failed with
-  `UNKNOWN_MEMBER_ID`, and a new instance joins in between, its offsets without a member id are accepted.
+  `UNKNOWN_MEMBER_ID`, and a new instance joins in between, its offsets without a member id are [accepted](kafkajs-heartbeat-lifts-eviction-fence.md).
+- **Later:** the record [outlasts a long outage](long-cut-drops-rejoin-fence.md), and [a refused producer is admitted after a join](rejoined-kafkajs-member-is-refused.md).

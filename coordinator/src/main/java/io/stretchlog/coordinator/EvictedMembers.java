@@ -32,6 +32,10 @@ final class EvictedMembers {
     }
   }
 
+  boolean containsGroup(String groupId) {
+    return membersByGroupId.containsKey(groupId);
+  }
+
   boolean containsMember(MemberKey key) {
     return membersByGroupId.getOrDefault(key.groupId(), Map.of()).containsKey(key.memberId());
   }

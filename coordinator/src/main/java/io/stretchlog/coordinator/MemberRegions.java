@@ -63,6 +63,7 @@ final class MemberRegions {
   private final StartOffsets startOffsets;
   private final Consumer<CoordinatorResult<?, CoordinatorRecord>> resultWriter;
   private final Map<MemberKey, MemberRecord> members = new LinkedHashMap<>();
+  private final RefusedProducers refusals = new RefusedProducers();
 
   /** The members that had departed at the last {@link #sweep} and have not returned since. */
   private final Set<MemberKey> expiringMembers = new LinkedHashSet<>();
@@ -159,14 +160,17 @@ final class MemberRegions {
    * Records a TxnOffsetCommit without a member id, whose producer no eviction could fence. Throws
    * UNKNOWN_MEMBER_ID if it may belong to a member that was evicted before the first such request.
    */
-  void admitAnonymousProducer(String groupId, String clientRegion) {
+  void admitAnonymousProducer(
+      String groupId, String clientRegion, String transactionalId, long transactionNumber) {
     for (MemberRecord member : listPresentMembers(groupId)) {
       if (!member.getHasAnonymousProducer()) {
         putMember(member.toBuilder().setHasAnonymousProducer(true).build());
       }
     }
     if (!evictedMembers.listMembers(groupId, clientRegion).stream()
-        .allMatch(MemberRecord::getIsReplaced)) {
+            .allMatch(MemberRecord::getIsReplaced)
+        && !refusals.hasRejoined(groupId, clientRegion, transactionalId, transactionNumber)) {
+      refusals.recordRefusal(groupId, clientRegion, transactionalId, transactionNumber);
       throw Errors.UNKNOWN_MEMBER_ID.exception(
           "an evicted member of region " + clientRegion + " has not rejoined");
     }
@@ -219,6 +223,7 @@ final class MemberRegions {
     for (String id : memberIds) {
       recordRegion(groupId, id, call);
       if (joinedSubscriptions.put(new MemberKey(groupId, id), subscription) == null) {
+        refusals.recordJoin(groupId, call.getRequest().getClientRegion());
         evictedMembers.listMembers(groupId, call.getRequest().getClientRegion()).stream()
             .filter(evicted -> evicted.getHasReturned() && !evicted.getIsReplaced())
             .findFirst()
@@ -453,6 +458,7 @@ final class MemberRegions {
   private void evictFencedMembers(String groupId, List<String> memberIds, String reason) {
     LOG.info("Evicting {} members of group {}: {}", memberIds.size(), groupId, reason);
     startOffsets.recordEviction(groupId);
+    refusals.removeGroup(groupId);
     List<MemberRecord> departures =
         memberIds.stream()
             .map(memberId -> findPresentMember(new MemberKey(groupId, memberId)))
@@ -602,6 +608,9 @@ final class MemberRegions {
     }
     disconnectedMembers.remove(key);
     evictedMembers.putMember(record);
+    if (!evictedMembers.containsGroup(key.groupId())) {
+      refusals.removeGroup(key.groupId());
+    }
     if (isPresent(record)) {
       regions.addRegion(record.getRegion());
     } else {

@@ -63,7 +63,11 @@ final class TransactionalOffsets {
     MemberRegions members = runtime.getMemberRegions();
     MemberKey key = new MemberKey(request.groupId(), request.memberId());
     if (request.memberId().isEmpty()) {
-      members.admitAnonymousProducer(request.groupId(), forwarded.getClientRegion());
+      members.admitAnonymousProducer(
+          request.groupId(),
+          forwarded.getClientRegion(),
+          request.transactionalId(),
+          transaction.number());
     }
     RejoinFence.checkTransaction(
         members.findPresentMember(key),

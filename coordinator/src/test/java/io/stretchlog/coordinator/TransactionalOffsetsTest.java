@@ -505,6 +505,44 @@ class TransactionalOffsetsTest {
     assertThat(producer.commitOffset(GROUP_ID, 10)).isEqualTo(Errors.NONE);
   }
 
+  @Test
+  void offsetWithoutAMemberIsAcceptedAfterItsProducersRefusalAndAJoin() {
+    List<TestMember> members = startMembers("range");
+    TestProducer producer = TestProducer.start(cluster, Version.V1, 2, ID);
+    TestProducer otherProducer = TestProducer.start(cluster, Version.V1, 2, "other");
+    assertThat(measureTakeoverMillis(members)).isLessThan(4_000);
+    members.getLast().pause();
+    cluster.network.heal();
+    cluster.scheduler.runForMillis(10_000);
+    assertThat(producer.addGroup(GROUP_ID)).isEqualTo(Errors.NONE);
+    assertThat(producer.commitOffset(GROUP_ID, 10)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    producer.abort();
+    assertThat(producer.addGroup(GROUP_ID)).isEqualTo(Errors.NONE);
+    // The first request after an abort must be repeated on a new connection.
+    assertThat(producer.commitOffset(GROUP_ID, 10)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(producer.commitOffset(GROUP_ID, 10)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    producer.abort();
+
+    TestMember rejoined = TestMember.start(cluster, Protocol.CLASSIC, 2, GROUP_ID);
+    cluster.awaitBalance(List.of(members.getFirst(), rejoined), 30_000);
+
+    producer.sendOffset(GROUP_ID, 10);
+    assertThat(otherProducer.addGroup(GROUP_ID)).isEqualTo(Errors.NONE);
+    assertThat(otherProducer.commitOffset(GROUP_ID, 10)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
+  void offsetWithoutAMemberIsAcceptedAtOnceAfterALongOutage() {
+    List<TestMember> members = startMembers("range");
+    assertThat(measureTakeoverMillis(members)).isLessThan(4_000);
+    members.getLast().pause();
+    cluster.scheduler.runForMillis(130_000);
+    cluster.network.heal();
+    cluster.scheduler.runForMillis(10_000);
+
+    TestProducer.start(cluster, Version.V1, 2, ID).sendOffset(GROUP_ID, 10);
+  }
+
   private void reloadShard() {
     cluster.scheduler.runForMillis(200);
     int leaderIndex = cluster.getBroker(0).groups().getLeaderNodeId(cluster.getRaftGroupId(0)) - 1;
