@@ -67,10 +67,7 @@ class RepairProgressTest extends GateFixture {
     cluster.kill(wipedId);
     cluster.wipeDisk(wipedId);
     startDecommission(slowId);
-    cluster.waitUntil(
-        "the decommission has a move",
-        () -> cluster.getPartition("orders", 0).move() != null,
-        30_000);
+    awaitMove();
 
     cluster.start(wipedId);
 
@@ -97,6 +94,25 @@ class RepairProgressTest extends GateFixture {
     assertThat(cluster.getPartition("orders", 0).hasMemberOn(waitingId)).isTrue();
   }
 
+  @Test
+  void diskReplacementDoesNotWaitForAMoveThatWaitsForIt() {
+    startCluster(2);
+    Partition partition = cluster.getPartition("orders", 0);
+    int sourceId = partition.findReplicaInRegion("a").nodeId();
+    int deadId = partition.findReplicaInRegion("b").nodeId();
+    cluster.kill(deadId);
+    cluster.scheduler.runForMillis(10_000);
+    startDecommission(sourceId);
+    awaitMove();
+
+    long permitId = admin.requestPermit(new PermitRequest(deadId, true, false, "disk"));
+
+    awaitState(permitId, State.GRANTED);
+    replaceDisk(permitId, deadId);
+    awaitState(permitId, State.RELEASED);
+    awaitDecommission(sourceId);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void fullDisksAreReplacedWhileProducersRetry(int fullCount) {
@@ -121,6 +137,13 @@ class RepairProgressTest extends GateFixture {
 
   private void startDecommission(int brokerId) {
     admin.call("POST", "/v1/brokers/" + brokerId + "/decommission", null);
+  }
+
+  private void awaitMove() {
+    cluster.waitUntil(
+        "the decommission has a move",
+        () -> cluster.getPartition("orders", 0).move() != null,
+        30_000);
   }
 
   private void awaitDecommission(int brokerId) {

@@ -238,7 +238,12 @@ final class StopGate {
     for (Partition partition : partitions) {
       GroupView view = blockers.requireView(evidence, partition);
       if (view != null) {
-        Set<ReplicaId> required = new LinkedHashSet<>(listCountedMembers(permit, partition));
+        boolean isBehind =
+            view.voters().stream()
+                .anyMatch(voter -> voter.nodeId() == permit.nodeId() && !view.isInSync(voter));
+        Set<ReplicaId> required =
+            new LinkedHashSet<>(
+                listCountedMembers(partition, permit.state().isActive() || isBehind));
         required.addAll(view.voters());
         required.addAll(view.outgoingVoters());
         required.removeIf(member -> member.region().equals(permit.region()));
@@ -306,12 +311,12 @@ final class StopGate {
   }
 
   /**
-   * A move's target counts, unless the move is still copying and the permit is already active. That
-   * move waits for the permit before it changes any voter, so the permit must not wait for it.
+   * A move's target counts, unless the move is still copying and waits for the permit's node, whose
+   * permit is active or which is out of sync. The permit must then not wait for that move.
    */
-  private static List<ReplicaId> listCountedMembers(Permit permit, Partition partition) {
+  private static List<ReplicaId> listCountedMembers(Partition partition, boolean delaysMove) {
     Move move = partition.move();
-    return move != null && move.phase() == Move.Phase.COPYING && permit.state().isActive()
+    return move != null && move.phase() == Move.Phase.COPYING && delaysMove
         ? partition.replicas()
         : partition.getMembers();
   }
@@ -332,7 +337,7 @@ final class StopGate {
       return;
     }
     for (Partition partition : partitions) {
-      for (ReplicaId member : listCountedMembers(permit, partition)) {
+      for (ReplicaId member : listCountedMembers(partition, permit.state().isActive())) {
         if (member.nodeId() == node.nodeId()) {
           checkRecovery(image, partition, member, evidence, blockers);
         }
