@@ -23,3 +23,5 @@ Script: `full-supervisor-refuses-restart`. The first fix withdrew a restart that
 **Cost.** `supervisor status` does not list such a restart. A supervisor that itself restarts while the node starts can stop the node once more, after another last check.
 
 **A second path,** `full-supervisor-ignores-restart`, was found by an independent model tester of that fix. If the disk filled during a task, the attempt to record that task's error threw as well, and ended every poll before the requested restarts. `TaskRunner.recordError` now logs it. `SupervisorTest#taskThatCannotBeRecordedDoesNotStopThePollForRequestedRestarts` fails without that.
+
+In three of that tester's four runs the stopped node did not return either: its task could not record the stop, and renewed it every 30 s. `TaskRunner.recordStop` now starts the node of a plain restart as after a crash (`#nodeReturnsIfTheDiskFillsWhileItStops`). A node still stays down until there is space if the disk fills in the one poll between the two records of its task, or during an upgrade, a wipe or a change of address.

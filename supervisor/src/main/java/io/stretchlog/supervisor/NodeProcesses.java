@@ -165,6 +165,14 @@ final class NodeProcesses {
         && System.nanoTime() - process.confirmationExpiryNs < 0;
   }
 
+  /** Starts the task's node as after a crash, before the task can confirm another stop. */
+  synchronized void endPendingStop(Task task) {
+    getProcess(task.disruption().nodeId()).confirmationExpiryNs = System.nanoTime();
+    if (!Files.exists(files.getClusterStopFile())) {
+      reconcile();
+    }
+  }
+
   /** Returns whether no process of the task's node has started since its last confirmation. */
   synchronized boolean isConfirmed(Task task) {
     return getProcess(task.disruption().nodeId()).confirmedTaskId == task.taskId();

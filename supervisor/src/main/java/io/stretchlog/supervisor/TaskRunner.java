@@ -261,7 +261,7 @@ final class TaskRunner {
     }
     if (processes.isStopPending(task)) {
       if (!processes.isRunning(task.disruption().nodeId())) {
-        setPhase(task, Phase.STOPPING);
+        recordStop(task);
       }
       return;
     }
@@ -287,6 +287,19 @@ final class TaskRunner {
       case STOPPING -> confirmAndStop(task);
       case WITHDRAWING, WITHDRAWN -> cancelTask(task);
       case RECOVERING, RELEASED -> handleUnplannedRestart(task, permit);
+    }
+  }
+
+  /** A plain restart changes nothing while its node is down, so a full disk need not delay it. */
+  private void recordStop(Task task) throws IOException {
+    try {
+      setPhase(task, Phase.STOPPING);
+    } catch (IOException e) {
+      if (task.libDirectory() == null
+          && task.disruption().equals(Disruption.ofRestart(task.disruption().nodeId()))) {
+        processes.endPendingStop(task);
+      }
+      throw e;
     }
   }
 

@@ -577,6 +577,29 @@ class SupervisorTest {
   }
 
   @Test
+  void nodeReturnsIfTheDiskFillsWhileItStops() throws Exception {
+    int peerPort = client.readRegion().brokers().getFirst().peerPort();
+    waitUntil(() -> FreePorts.isListening("127.0.0.1", peerPort));
+    Path hungFile = Files.createFile(dataFile.resolveSibling(FakeNode.HUNG_FILE));
+    controller.state = Permit.State.GRANTED;
+    controller.request = new PermitRequest(BROKER_ID, false, true, "operator");
+    waitUntil(() -> controller.state == Permit.State.STOPPING);
+    controller.isBrokerUp = false;
+    makeUnwritable("state.json");
+
+    Files.delete(hungFile);
+
+    await()
+        .atMost(Duration.ofSeconds(25))
+        .until(
+            this::findProcess,
+            process -> process.isPresent() && !process.get().equals(firstProcess));
+    ProcessHandle secondProcess = findProcess().orElseThrow();
+    awaitPolls();
+    assertThat(secondProcess.isAlive()).isTrue();
+  }
+
+  @Test
   void expiredAuthorityDoesNotPreventARestart() throws Exception {
     CertifiedKey authority = CertificateGenerator.createAuthority(null, Duration.ofDays(99));
     CertificateGenerator.issueCertificate(
