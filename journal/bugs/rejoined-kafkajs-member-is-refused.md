@@ -12,5 +12,6 @@ Found by an independent model tester. A regression of [an earlier fix](new-membe
 - **Cost:** a handler that repeats its refused transaction is admitted if another instance has joined in between; see
   [that issue](kafkajs-heartbeat-lifts-eviction-fence.md).
 - **Open:** after the restart, one correct transaction of each producer still fails, because that join equals a new instance's. With `--busy`,
-  one also failed in 5 of 7 runs, which is not traced.
+  one also failed in 7 of 9 runs, and in none of 4 whose record ends 22 s after the heal instead of 8 s. Probably the coordinator moves back in
+  between, which is not traced; replicating the refusals was not built.
 - **Rejected:** counting any join, which is the earlier bug. Matching the client id and address, which instances on one machine share.
