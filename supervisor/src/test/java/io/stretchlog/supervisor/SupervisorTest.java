@@ -26,82 +26,27 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs a supervisor with real child processes against a scripted controller. */
-class SupervisorTest {
-  private static final int BROKER_ID = 1;
+/** Permits, tasks and upgrades of a supervisor. */
+class SupervisorTest extends SupervisorFixture {
   private static final String OTHER_RELEASE = "other-release";
 
-  private final FakeController controller = new FakeController();
-
-  @TempDir Path directory;
-  private Path configFile;
-  private SupervisorClient client;
-  private Supervisor supervisor;
-  private Path dataFile;
-  private ProcessHandle firstProcess;
-
   SupervisorTest() throws IOException {}
-
-  @BeforeEach
-  void startSupervisor() throws Exception {
-    FreePorts ports = new FreePorts(List.of());
-    configFile =
-        Files.writeString(
-            directory.resolve("cluster.yaml"),
-            """
-            insecure: true
-            identity: {cluster_id: test, controller_disk_ids: {11: 1, 12: 2, 13: 3}}
-            regions:
-              a:
-                supervisor: {data_directory: supervisor, jvm_options: [-XX:TieredStopAtLevel=1]}
-                controller: {id: 11, host: 127.0.0.1, peer_port: %d, admin_port: %d, data_directory: c}
-                brokers: [{id: 1, host: 127.0.0.1, peer_port: %d, client_port: 1, data_directory: b}]
-              b: {controller: {id: 12, host: b.invalid, peer_port: 1, admin_port: 2, data_directory: c}}
-              c: {controller: {id: 13, host: c.invalid, peer_port: 1, admin_port: 2, data_directory: c}}
-            """
-                .formatted(
-                    ports.allocate("127.0.0.1"),
-                    controller.getPort(),
-                    ports.allocate("127.0.0.1")));
-    dataFile = Files.createFile(Files.createDirectory(directory.resolve("b")).resolve("data"));
-    client = new SupervisorClient(ConfigFile.read(configFile), "a");
-    supervisor = new Supervisor(configFile, "a", FakeNode.class.getName());
-    firstProcess = awaitProcessOtherThan(null);
-  }
-
-  @AfterEach
-  void killProcesses() throws Exception {
-    supervisor.close();
-    controller.close();
-    Processes.kill(
-        ProcessTag.findAll().entrySet().stream()
-            .filter(entry -> client.isNodeTag(entry.getKey()))
-            .map(Map.Entry::getValue)
-            .toList());
-  }
 
   @Test
   void successorAdoptsNodesAndRestartsThemWithoutAController() throws Exception {
@@ -530,75 +475,6 @@ class SupervisorTest {
     }
   }
 
-  /** On a full disk, that write would fail. */
-  @Test
-  void successorStartsANodeWithoutRewritingItsConfiguration() throws Exception {
-    Path nodeConfigFile = directory.resolve("supervisor/nodes.yaml");
-    FileTime oldTime = FileTime.fromMillis(0);
-    Files.setLastModifiedTime(nodeConfigFile, oldTime);
-    restartSupervisor();
-    firstProcess.destroyForcibly();
-    awaitProcessOtherThan(firstProcess);
-    assertThat(Files.getLastModifiedTime(nodeConfigFile)).isEqualTo(oldTime);
-  }
-
-  @Test
-  void requestedRestartThatCannotBeRecordedIsExecutedOnce() throws Exception {
-    Path stateFile = makeUnwritable("state.json");
-    controller.confirmError = "BLOCKED";
-    controller.state = Permit.State.GRANTED;
-    controller.request = new PermitRequest(BROKER_ID, false, true, "operator");
-    awaitPolls();
-    assertThat(firstProcess.isAlive()).isTrue();
-
-    controller.confirmError = null;
-    ProcessHandle secondProcess = awaitProcessOtherThan(firstProcess);
-    awaitPolls();
-    Files.delete(stateFile);
-    awaitPolls();
-
-    assertThat(controller.state).isEqualTo(Permit.State.STOPPING);
-    assertThat(findProcess()).contains(secondProcess);
-  }
-
-  @Test
-  void taskThatCannotBeRecordedDoesNotStopThePollForRequestedRestarts() throws Exception {
-    controller.confirmError = "BLOCKED";
-    client.send(new Request.Disrupt(Disruption.ofRestart(BROKER_ID)));
-    awaitPolls();
-    makeUnwritable("state.json");
-    controller.state = Permit.State.WITHDRAWN;
-    awaitPolls();
-    int listCount = controller.listCount.get();
-
-    awaitPolls();
-
-    assertThat(controller.listCount).hasValueGreaterThan(listCount);
-  }
-
-  @Test
-  void nodeReturnsIfTheDiskFillsWhileItStops() throws Exception {
-    int peerPort = client.readRegion().brokers().getFirst().peerPort();
-    waitUntil(() -> FreePorts.isListening("127.0.0.1", peerPort));
-    Path hungFile = Files.createFile(dataFile.resolveSibling(FakeNode.HUNG_FILE));
-    controller.state = Permit.State.GRANTED;
-    controller.request = new PermitRequest(BROKER_ID, false, true, "operator");
-    waitUntil(() -> controller.state == Permit.State.STOPPING);
-    controller.isBrokerUp = false;
-    makeUnwritable("state.json");
-
-    Files.delete(hungFile);
-
-    await()
-        .atMost(Duration.ofSeconds(25))
-        .until(
-            this::findProcess,
-            process -> process.isPresent() && !process.get().equals(firstProcess));
-    ProcessHandle secondProcess = findProcess().orElseThrow();
-    awaitPolls();
-    assertThat(secondProcess.isAlive()).isTrue();
-  }
-
   @Test
   void expiredAuthorityDoesNotPreventARestart() throws Exception {
     CertifiedKey authority = CertificateGenerator.createAuthority(null, Duration.ofDays(99));
@@ -619,25 +495,6 @@ class SupervisorTest {
 
     assertThat(controller.state).isEqualTo(Permit.State.STOPPING);
     awaitProcessOtherThan(firstProcess);
-  }
-
-  private Path makeUnwritable(String fileName) throws IOException {
-    Path file = directory.resolve("supervisor").resolve(fileName);
-    Files.deleteIfExists(file);
-    return Files.createDirectory(file);
-  }
-
-  @Test
-  void unrecordedRestartIsWithdrawnIfTheNodesConfigurationCannotBeWritten() throws Exception {
-    // The node reads nodes.yaml before it listens.
-    int peerPort = ConfigFile.read(configFile).getNode(BROKER_ID).peerPort();
-    waitUntil(() -> FreePorts.isListening("127.0.0.1", peerPort));
-    makeUnwritable("state.json");
-    makeUnwritable("nodes.yaml");
-    controller.state = Permit.State.GRANTED;
-    controller.request = new PermitRequest(BROKER_ID, false, true, "operator");
-    waitUntil(() -> controller.state == Permit.State.WITHDRAWN);
-    assertThat(firstProcess.isAlive()).isTrue();
   }
 
   @Test
@@ -804,44 +661,5 @@ class SupervisorTest {
     ProcessHandle successor = awaitProcessOtherThan(previous);
     waitUntil(() -> FreePorts.isListening("127.0.0.1", peerPort));
     return successor.info().commandLine().orElseThrow();
-  }
-
-  private void makeProcessIgnoreSigterm() throws IOException {
-    int peerPort = client.readRegion().brokers().getFirst().peerPort();
-    waitUntil(() -> FreePorts.isListening("127.0.0.1", peerPort));
-    Files.createFile(dataFile.resolveSibling(FakeNode.HUNG_FILE));
-  }
-
-  private void restartSupervisor() throws IOException {
-    supervisor.close();
-    supervisor = new Supervisor(configFile, "a", FakeNode.class.getName());
-  }
-
-  private Optional<ProcessHandle> findProcess() {
-    return Optional.ofNullable(ProcessTag.findAll().get(client.getNodeTag(BROKER_ID)));
-  }
-
-  private ProcessHandle awaitProcessOtherThan(ProcessHandle previous) {
-    return await()
-        .atMost(Duration.ofMinutes(2))
-        .until(this::findProcess, process -> process.isPresent() && !process.get().equals(previous))
-        .orElseThrow();
-  }
-
-  private void awaitPolls() {
-    int expectedCount = controller.requestCount.get() + 10;
-    waitUntil(() -> controller.requestCount.get() >= expectedCount);
-  }
-
-  private void awaitPhase(String requestId, Phase phase) {
-    waitUntil(() -> client.readTasks(requestId).getFirst().phase() == phase);
-  }
-
-  private void awaitDetail(String requestId, String detail) {
-    waitUntil(() -> client.readTasks(requestId).getFirst().detail().equals(detail));
-  }
-
-  private static void waitUntil(Callable<Boolean> condition) {
-    await().atMost(Duration.ofMinutes(2)).until(condition);
   }
 }
