@@ -178,6 +178,27 @@ class ProxyListenerTest {
   }
 
   @Test
+  void failbackStoresTheBatchesWithoutAcksThatAreInTransit() throws Exception {
+    broker.createTopic(new NewTopic("t", -1, -1, List.of(List.of(11, 1, 21)), Map.of()));
+    ProduceRequestData produce =
+        RawClient.createProduce("t", 0, RawClient.createBatch(1)).setAcks((short) 0);
+    try (RawClient fallback = broker.connect()) {
+      fallback.sendBytes(createFallbackHeader("0a010001"));
+      fallback.identifyAsJavaClient();
+      broker.runOnLoop(() -> broker.health.setServing(2));
+
+      fallback.sendRequest(produce, RawClient.PRODUCE_VERSION);
+      assertThat(fallback.isClosedByBroker()).isTrue();
+      fallback.sendRequest(produce, RawClient.PRODUCE_VERSION);
+    }
+    broker.waitUntil(() -> broker.service.getStats().listener().connectionCount() == 0);
+
+    try (RawClient client = broker.connect()) {
+      assertThat(client.produceBatch("t", 0, RawClient.createBatch(1)).baseOffset()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void failbackAnswersTheWholePipelineOfAJavaProducerWithoutIdempotence() throws Exception {
     broker.createTopic(new NewTopic("t", -1, -1, List.of(List.of(11, 2, 21)), Map.of()));
     try (RawClient fallback = broker.connect()) {

@@ -454,7 +454,7 @@ final class ClientConnection implements Connection {
   @Override
   public void closeProxyFallback() {
     if (isProxyFallback() && (hasSentWithoutAcks || !produceGate.isJavaWithoutIdempotence())) {
-      closeWhenIdle();
+      endFallback();
     }
   }
 
@@ -467,6 +467,15 @@ final class ClientConnection implements Connection {
         mayBeJavaProducer()
             && (!produceGate.hasProduced() || produceGate.isJavaWithoutIdempotence());
     if (!isFailbackPending) {
+      endFallback();
+    }
+  }
+
+  /** Unlike a close, a half-close stores the batches with {@code acks=0} that are in transit. */
+  private void endFallback() {
+    if (hasSentWithoutAcks) {
+      shutdownOutputWhenIdle();
+    } else {
       closeWhenIdle();
     }
   }
