@@ -10,3 +10,4 @@ The [long promise check](../promise-check-results.md) found it: `send_without_re
   librdkafka matches responses by their ids, and would resend stored batches if it lost theirs, so other clients still get them.
 - **Test:** `LeaseBarrierTest#javaClientGetsNoResponseBehindADiscardedWrite`.
 - **Cost:** the client repeats the later requests too.
+- **On real processes,** an independent model tester isolated a region, and paused its brokers before the heal: `response-follows-omitted-one`. An earlier build left 24 of 48 sends without a result, twice; the fixed one none, with Java 3.9 and 4.4.
