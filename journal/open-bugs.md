@@ -8,6 +8,7 @@ One row for each [open issue](../docs/known-issues.md#open), in that order. "Rej
 | A delayed commit of kafka-python ends its next transaction | `TransactionsTest` | It did not show on real processes. Telling it from KafkaJS by the first correlation id was built, and would fail KafkaJS's commits. | [Entry](bugs/kafkajs-commit-refused-after-restart.md) |
 | An evicted member's first transaction duplicates output | `first-transaction-after-eviction` | Offsets that repeat the successor's are refused. Revoking before fencing was built: it passed the script, but broke applications with a rebalance listener. Five other ways were rejected. | [Entry](bugs/first-transaction-after-eviction.md) |
 | So does that of a KafkaJS handler that ignores failed heartbeats | `kafkajs-heartbeat-lifts-eviction-fence` | Nothing was built. Refusing each producer once was rejected, and matching the join's connection needs a new forwarded field. | [Entry](bugs/kafkajs-heartbeat-lifts-eviction-fence.md) |
+| A region's stop without the gate duplicates records | `check_promises.py` | Nothing. It was seen once, in the last long run, and has no script of its own. | [Run](promise-check-results.md#release-031) |
 | The webhook's token is in its configuration | `webhook-configuration-has-token` | A second webhook keeps it out of users' errors. An aggregated API was built with a mock operator: it needs no token, but blocks the deletion of every namespace while the operator is down. Three other ways were rejected. | [Entry](bugs/webhook-configuration-has-token.md), [errors](bugs/webhook-token-in-url.md) |
 | No eviction with an old partition that lacks an offset, or with transactions that cannot be fenced | `StartOffsetsTest` | The coordinator commits the log start of partitions without older records. Four ways to cover the others and two other fences were rejected. | [Offsets](bugs/eviction-skips-uncommitted-partition.md), [transactions](bugs/evicted-member-commits-its-positions.md) |
 | No eviction before a member's first commit | `idle-group-is-not-evicted` | Earlier members' commits now count. A test for zero lag was rejected. | [Entry](bugs/idle-group-is-not-evicted.md) |
@@ -35,7 +36,7 @@ One row for each [open issue](../docs/known-issues.md#open), in that order. "Rej
 | 6,000 simultaneous joins take a minute | `group-join-burst` | Nothing. One run took 41 s, and one on a saturated machine 66 s, which is not traced. | [First run](overload-control.md#surges-and-joins), [second](overload-control.md#latest-runs) |
 | Backfill underuses noisy links | `PacingTest` | Two changes help under noise. Three faster searches were built, and each broke the bound on live writes' delay. | [Searches](backlog-scheduling.md#backfill), [design](backfill-pacing.md) |
 | A large snapshot on a slow link takes 30 s | `SnapshotTransferTest` | Of three window sizes, none reached 20 s, and the largest delayed other writes too much. Spacing chunks in time was not tried. | [Entry](snapshot-transfer.md) |
-| Long runs had untraced waits | `check_promises.py` | Nothing for the 188 s, on a saturated machine. A later long run's four reports were the checker's errors. | [Runs](promise-check-results.md), [the later one](bugs/promise-check-false-reports.md) |
+| Long runs had untraced waits | `check_promises.py` | Nothing for the last run's 16 and 20 s, or for 0.3.0's 188 s on a saturated machine. | [Runs](promise-check-results.md#release-031) |
 | DeleteRecords needs a controller leader | `delete-records-needs-controller` | Nothing. | No entry; commit `a1184493`. [Why retention waits too](bugs/stale-retention-setting.md) |
 | A Helm upgrade restarts each pod twice | `KubernetesUpgradeIT` | Nothing. The outgoing operator can start the rollout, and the test allows two restarts. | No entry; commit `61c5840a` |
 | An evicted member's commit fails | `k23-evicted-member-commit-fails` | Nothing was built. Accepting every such commit, or only those that lower nothing, was rejected. | [Entry](bugs/k23-evicted-member-commit-fails.md) |

@@ -137,3 +137,24 @@ The first two ran for 31 minutes on eight cores, and the last for 9 minutes on f
 | Plain, seed 1, `21bf6a4` | 1,681,168 | 0 | 18,233 | 27 duplicates without idempotence, whose [likely causes](bugs/librdkafka-duplicates-during-drain.md) are fixed; one delay of a librdkafka group, of 20 s; one permitted stop while the probes missed another region's brokers |
 | Supervised, seed 2, `21bf6a4` | 1,722,431 | 0 | 14,241 | 7 sends that waited up to 18.8 s, and 226 deliveries up to 16.5 s; one such stop; the exit of a controller whose disk was stalled |
 | Plain, seed 7, `d20af244` | 428,359 | 0 | Not attributed | Waits of up to 188 s, also before any fault; 20,071 duplicates, of which the 13,086 still in the log follow librdkafka's message timeouts; 42 reports that match `late-list-offsets-resets-librdkafka` |
+
+## Release 0.3.1
+
+Three runs of 31 minutes with transactions, tiered topics and wiped disks, each on eight cores of its own, with `--java-rate 25 --librdkafka-rate 40`. **None lost an acknowledged record, or tore or duplicated a transaction. Only the supervised one passed.**
+
+| Run | Cores busy; minutes over 80% | Acknowledged; committed transactions | Attributed to known issues | Violations |
+| --- | --- | --- | --- | --- |
+| Supervised, seed 2, `72049da4` | 79%; 15 of 30 | 365,767; 7,776 | 981 waits of up to 33 s, and one reordering of librdkafka | None |
+| Plain, seed 1, `72049da4` | 70%; 4 | 367,193; 10,870 | 87 waits of up to 24 s | Two sends without a result: [fixed](bugs/response-follows-omitted-one.md) |
+| Plain, seed 1, `7c46b734` | 75%; 7 | 367,193; 10,259 | 1,456 waits of up to 31 s | The three episodes below |
+
+- **Three duplicates of librdkafka and one reordering of Java, without idempotence.** Both brokers of their region got SIGUSR1 at once, while another region's disks were full. One needed 6 s to stop, and the four records were sent in that time.
+  It probably gave up its pending writes, which the checker does not excuse in a stop by a signal. The other plain run had the same schedule and no such report. No fix was tried.
+- **23 sends of librdkafka without idempotence waited up to 16.1 s** after a write error had stopped a broker of their region. Not traced.
+- **A librdkafka group got 4,294 records up to 20 s late,** not counting excused seconds. Two of its members waited for Fetch requests that timed out after 60 s, and one lost its session, which suggests `k15-silent-broker-stalls-client`. Not traced further.
+
+An independent model tester traced the supervised run's attributions. Two episodes were right, and the reordering is plausible. The third episode, of 15.4 s, fits `k18-latency-starves-partitions` instead:
+`find_silent_seconds` attributes every wait within a client's timeout after a power loss to a silent broker, which can hide other stalls.
+
+Another model tester's own checker found no lost, torn or stale record in six runs of `72049da4`, with about 703,000 records and 35,700 transactions. Two of them upgraded a loaded 0.3.0 with tiered topics, rolled back, upgraded again and finalized.
+It passed only after the tester had excused waits in the warm-up and known client defects, and its cores were 76 to 84% busy.

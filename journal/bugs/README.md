@@ -99,6 +99,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [exit-after-pause-keeps-pin](exit-after-pause-keeps-pin.md): A broker that paused before its exit keeps its pins
 - [expired-intermediate-loaded](expired-intermediate-loaded.md): A chain with an expired intermediate was loaded
 - [expired-token-leaks-produce-window](expired-token-leaks-produce-window.md): Writes after an OAuth token's expiry leaked the Produce window
+- [failback-drops-first-acks0-burst](failback-drops-first-acks0-burst.md): A failback dropped a producer's batches with acks=0
 - [failed-broker-fails-certificate-check](failed-broker-fails-certificate-check.md): librdkafka reports a certificate error when a broker fails
 - [failed-node-keeps-broker](failed-node-keeps-broker.md): A broker stayed on a failed Kubernetes node
 - [failed-node-keeps-recovering-broker](failed-node-keeps-recovering-broker.md): A recovering broker stayed on a failed Kubernetes node
@@ -179,6 +180,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [kafkajs-commit-refused-after-restart](kafkajs-commit-refused-after-restart.md): A planned restart failed KafkaJS's commit
 - [kafkajs-commit-refused-during-drain](kafkajs-commit-refused-during-drain.md): A drain failed KafkaJS's commit
 - [kafkajs-group-stalls-at-region-return](kafkajs-group-stalls-at-region-return.md): A KafkaJS group stalled for 30 s when a region returned
+- [kafkajs-heartbeat-lifts-eviction-fence](kafkajs-heartbeat-lifts-eviction-fence.md): An evicted KafkaJS member commits its stale transaction after a heartbeat
 - [kafkajs-high-watermark-unknown](kafkajs-high-watermark-unknown.md): KafkaJS got no high watermark with forwarded records
 - [kafkajs-lost-after-compaction](kafkajs-lost-after-compaction.md): KafkaJS got success for a record that was never stored, after compaction
 - [kafkajs-offsets-refused-after-abort](kafkajs-offsets-refused-after-abort.md): After one abort, KafkaJS never committed offsets again
@@ -212,6 +214,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [local-up-with-decommissioned-broker](local-up-with-decommissioned-broker.md): `local up` failed with a decommissioned broker
 - [log-append-time-pinned](log-append-time-pinned.md): One fast clock pinned LogAppendTime
 - [long-client-id-unloads-shard](long-client-id-unloads-shard.md): A long client id unloaded an offsets shard
+- [long-cut-drops-rejoin-fence](long-cut-drops-rejoin-fence.md): After a long outage an evicted member rejoined without its fence
 - [long-group-names-crash-controllers](long-group-names-crash-controllers.md): Long group names made a scrape crash the controller leader
 - [lowered-limit-blocks-available-partitions](lowered-limit-blocks-available-partitions.md): A lowered request limit blocked the available partitions
 - [many-names-stall-broker](many-names-stall-broker.md): One request with 990,000 names stalled a broker for seconds
@@ -300,6 +303,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [rebootstrap-on-open-bootstrap-connection](rebootstrap-on-open-bootstrap-connection.md): A rebootstrap ended early if the producer's bootstrap connection was still open
 - [recompressed-batch-stops-backfill](recompressed-batch-stops-backfill.md): Backfill refused a batch that compaction had expanded
 - [recompressed-zstd-batch-unreadable](recompressed-zstd-batch-unreadable.md): librdkafka could not read a large zstd batch after its compaction
+- [reconnected-broker-exits-without-check](reconnected-broker-exits-without-check.md): A broker exited without its last check after it had reconnected
 - [reconnected-java-reordered-after-pause](reconnected-java-reordered-after-pause.md): An idle Java producer was reordered after two brokers' pause
 - [record-headers-crash-brokers](record-headers-crash-brokers.md): A batch of millions of headers crashed every broker
 - [recover-with-moved-controller](recover-with-moved-controller.md): recover-controllers loaded an older copy than its plan had shown
@@ -316,6 +320,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [refused-user-listing-closes-connection](refused-user-listing-closes-connection.md): A refused listing of users closed its connection
 - [regex-subscription-stops-brokers](regex-subscription-stops-brokers.md): One regular expression stopped brokers in all regions
 - [regional-controller-settings](regional-controller-settings.md): One region's controller settings applied to the whole cluster
+- [rejoined-kafkajs-member-is-refused](rejoined-kafkajs-member-is-refused.md): A KafkaJS member that had rejoined was refused for two minutes
 - [rejoined-replica-ignores-segment-bytes](rejoined-replica-ignores-segment-bytes.md): A replaced log ignored `segment.bytes`
 - [relay-restart](relay-restart.md): The gate permitted the stop of the last relay
 - [reloaded-client-ca-prevents-restart](reloaded-client-ca-prevents-restart.md): A running broker loaded a client CA with which it refused to start
@@ -345,6 +350,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [resent-commit-lowers-offset](resent-commit-lowers-offset.md): librdkafka's resent commits lowered offsets after a kill
 - [reservation-ends-before-brokers-stop](reservation-ends-before-brokers-stop.md): Brokers of two regions stopped at once after a reservation had ended
 - [reserved-region-stops-last-relay](reserved-region-stops-last-relay.md): SIGTERM in a reserved region stopped the last relay
+- [response-follows-omitted-one](response-follows-omitted-one.md): A Java producer's send ended without a result
 - [restart-full-disk](restart-full-disk.md): A broker without a free byte never got its permit
 - [restart-hung-controller](restart-hung-controller.md): A hung controller could not be restarted
 - [restart-removed-broker](restart-removed-broker.md): A removed broker was reported as restarted
@@ -399,6 +405,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [stale-broker-misses-acl-changes](stale-broker-misses-acl-changes.md): Without controllers, a returning broker applied old ACLs
 - [stale-brokers-acknowledge-deleted-topic](stale-brokers-acknowledge-deleted-topic.md): Two stale replicas acknowledged writes to a deleted topic
 - [stale-coordinator-revokes-partitions](stale-coordinator-revokes-partitions.md): Without controllers, a returning broker revokes the partitions of other regions' consumers
+- [stale-fallback-stalls-java](stale-fallback-stalls-java.md): A fallback connection outlived the failback
 - [stale-feature-level](stale-feature-level.md): Commands trusted one controller's feature level
 - [stale-local-state](stale-local-state.md): Answers from a broker's local state
 - [stale-region-serves-deleted-topic-offsets](stale-region-serves-deleted-topic-offsets.md): A lagging region served a recreated topic's predecessor
@@ -446,6 +453,7 @@ Each entry has the symptom, the cause and the fix. `journal/write_index.py` gene
 - [verify-names-no-offset-to-delete](verify-names-no-offset-to-delete.md): The verification's remedy for deleted records named no offset
 - [verify-takes-lost-tombstone-for-retention](verify-takes-lost-tombstone-for-retention.md): The verification took a lost tombstone for retention by size
 - [viewer-token-renews-permit](viewer-token-renews-permit.md): A viewer's read made an abandoned permit permanent
+- [waiting-move-blocks-repair](waiting-move-blocks-repair.md): A broker's repair and another region's move waited for each other
 - [wal-replay-restores-deleted-keys](wal-replay-restores-deleted-keys.md): WAL replay restored compacted values
 - [weakened-degradation-checks](weakened-degradation-checks.md): Three checks of degraded brokers had been weakened
 - [webhook-configuration-has-token](webhook-configuration-has-token.md): The webhook's configuration contains its token
