@@ -151,7 +151,7 @@ Three runs of 31 minutes with transactions, tiered topics and wiped disks, each 
 - **Three duplicates of librdkafka and one reordering of Java, without idempotence.** Both brokers of their region got SIGUSR1 at once, while another region's disks were full. One needed 6 s to stop, and the four records were sent in that time.
   It probably gave up its pending writes, which the checker does not excuse in a stop by a signal. The other plain run had the same schedule and no such report. No fix was tried.
 - **23 sends of librdkafka without idempotence waited up to 16.1 s** after a write error had stopped a broker of their region. Not traced.
-- **A librdkafka group got 4,294 records up to 20 s late,** not counting excused seconds. Two of its members waited for Fetch requests that timed out after 60 s, and one lost its session, which suggests `k15-silent-broker-stalls-client`. Not traced further.
+- **A librdkafka group got 4,294 records up to 20 s late,** not counting excused seconds. Two of its members had Fetch requests in flight when all machines lost power, and waited 60 s for them, as in `k15-silent-broker-stalls-client`. One lost its session. Whether that explains all of the delay was not traced.
 
 An independent model tester traced the supervised run's attributions. Two episodes were right, and the reordering is plausible. The third episode, of 15.4 s, fits `k18-latency-starves-partitions` instead:
 `find_silent_seconds` attributes every wait within a client's timeout after a power loss to a silent broker, which can hide other stalls.
